@@ -1,0 +1,6 @@
+package io.tieline.api;
+
+/** A source type or a view type. Implementations are stateless and deterministic. */
+public interface ActorType {
+  ActorSchema getSchema();
+}

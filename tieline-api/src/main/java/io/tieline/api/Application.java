@@ -1,0 +1,33 @@
+package io.tieline.api;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A set of actor types and a reader for their topology. Found through {@link
+ * java.util.ServiceLoader}.
+ */
+public interface Application {
+  /** Returns the name that a node's configuration file uses to select this application. */
+  String getName();
+
+  /**
+   * Returns the actor types, each after the types that it links. A type's position is its type
+   * index, which is stored on disk: later releases may only append.
+   *
+   * @param settings the application settings that were given to {@code cluster init}
+   * @throws IllegalArgumentException if a setting is unknown or invalid
+   */
+  List<ActorType> createTypes(Map<String, String> settings);
+
+  /**
+   * Reads a topology file.
+   *
+   * @param sites the cluster's sites; if empty, the file may name any site
+   * @throws IllegalArgumentException if the file is invalid, with a message that names the line
+   */
+  Graph readTopology(Path file, List<String> sites, Map<String, String> settings)
+      throws IOException;
+}

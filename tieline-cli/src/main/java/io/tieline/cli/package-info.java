@@ -1,0 +1,2 @@
+/** The {@code tieline} command and its subcommands. */
+package io.tieline.cli;

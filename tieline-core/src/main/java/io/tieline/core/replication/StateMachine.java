@@ -1,0 +1,34 @@
+package io.tieline.core.replication;
+
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+
+/** The replicated state of one group. Calls never happen inside a {@link Replica} method. */
+public interface StateMachine {
+  /**
+   * Applies a committed command, deterministically. Indexes increase and may skip. {@code command}
+   * never changes afterwards.
+   */
+  void apply(long index, byte[] command);
+
+  /** Writes the state after the last applied command. */
+  void writeSnapshot(WireWriter output);
+
+  /** Replaces the state. Never called on a leader. */
+  void restoreSnapshot(long index, WireReader input);
+
+  /** {@link Replica#isLeader} became true. */
+  void onLeadershipGained();
+
+  /**
+   * {@link Replica#isLeader} became false. Proposals that were not yet applied have an unknown
+   * outcome.
+   */
+  void onLeadershipLost();
+
+  /** On a leader: a run of {@link #apply} calls ended, or {@link Replica#getProofNs} advanced. */
+  void onProgress();
+
+  /** The replica was removed from this node; no call follows. */
+  void onRemoved();
+}

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tieline</groupId>
+    <artifactId>tieline-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tieline-grid</artifactId>
+  <description>The meter application</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tieline</groupId>
+      <artifactId>tieline-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tieline</groupId>
+    <artifactId>tieline-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tieline-protocol</artifactId>
+  <description>Frames, codecs and both ends of a link, without I/O</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+  <dependencies>
+    <dependency>
+      <groupId>io.tieline</groupId>
+      <artifactId>tieline-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

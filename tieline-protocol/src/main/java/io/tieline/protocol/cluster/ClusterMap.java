@@ -1,0 +1,53 @@
+package io.tieline.protocol.cluster;
+
+import io.tieline.api.ActorAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The newest known map of every site. Immutable, so any thread may read it. */
+public final class ClusterMap {
+  private final ClusterSettings settings;
+  private final List<SiteMap> sites;
+  private final Map<String, NodeInfo> nodes = new HashMap<>();
+  private final Map<Integer, PartitionInfo> partitions = new HashMap<>();
+  private final Map<ActorAddress, PinnedView> pinnedViews = new HashMap<>();
+
+  /** Creates a map; {@code sites} is ordered by site index. */
+  public ClusterMap(ClusterSettings settings, List<SiteMap> sites) {
+    this.settings = settings;
+    this.sites = List.copyOf(sites);
+    for (SiteMap site : sites) {
+      site.nodes().forEach(node -> nodes.put(node.name(), node));
+      partitions.put(site.catalog().id(), site.catalog());
+      site.partitions().forEach(partition -> partitions.put(partition.id(), partition));
+      site.pinnedViews().forEach(view -> pinnedViews.put(view.address(), view));
+    }
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public List<SiteMap> getSites() {
+    return sites;
+  }
+
+  public SiteMap getHomeSite(int partitionId) {
+    return sites.get(PartitionInfo.getSiteIndex(partitionId));
+  }
+
+  public @Nullable NodeInfo findNode(String name) {
+    return nodes.get(name);
+  }
+
+  /** Returns a data partition or a catalog group, or null. */
+  public @Nullable PartitionInfo findPartition(int partitionId) {
+    return partitions.get(partitionId);
+  }
+
+  public @Nullable PinnedView findPinnedView(ActorAddress address) {
+    return pinnedViews.get(address);
+  }
+}

@@ -1,0 +1,33 @@
+package io.tieline.protocol.cluster;
+
+import io.tieline.api.ActorSchema;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What {@code cluster init} fixes for every replica.
+ *
+ * @param schemas the actor types, by type index
+ * @param staleAfterMs the age above which a copy is stale
+ * @param silentAfterMs the owner time without a new highest sequence after which a source is silent
+ */
+public record ClusterSettings(
+    long clusterId,
+    String application,
+    Map<String, String> applicationSettings,
+    List<ActorSchema> schemas,
+    long staleAfterMs,
+    long silentAfterMs) {
+  public static final long DEFAULT_STALE_AFTER_MS = 1_000;
+  public static final long DEFAULT_SILENT_AFTER_MS = 6_000;
+
+  /** Returns the type index of {@code typeName}, or -1. */
+  public int findTypeIndex(String typeName) {
+    for (int index = 0; index < schemas.size(); index++) {
+      if (schemas.get(index).name().equals(typeName)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,66 @@
+package io.tieline.protocol.cluster;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routing hints for one event loop. A wrong hint costs time, never correctness: owners check every
+ * request.
+ */
+public interface Directory {
+  /** The location of an actor that every site has confirmed not to have. */
+  long UNKNOWN = -1;
+
+  /** The location of an actor that no reachable site has, while some site did not answer. */
+  long UNREACHABLE = -2;
+
+  /** Packs a location. A handle is the actor's number in its partition, and is never reused. */
+  static long createLocation(int partitionId, int handle) {
+    return (long) partitionId << 32 | handle;
+  }
+
+  static int getPartitionId(long location) {
+    return (int) (location >>> 32);
+  }
+
+  static int getHandle(long location) {
+    return (int) location;
+  }
+
+  /** Returns the newest map, or null before the first one arrives. */
+  @Nullable ClusterMap getMap();
+
+  /** Calls {@code listener} after each change of the map. */
+  void addMapListener(Runnable listener);
+
+  /**
+   * Finds actors of one type, without caching. {@code listener} is called once for each id, as soon
+   * as its answer is known and within about one second.
+   */
+  void locate(int typeIndex, List<String> ids, LocationListener listener);
+
+  /**
+   * Lists up to {@code limit} ids of one type above {@code afterId}, in order; null if a site did
+   * not answer.
+   */
+  void listIds(int typeIndex, String afterId, int limit, Consumer<@Nullable List<String>> callback);
+
+  /**
+   * Returns the node that most probably owns the partition, or null if the map lacks the partition.
+   */
+  @Nullable NodeInfo findOwner(int partitionId);
+
+  /**
+   * Reports that {@code nodeName} refused the partition or did not answer. If it is the present
+   * guess, the guess moves to {@code ownerHint}, or to the next replica if that is empty.
+   */
+  void reportNotOwner(int partitionId, String nodeName, String ownerHint);
+
+  /** Receives the answers of {@link #locate}. */
+  @FunctionalInterface
+  interface LocationListener {
+    /** {@code location} is a packed location, {@link #UNKNOWN} or {@link #UNREACHABLE}. */
+    void onLocation(int idIndex, long location);
+  }
+}

@@ -1,0 +1,92 @@
+package io.tieline.protocol.control;
+
+import io.tieline.protocol.runtime.Connection;
+import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.protocol.runtime.Service;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Dispatches control requests by method name. A request is (id, method, body); a reply is (id,
+ * success, body or message).
+ */
+public final class ControlServer implements ConnectionListener {
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  /** Answers one method, at once or later. The request's bytes are valid only during the call. */
+  @FunctionalInterface
+  public interface Handler {
+    void handle(WireReader request, ControlCallback reply);
+  }
+
+  private record Method(@Nullable Role role, Handler handler) {}
+
+  private final Map<String, Method> methods = new HashMap<>();
+
+  public ControlServer(EventLoop loop) {
+    loop.listen(Service.CONTROL, connection -> this);
+  }
+
+  /** Registers {@code handler} for peers whose role includes {@code role}. */
+  public void register(String method, Role role, Handler handler) {
+    methods.put(method, new Method(role, handler));
+  }
+
+  /** Registers {@code handler} for every authenticated peer. */
+  public void register(String method, Handler handler) {
+    methods.put(method, new Method(null, handler));
+  }
+
+  @Override
+  public void onFrame(Connection connection, WireReader frame) {
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      throw new MalformedDataException(
+          "peer has more than " + MAX_QUEUED_BYTES + " bytes of unread replies");
+    }
+    Reply reply = new Reply(connection, frame.readVarLong());
+    String name = frame.readString();
+    Method method = methods.get(name);
+    if (method == null) {
+      reply.onFailure("unknown control method '" + name + "'");
+    } else if (method.role() != null && !connection.getPeer().role().includes(method.role())) {
+      reply.onFailure(name + " requires the role " + method.role().name().toLowerCase(Locale.ROOT));
+    } else {
+      method.handler().handle(frame, reply);
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection, String reason) {}
+
+  private record Reply(Connection connection, long requestId) implements ControlCallback {
+    @Override
+    public void onSuccess(WireReader body) {
+      if (body.getRemaining() > ControlClient.MAX_BODY_BYTES) {
+        onFailure(
+            "reply has "
+                + body.getRemaining()
+                + " bytes; the limit is "
+                + ControlClient.MAX_BODY_BYTES);
+        return;
+      }
+      connection.send(
+          new WireWriter(body.getRemaining() + 16)
+              .writeVarLong(requestId)
+              .writeBoolean(true)
+              .writeRaw(body.getArray(), body.getPosition(), body.getRemaining()));
+    }
+
+    @Override
+    public void onFailure(String message) {
+      connection.send(
+          new WireWriter().writeVarLong(requestId).writeBoolean(false).writeString(message));
+    }
+  }
+}

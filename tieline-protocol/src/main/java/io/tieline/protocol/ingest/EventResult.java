@@ -1,0 +1,29 @@
+package io.tieline.protocol.ingest;
+
+/** The outcome of one event. Ordinals are sent on the wire. */
+public enum EventResult {
+  SAVED,
+  DUPLICATE,
+  /** Retry: no owner confirmed the event in time. It may have been saved. */
+  OWNER_UNREACHABLE,
+  /** Retry: a queue is full. */
+  OVERLOADED,
+  /**
+   * Retry after locating the source again: it is frozen, moved or removed, or the handle is
+   * invalid.
+   */
+  MOVED,
+  UNKNOWN_SOURCE,
+  INVALID_FIELD,
+  EXPIRED,
+  TIMESTAMP_IN_FUTURE,
+  SEQUENCE_CONFLICT;
+
+  public boolean isAcknowledged() {
+    return this == SAVED || this == DUPLICATE;
+  }
+
+  public boolean isRetryable() {
+    return this == OWNER_UNREACHABLE || this == OVERLOADED || this == MOVED;
+  }
+}

@@ -1,0 +1,37 @@
+package io.tieline.protocol.ingest;
+
+import org.jspecify.annotations.Nullable;
+
+/** The ingest side of a partition at its owner. */
+public interface IngestTarget {
+  /** Receives the outcome of a batch, exactly once. */
+  interface Callback {
+    /**
+     * The batch is committed and applied. {@code results} holds an {@link EventResult} ordinal per
+     * event, is null if all were saved, and is valid only during the call.
+     */
+    void onApplied(byte @Nullable [] results, int eventCount);
+
+    /** The whole batch has the retryable result {@code reason}. */
+    void onRefused(EventResult reason);
+  }
+
+  /**
+   * Logs a batch in the format of {@code EventBatchCodec}, without re-encoding it. The bytes are
+   * valid only during the call.
+   *
+   * @param feed the name of the feed that sent it; empty for none
+   * @param backfill whether the batch is refused before current batches under overload
+   */
+  void submit(
+      String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback);
+
+  /** Returns an opaque token for the present time at this owner. */
+  long createFeedToken();
+
+  /**
+   * Records that every current event which {@code feed} had when it received {@code token} is
+   * acknowledged. Ignores another owner's token.
+   */
+  void confirmFeed(String feed, long token);
+}

@@ -1,0 +1,2 @@
+/** Links: conflated, credited streams of rows with expiring freshness proofs. */
+package io.tieline.protocol.link;

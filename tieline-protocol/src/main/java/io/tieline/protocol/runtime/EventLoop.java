@@ -1,0 +1,35 @@
+package io.tieline.protocol.runtime;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread and its environment. All methods and callbacks run on that thread, and no method
+ * invokes a callback before it returns.
+ */
+public interface EventLoop {
+  /**
+   * Returns the monotonic time, which is positive and constant during a callback. It was read after
+   * the callback's frame arrived and before anything that the callback sends; the process may have
+   * been paused since.
+   */
+  long getNowNs();
+
+  /** Returns Unix milliseconds. The wall clock can step, so no safety property may depend on it. */
+  long getWallClockMs();
+
+  RandomGenerator getRandom();
+
+  EventLog getLog();
+
+  /** Creates a timer that is not scheduled. */
+  Timer createTimer(Runnable task);
+
+  /**
+   * Dials {@code target}. The listener gets {@code onOpen} after the handshake, or {@code onClose}
+   * if the attempt fails. Dropped packets cause neither until the connect timeout of two seconds.
+   */
+  Connection connect(Endpoint target, Service service, ConnectionListener listener);
+
+  /** Accepts the connections of {@code service} on this node's endpoint. */
+  void listen(Service service, ConnectionAcceptor acceptor);
+}

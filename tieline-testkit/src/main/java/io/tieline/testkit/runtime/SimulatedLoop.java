@@ -1,0 +1,215 @@
+package io.tieline.testkit.runtime;
+
+import io.tieline.protocol.runtime.Connection;
+import io.tieline.protocol.runtime.ConnectionAcceptor;
+import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.runtime.EventLog;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Peer;
+import io.tieline.protocol.runtime.Service;
+import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** One simulated process, with its own clocks. It can be paused and can crash. */
+public final class SimulatedLoop implements EventLoop, EventLog {
+  private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
+
+  final SimulatedWorld world;
+  final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
+  final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+
+  /** By destination host: the true time at which a capped path has sent its backlog. */
+  final Map<String, Long> pathIdleTimesNs = new HashMap<>();
+
+  long sentFrameCount;
+  long sentByteCount;
+
+  private final String host;
+  private final Peer identity;
+  private final RandomGenerator random;
+  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private long clockOriginNs;
+  private long trueOriginNs;
+  private double clockRate = 1;
+  private long wallClockOffsetMs;
+  private boolean alive = true;
+  private boolean paused;
+
+  SimulatedLoop(SimulatedWorld world, String host, Peer identity, RandomGenerator random) {
+    this.world = world;
+    this.host = host;
+    this.identity = identity;
+    this.random = random;
+    clockOriginNs = random.nextLong(1_000_000_000L, 1_000_000_000_000L);
+    trueOriginNs = world.getTimeNs();
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  public Peer getPeer() {
+    return identity;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  public long getSentFrameCount() {
+    return sentFrameCount;
+  }
+
+  public long getSentByteCount() {
+    return sentByteCount;
+  }
+
+  /** Runs {@code task} in this process now, after a pause ends, or never if it has crashed. */
+  public void execute(Runnable task) {
+    if (alive && (paused || !deferredTasks.isEmpty())) {
+      deferredTasks.add(task);
+    } else if (alive) {
+      task.run();
+    }
+  }
+
+  /** Stops running callbacks. The clocks keep running. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    world.schedule(
+        0,
+        () -> {
+          while (alive && !paused && !deferredTasks.isEmpty()) {
+            deferredTasks.remove().run();
+          }
+        });
+  }
+
+  /**
+   * Ends the process. With {@code closeConnections} peers see a close, as after a kill; without it
+   * they see nothing, as after a power loss.
+   */
+  public void crash(boolean closeConnections) {
+    alive = false;
+    deferredTasks.clear();
+    for (SimulatedConnection connection : List.copyOf(connections)) {
+      connection.abort(closeConnections);
+    }
+  }
+
+  /** Sets the speed of the monotonic clock relative to true time. */
+  public void setClockRate(double rate) {
+    clockOriginNs = getNowNs();
+    trueOriginNs = world.getTimeNs();
+    clockRate = rate;
+  }
+
+  public void stepWallClock(long stepMs) {
+    wallClockOffsetMs += stepMs;
+  }
+
+  @Override
+  public long getNowNs() {
+    return clockOriginNs + (long) ((world.getTimeNs() - trueOriginNs) * clockRate);
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return WALL_CLOCK_ORIGIN_MS + wallClockOffsetMs + world.getTimeNs() / 1_000_000;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public EventLog getLog() {
+    return this;
+  }
+
+  @Override
+  public void logInfo(String message) {
+    world.writeLog(host, message);
+  }
+
+  @Override
+  public void logWarning(String message) {
+    world.writeLog(host, "warning: " + message);
+  }
+
+  @Override
+  public Timer createTimer(Runnable task) {
+    return new SimulatedTimer(task);
+  }
+
+  @Override
+  public Connection connect(Endpoint target, Service service, ConnectionListener listener) {
+    return SimulatedConnection.dial(this, target.host(), service, listener);
+  }
+
+  @Override
+  public void listen(Service service, ConnectionAcceptor acceptor) {
+    acceptors.put(service, acceptor);
+  }
+
+  private final class SimulatedTimer implements Timer {
+    private final Runnable task;
+    private long deadlineNs = Long.MAX_VALUE;
+    private long generation;
+
+    SimulatedTimer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void scheduleBy(long requestedNs) {
+      if (requestedNs < deadlineNs) {
+        deadlineNs = requestedNs;
+        enqueue();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      deadlineNs = Long.MAX_VALUE;
+      generation++;
+    }
+
+    private void enqueue() {
+      long expectedGeneration = ++generation;
+      long nowNs = getNowNs();
+      long delayNs = deadlineNs <= nowNs ? 0 : (long) ((deadlineNs - nowNs) / clockRate) + 1;
+      world.schedule(delayNs, () -> execute(() -> fire(expectedGeneration)));
+    }
+
+    private void fire(long expectedGeneration) {
+      if (generation == expectedGeneration && getNowNs() < deadlineNs) {
+        enqueue();
+      } else if (generation == expectedGeneration) {
+        deadlineNs = Long.MAX_VALUE;
+        task.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.tieline.testkit.runtime;
+
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.runtime.Peer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Virtual time, the event queue and the processes of one simulation. The seed determines the run.
+ */
+public final class SimulatedWorld {
+  private record Event(long timeNs, long sequence, Runnable task) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeNs != other.timeNs
+          ? Long.compare(timeNs, other.timeNs)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
+
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final Map<String, SimulatedLoop> processes = new HashMap<>();
+  private final SplittableRandom random;
+  private BiFunction<SimulatedLoop, SimulatedLoop, PathConditions> conditions =
+      (from, to) ->
+          from.getPeer().site().equals(to.getPeer().site())
+              ? PathConditions.LOCAL
+              : PathConditions.withDelay(20_000_000);
+  private Consumer<String> logSink = message -> {};
+  private long timeNs;
+  private long nextSequence;
+  private int eventCountAtInstant;
+
+  public SimulatedWorld(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  /** Returns the endpoint of the process on {@code host}. */
+  public static Endpoint getEndpoint(String host) {
+    return new Endpoint(host, 1);
+  }
+
+  /** Returns the true time, which no simulated process can read. */
+  public long getTimeNs() {
+    return timeNs;
+  }
+
+  public SplittableRandom getRandom() {
+    return random;
+  }
+
+  /**
+   * Starts a process on {@code host}, whose previous process must have crashed. Create its
+   * components inside {@link SimulatedLoop#execute} or directly.
+   */
+  public SimulatedLoop startProcess(String host, Peer identity) {
+    SimulatedLoop process = new SimulatedLoop(this, host, identity, random.split());
+    SimulatedLoop previous = processes.put(host, process);
+    if (previous != null && previous.isAlive()) {
+      throw new IllegalStateException("host " + host + " already has a running process");
+    }
+    return process;
+  }
+
+  /** Sets the conditions of each direction. The function is evaluated for every packet. */
+  public void setConditions(BiFunction<SimulatedLoop, SimulatedLoop, PathConditions> conditions) {
+    this.conditions = conditions;
+  }
+
+  /** Receives what the processes log. */
+  public void setLogSink(Consumer<String> logSink) {
+    this.logSink = logSink;
+  }
+
+  /** Runs {@code task} after {@code delayNs} of true time, outside any process. */
+  public void schedule(long delayNs, Runnable task) {
+    events.add(new Event(timeNs + Math.max(0, delayNs), nextSequence++, task));
+  }
+
+  public void runFor(long durationNs) {
+    runUntil(() -> false, durationNs);
+  }
+
+  /** Runs until {@code condition} holds after an event, and returns false on timeout. */
+  public boolean runUntil(BooleanSupplier condition, long timeoutNs) {
+    long deadlineNs = timeNs + timeoutNs;
+    while (!condition.getAsBoolean()) {
+      Event event = events.peek();
+      if (event == null || event.timeNs() > deadlineNs) {
+        timeNs = deadlineNs;
+        return false;
+      }
+      events.poll();
+      eventCountAtInstant = event.timeNs() == timeNs ? eventCountAtInstant + 1 : 0;
+      if (eventCountAtInstant > MAX_EVENTS_PER_INSTANT) {
+        throw new IllegalStateException("livelock: time does not advance past " + timeNs + " ns");
+      }
+      timeNs = event.timeNs();
+      event.task().run();
+    }
+    return true;
+  }
+
+  PathConditions getConditions(SimulatedLoop from, SimulatedLoop to) {
+    return from == to ? PathConditions.LOOPBACK : conditions.apply(from, to);
+  }
+
+  @Nullable SimulatedLoop findProcess(String host) {
+    return processes.get(host);
+  }
+
+  void writeLog(String host, String message) {
+    logSink.accept(timeNs / 1_000_000 + " ms " + host + ": " + message);
+  }
+}
