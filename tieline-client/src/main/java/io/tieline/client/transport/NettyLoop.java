@@ -1,0 +1,337 @@
+package io.tieline.client.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.tieline.protocol.runtime.Connection;
+import io.tieline.protocol.runtime.ConnectionAcceptor;
+import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.runtime.EventLog;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Service;
+import io.tieline.protocol.runtime.Timer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An {@link EventLoop} on one Netty thread. A cycle reads the sockets, runs the due timers and then
+ * flushes each connection once.
+ *
+ * <p>Any thread may call {@link #execute}, {@link #submit}, {@link #bind}, {@link #close} and the
+ * static methods. Everything else, including the construction of components, belongs on the loop.
+ */
+public final class NettyLoop implements EventLoop, EventLog, Executor, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyLoop.class);
+  private static final long CLOCK_ORIGIN_NS = Math.min(0, System.nanoTime() - 1);
+  private static final long TIMER_RESOLUTION_NS = 500_000;
+
+  /**
+   * Bounds the timers of one cycle, so that a timer which reschedules itself cannot starve the
+   * sockets.
+   */
+  private static final long MAX_TIMER_RUN_NS = 2_000_000;
+
+  private final TransportOptions options;
+  private final EventLoopGroup group;
+  private final io.netty.channel.EventLoop thread;
+  private final HostResolver resolver = new HostResolver(this);
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final TimerQueue timers = new TimerQueue(this::requestCycle);
+  private final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
+  private final ArrayDeque<SocketConnection> unflushedConnections = new ArrayDeque<>();
+  private final Runnable cycleTask = this::runCycle;
+  private volatile @Nullable Endpoint ownEndpoint;
+  private volatile boolean stopped;
+  private @Nullable ScheduledFuture<?> wakeUp;
+  private long wakeUpNs = Long.MAX_VALUE;
+  private boolean cyclePending;
+  private long nowNs = readClockNs();
+  private long clusterId;
+  private byte[] frameBuffer = new byte[1 << 16];
+
+  public NettyLoop(TransportOptions options) {
+    this.options = options;
+    group = NettyTransport.createGroup("tieline-loop", 1);
+    thread = group.next();
+  }
+
+  /** Reads the clock of {@link #getNowNs}, which all loops in a process share. */
+  public static long readClockNs() {
+    return System.nanoTime() - CLOCK_ORIGIN_NS;
+  }
+
+  /**
+   * Accepts connections on {@code address}. Connections from this loop to {@code advertised} stay
+   * in memory. Must not be called on the loop.
+   */
+  public void bind(Endpoint address, Endpoint advertised) throws IOException {
+    ownEndpoint = advertised;
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NettyTransport.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    SocketConnection.accept(NettyLoop.this, channel);
+                  }
+                })
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
+    }
+  }
+
+  /** From now on, refuses handshakes that name another cluster. */
+  public void setClusterId(long clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  /** Runs {@code task} on the loop, later. After a close or failure the task is dropped. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      thread.execute(() -> runCallback(task));
+    } catch (RejectedExecutionException exception) {
+      LOGGER.debug("dropped a task of a closed loop", exception);
+    }
+  }
+
+  /** Runs {@code task} on the loop. Its exception fails the future and not the loop. */
+  public <T> CompletableFuture<T> submit(Callable<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    try {
+      thread.execute(() -> {
+        try {
+          if (stopped) {
+            throw new IllegalStateException("the event loop has stopped");
+          }
+          nowNs = readClockNs();
+          result.complete(task.call());
+        } catch (Throwable failure) {
+          result.completeExceptionally(failure);
+        }
+      });
+    } catch (RejectedExecutionException exception) {
+      result.completeExceptionally(
+          new IllegalStateException("the event loop has stopped", exception));
+    }
+    return result;
+  }
+
+  public boolean isLoopThread() {
+    return thread.inEventLoop();
+  }
+
+  @Override
+  public void close() {
+    stopped = true;
+    resolver.close();
+    io.netty.util.concurrent.Future<?> termination =
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    if (!thread.inEventLoop()) {
+      termination.awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+  }
+
+  @Override
+  public long getNowNs() {
+    return nowNs;
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public EventLog getLog() {
+    return this;
+  }
+
+  @Override
+  public void logInfo(String message) {
+    LOGGER.info("{}", escapeControlCharacters(message));
+  }
+
+  @Override
+  public void logWarning(String message) {
+    LOGGER.warn("{}", escapeControlCharacters(message));
+  }
+
+  private static String escapeControlCharacters(String message) {
+    return message.replaceAll("\\p{Cc}", "?");
+  }
+
+  @Override
+  public Timer createTimer(Runnable task) {
+    return timers.createTimer(task);
+  }
+
+  @Override
+  public Connection connect(Endpoint target, Service service, ConnectionListener listener) {
+    if (target.equals(ownEndpoint)) {
+      return MemoryConnection.dial(this, service, listener);
+    }
+    SocketConnection connection = SocketConnection.createOutbound(this, service, listener);
+    resolver.resolve(
+        options.dialAddresses().getOrDefault(target, target), address -> dial(connection, address));
+    return connection;
+  }
+
+  private void dial(SocketConnection connection, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      connection.fail("unknown host " + address.getHostString());
+    } else if (!connection.isClosed()) {
+      ChannelFuture dialling =
+          new Bootstrap()
+              .group(group)
+              .channel(NettyTransport.getChannelClass())
+              .disableResolver()
+              .handler(
+                  new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      connection.attach(channel);
+                    }
+                  })
+              .connect(address);
+      dialling.addListener(result -> {
+        if (!result.isSuccess()) {
+          execute(() -> connection.fail(String.valueOf(result.cause().getMessage())));
+        }
+      });
+    }
+  }
+
+  @Override
+  public void listen(Service service, ConnectionAcceptor acceptor) {
+    acceptors.put(service, acceptor);
+  }
+
+  @Nullable ConnectionAcceptor findAcceptor(Service service) {
+    return acceptors.get(service);
+  }
+
+  Handshake createHandshake(String refusal, Service service) {
+    return new Handshake(refusal, service, clusterId, options.nodeName(), options.site());
+  }
+
+  boolean isOtherCluster(long peerClusterId) {
+    return clusterId != 0 && peerClusterId != 0 && clusterId != peerClusterId;
+  }
+
+  TransportOptions getOptions() {
+    return options;
+  }
+
+  /** Returns the array that all connections share for the frame being handled. */
+  byte[] getFrameBuffer(int length) {
+    if (frameBuffer.length < length) {
+      frameBuffer = new byte[Integer.highestOneBit(length - 1) << 1];
+    }
+    return frameBuffer;
+  }
+
+  void requestFlush(SocketConnection connection) {
+    unflushedConnections.add(connection);
+    requestCycle(0);
+  }
+
+  /**
+   * Runs a callback with a new clock reading. State may be inconsistent after an exception, so none
+   * runs after one.
+   */
+  void runCallback(Runnable callback) {
+    if (stopped) {
+      return;
+    }
+    nowNs = readClockNs();
+    try {
+      callback.run();
+    } catch (Throwable failure) {
+      stopped = true;
+      options.failureHandler().accept(failure);
+    }
+  }
+
+  private void requestCycle(long deadlineNs) {
+    if (cyclePending || stopped) {
+      return;
+    }
+    if (deadlineNs <= nowNs) {
+      cyclePending = true;
+      thread.execute(cycleTask);
+    } else if (deadlineNs < wakeUpNs) {
+      scheduleWakeUp(deadlineNs);
+    }
+  }
+
+  private void scheduleWakeUp(long deadlineNs) {
+    if (wakeUp != null) {
+      wakeUp.cancel(false);
+    }
+    wakeUpNs = deadlineNs;
+    long delayNs = deadlineNs - readClockNs() + Math.floorMod(-deadlineNs, TIMER_RESOLUTION_NS);
+    wakeUp =
+        thread.schedule(
+            () -> {
+              wakeUp = null;
+              wakeUpNs = Long.MAX_VALUE;
+              if (!cyclePending) {
+                runCycle();
+              }
+            },
+            Math.max(1, delayNs),
+            TimeUnit.NANOSECONDS);
+  }
+
+  private void runCycle() {
+    cyclePending = true;
+    long startNs = readClockNs();
+    nowNs = startNs;
+    Runnable task;
+    while (!stopped
+        && nowNs - startNs < MAX_TIMER_RUN_NS
+        && (task = timers.pollDueTask(nowNs)) != null) {
+      runCallback(task);
+    }
+    while (!stopped && !unflushedConnections.isEmpty()) {
+      unflushedConnections.remove().flush();
+    }
+    cyclePending = false;
+    long deadlineNs = timers.getFirstDeadlineNs();
+    if (!stopped && deadlineNs < wakeUpNs) {
+      scheduleWakeUp(deadlineNs);
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.tieline.client.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.tieline.protocol.runtime.ConnectionAcceptor;
+import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.Peer;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.protocol.runtime.Service;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A TCP connection. Each frame has a four-byte little-endian length prefix. The dialling end sends
+ * its {@link Handshake} and its first frames without waiting for the answer.
+ */
+final class SocketConnection extends AbstractConnection {
+  private static final long HANDSHAKE_TIMEOUT_NS = 2_000_000_000L;
+  private static final int WRITE_BUFFER_BYTES = 64 << 10;
+
+  private final boolean inbound;
+  private final Timer handshakeTimer;
+  private @Nullable Channel channel;
+  private @Nullable Peer peer;
+  private @Nullable ByteBuf output;
+  private long queuedBytes;
+  private boolean flushRequested;
+
+  private SocketConnection(NettyLoop loop, boolean inbound) {
+    super(loop);
+    this.inbound = inbound;
+    handshakeTimer = loop.createTimer(() -> fail("connect timeout"));
+    handshakeTimer.scheduleBy(NettyLoop.readClockNs() + HANDSHAKE_TIMEOUT_NS);
+  }
+
+  static SocketConnection createOutbound(
+      NettyLoop loop, Service service, ConnectionListener listener) {
+    SocketConnection connection = new SocketConnection(loop, false);
+    connection.listener = listener;
+    connection.send(loop.createHandshake("", service).encode());
+    return connection;
+  }
+
+  static void accept(NettyLoop loop, Channel channel) {
+    new SocketConnection(loop, true).attach(channel);
+  }
+
+  void attach(Channel socket) {
+    channel = socket;
+    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+    socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    socket.pipeline().addLast(new FrameDecoder());
+    if (isClosed()) {
+      socket.close();
+    }
+  }
+
+  @Override
+  void enqueueFrame(WireWriter frame) {
+    int length = Integer.BYTES + frame.getLength();
+    if (output != null && output.readableBytes() + length > WRITE_BUFFER_BYTES) {
+      writeOutput();
+    }
+    if (output == null) {
+      output = ByteBufAllocator.DEFAULT.directBuffer(length);
+    }
+    output.writeIntLE(frame.getLength()).writeBytes(frame.getArray(), 0, frame.getLength());
+    queuedBytes += length;
+    if (!flushRequested) {
+      flushRequested = true;
+      loop.requestFlush(this);
+    }
+  }
+
+  private void writeOutput() {
+    if (output != null && channel != null && channel.isActive()) {
+      ByteBuf buffer = output;
+      int length = buffer.readableBytes();
+      output = null;
+      channel.write(buffer).addListener(result -> queuedBytes -= length);
+    }
+  }
+
+  void flush() {
+    flushRequested = false;
+    writeOutput();
+    if (channel != null && channel.isActive()) {
+      channel.flush();
+    }
+  }
+
+  @Override
+  void disconnect() {
+    handshakeTimer.cancel();
+    flush();
+    if (output != null) {
+      output.release();
+      output = null;
+    }
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  @Override
+  public Peer getPeer() {
+    if (peer == null) {
+      throw new IllegalStateException("the handshake with " + this + " is not complete");
+    }
+    return peer;
+  }
+
+  @Override
+  public String toString() {
+    return channel == null ? "an unconnected peer" : String.valueOf(channel.remoteAddress());
+  }
+
+  private void completeHandshake(WireReader frame) {
+    Handshake handshake;
+    try {
+      handshake = Handshake.decode(frame);
+    } catch (MalformedDataException exception) {
+      refuse(String.valueOf(exception.getMessage()));
+      return;
+    }
+    ConnectionAcceptor acceptor = loop.findAcceptor(handshake.service());
+    if (!handshake.refusal().isEmpty()) {
+      fail("refused: " + handshake.refusal());
+    } else if (loop.isOtherCluster(handshake.clusterId())) {
+      refuse("the two ends belong to different clusters");
+    } else if (inbound && acceptor == null) {
+      refuse("the node does not serve " + handshake.service() + " yet");
+    } else {
+      handshakeTimer.cancel();
+      peer =
+          new Peer(
+              handshake.nodeName(),
+              handshake.site(),
+              handshake.nodeName().isEmpty() ? Role.ADMIN : Role.NODE);
+      if (inbound && acceptor != null) {
+        send(loop.createHandshake("", handshake.service()).encode());
+        listener = acceptor.accept(this);
+      }
+      if (listener != null && !isClosed()) {
+        listener.onOpen(this);
+      }
+    }
+  }
+
+  private void refuse(String cause) {
+    if (inbound && peer == null) {
+      send(loop.createHandshake(cause, Service.CONTROL).encode());
+    }
+    rejectInput(cause);
+  }
+
+  private final class FrameDecoder extends ByteToMessageDecoder {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      flush();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
+      if (isClosed()) {
+        input.skipBytes(input.readableBytes());
+      } else if (input.readableBytes() >= Integer.BYTES) {
+        long length = input.getUnsignedIntLE(input.readerIndex());
+        int limit = peer == null ? Handshake.MAX_BYTES : MAX_FRAME_BYTES;
+        if (length > limit) {
+          loop.runCallback(() ->
+              refuse(
+                  "frame has "
+                      + length
+                      + " bytes; the limit is "
+                      + limit
+                      + (peer == null ? " for a handshake of the binary protocol" : "")));
+        } else if (input.readableBytes() >= Integer.BYTES + length) {
+          byte[] bytes = loop.getFrameBuffer((int) length);
+          input.skipBytes(Integer.BYTES).readBytes(bytes, 0, (int) length);
+          WireReader frame = new WireReader(bytes, 0, (int) length);
+          loop.runCallback(
+              peer == null ? () -> completeHandshake(frame) : () -> deliverFrame(frame));
+        }
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+      super.channelInactive(context);
+      loop.execute(() -> fail("closed by peer"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      loop.execute(() -> fail(String.valueOf(cause.getMessage())));
+    }
+  }
+}
