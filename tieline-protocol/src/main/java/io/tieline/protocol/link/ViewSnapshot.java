@@ -1,0 +1,101 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+
+/**
+ * One version of an actor with its proof. Immutable, so any thread may read it. The value is fixed;
+ * the status depends on the time of the read, and turns stale without any message.
+ */
+public final class ViewSnapshot {
+  private static final long NS_PER_MS = 1_000_000;
+
+  /** A proof, and one simultaneous reading of both clocks from which its age is counted. */
+  record TimedProof(Proof proof, long observedNs, long observedWallClockMs, long staleAfterMs) {}
+
+  private final ActorAddress address;
+  private final ActorSchema schema;
+  private final long version;
+  private final long[] row;
+  private final TimedProof timedProof;
+
+  ViewSnapshot(
+      ActorAddress address, ActorSchema schema, long version, long[] row, TimedProof timedProof) {
+    this.address = address;
+    this.schema = schema;
+    this.version = version;
+    this.row = row;
+    this.timedProof = timedProof;
+  }
+
+  public ActorAddress getAddress() {
+    return address;
+  }
+
+  public ActorSchema getSchema() {
+    return schema;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the field at {@code fieldIndex} of the schema, or {@link ActorSchema#NULL}. */
+  public long getField(int fieldIndex) {
+    int rowIndex = RowLayout.FIRST_FIELD + fieldIndex;
+    return rowIndex < row.length ? row[rowIndex] : ActorSchema.NULL;
+  }
+
+  /** Returns the field {@code name}, or {@link ActorSchema#NULL} if it has no value. */
+  public long getField(String name) {
+    int fieldIndex = schema.fields().indexOf(name);
+    if (fieldIndex < 0) {
+      throw new IllegalArgumentException(
+          "type " + schema.name() + " has no field '" + name + "'; it has " + schema.fields());
+    }
+    return getField(fieldIndex);
+  }
+
+  /** Returns a copy of the row, in {@link RowLayout}. */
+  public long[] copyRow() {
+    return row.clone();
+  }
+
+  /**
+   * Computes the status and age of a read. A sleeping machine stops its monotonic clock, so the
+   * larger of both clocks' elapsed times counts.
+   *
+   * @param nowNs a new reading of the monotonic clock that the subscription's event loop uses
+   * @param wallClockMs a new reading of the wall clock
+   */
+  public Freshness getFreshness(long nowNs, long wallClockMs) {
+    Proof proof = timedProof.proof();
+    if (!proof.hasTime()) {
+      long estimatedAgeMs =
+          proof.estimatedWallClockMs() == 0
+              ? Freshness.UNKNOWN
+              : Math.max(0, wallClockMs - proof.estimatedWallClockMs());
+      return new Freshness(ViewStatus.STALE, proof.reason(), Freshness.UNKNOWN, estimatedAgeMs);
+    }
+    long elapsedNs =
+        Math.max(
+            nowNs - timedProof.observedNs(),
+            (wallClockMs - timedProof.observedWallClockMs()) * NS_PER_MS);
+    long ageNs = ClockDrift.getUpperBound(timedProof.observedNs() - proof.timeNs() + elapsedNs);
+    long ageMs = Math.max(0, (ageNs + NS_PER_MS - 1) / NS_PER_MS);
+    if (ageMs > timedProof.staleAfterMs()) {
+      // A proof that was still valid when it arrived expired because its renewals stopped.
+      boolean renewalsStopped = elapsedNs > timedProof.staleAfterMs() * NS_PER_MS / 2;
+      StaleReason reason = renewalsStopped ? StaleReason.OWNER_UNREACHABLE : proof.reason();
+      return new Freshness(ViewStatus.STALE, reason, ageMs, Freshness.UNKNOWN);
+    }
+    boolean degraded = (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
+    return new Freshness(
+        degraded ? ViewStatus.DEGRADED : ViewStatus.FRESH, null, ageMs, Freshness.UNKNOWN);
+  }
+
+  @Override
+  public String toString() {
+    return address + " version " + version;
+  }
+}
