@@ -1,0 +1,51 @@
+package io.tieline.testkit.local;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The shape of a local cluster.
+ *
+ * @param emulatedInSite whether traffic inside a site also passes the emulator, which blocks
+ *     between nodes need. It costs a proxy hop on each commit, so benchmarks turn it off
+ * @param jvmOptions added to each node's defaults
+ */
+public record LocalClusterOptions(
+    String application,
+    Map<String, String> applicationSettings,
+    List<String> sites,
+    int nodesPerSite,
+    boolean emulatedInSite,
+    List<String> jvmOptions) {
+  public LocalClusterOptions {
+    if (nodesPerSite < 1 || nodesPerSite > 250) {
+      throw new IllegalArgumentException(
+          "nodes per site must be from 1 to 250, got " + nodesPerSite);
+    }
+  }
+
+  /** Returns the options of a cluster with three nodes per site. */
+  public static LocalClusterOptions create(String application, List<String> sites) {
+    return new LocalClusterOptions(application, Map.of(), sites, 3, true, List.of());
+  }
+
+  public LocalClusterOptions withApplicationSettings(Map<String, String> settings) {
+    return new LocalClusterOptions(
+        application, settings, sites, nodesPerSite, emulatedInSite, jvmOptions);
+  }
+
+  public LocalClusterOptions withNodesPerSite(int count) {
+    return new LocalClusterOptions(
+        application, applicationSettings, sites, count, emulatedInSite, jvmOptions);
+  }
+
+  public LocalClusterOptions withEmulatedInSite(boolean emulated) {
+    return new LocalClusterOptions(
+        application, applicationSettings, sites, nodesPerSite, emulated, jvmOptions);
+  }
+
+  public LocalClusterOptions withJvmOptions(List<String> options) {
+    return new LocalClusterOptions(
+        application, applicationSettings, sites, nodesPerSite, emulatedInSite, options);
+  }
+}
