@@ -129,6 +129,13 @@ public final class WireWriter {
     return this;
   }
 
+  /** Adds {@code count} bytes that the caller fills in, and returns the offset of the first. */
+  public int skipBytes(int count) {
+    ensureCapacity(count);
+    length += count;
+    return length - count;
+  }
+
   /** Makes room for {@code count} more bytes. */
   public void ensureCapacity(int count) {
     if (bytes.length - length < count) {

@@ -1,0 +1,203 @@
+package io.tieline.core.sequence;
+
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * The decoded gaps of one generation of one source; a reusable work area.
+ *
+ * <p>A gap is a maximal range of sequences that were never seen. Before each gap is a run, which is
+ * either all seen or <i>expired</i>: it contains dropped gaps, and only its two ends are known to
+ * be seen. The first run starts at the imaginary sequence -1, so the range below a source's first
+ * sequence is an ordinary gap. Everything above the last gap is one more run, all seen.
+ *
+ * <p>A gap is encoded as the varint {@code length * 2 + hasRun}, then, unless its run is a single
+ * sequence, the varint {@code (runLength - 1) * 2 + expired}. A reading every two seconds with its
+ * timestamp as the sequence thus takes two bytes.
+ */
+final class GapList {
+  /** How many gaps {@link #compact} keeps by each of its criteria. */
+  static final int KEPT_GAP_COUNT = 16;
+
+  static final int MAX_ENCODED_GAP_BYTES = 20;
+
+  private long[] firsts = new long[64];
+  private long[] lasts = new long[64];
+  private boolean[] expiredRuns = new boolean[64];
+  private final long[] longestLengths = new long[KEPT_GAP_COUNT];
+  private int count;
+  private int insertionIndex;
+
+  static void encodeGap(
+      long runStart, boolean runExpired, long first, long last, WireWriter output) {
+    long run = (first - 1 - runStart) << 1 | (runExpired ? 1 : 0);
+    output.writeVarLong((last + 1 - first) << 1 | (run != 0 ? 1 : 0));
+    if (run != 0) {
+      output.writeVarLong(run);
+    }
+  }
+
+  void clear() {
+    count = 0;
+    insertionIndex = -1;
+  }
+
+  void decode(WireReader input) {
+    clear();
+    while (input.hasRemaining()) {
+      long gap = input.readVarLong();
+      long run = (gap & 1) == 0 ? 0 : input.readVarLong();
+      long runStart = getLastRunStart();
+      long first = runStart + (run >>> 1) + 1;
+      long last = first + (gap >>> 1) - 1;
+      if (runStart < -1 || first <= runStart || last < first - 1) {
+        throw new MalformedDataException("sequence gap " + count + " exceeds 63 bits");
+      }
+      addGap(first, last);
+      expiredRuns[count - 1] = (run & 1) != 0;
+    }
+  }
+
+  void encode(WireWriter output) {
+    for (int index = 0; index < count; index++) {
+      encodeGap(getRunStart(index), expiredRuns[index], firsts[index], lasts[index], output);
+    }
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  /** Returns the first sequence of the run above the last gap. */
+  long getLastRunStart() {
+    return getRunStart(count);
+  }
+
+  private long getRunStart(int gapIndex) {
+    return gapIndex == 0 ? -1 : lasts[gapIndex - 1] + 1;
+  }
+
+  /** Adds a gap above all others. */
+  void addGap(long first, long last) {
+    insertGap(count, first, last);
+  }
+
+  /** Looks {@code sequence} up, and marks it as seen if the outcome is {@code LATE}. */
+  SequenceOutcome recordSequence(long sequence) {
+    int index = count;
+    while (index > 0 && lasts[index - 1] >= sequence) {
+      index--;
+    }
+    if (index == count) {
+      return SequenceOutcome.DUPLICATE;
+    }
+    if (sequence < firsts[index]) {
+      boolean isRunEnd = sequence == getRunStart(index) || sequence == firsts[index] - 1;
+      return expiredRuns[index] && !isRunEnd ? SequenceOutcome.EXPIRED : SequenceOutcome.DUPLICATE;
+    }
+    insertionIndex = index;
+    if (firsts[index] == lasts[index]) {
+      removeGap(index);
+    } else if (sequence == firsts[index]) {
+      firsts[index]++;
+    } else if (sequence == lasts[index]) {
+      lasts[index]--;
+    } else {
+      insertGap(index + 1, sequence + 1, lasts[index]);
+      lasts[index] = sequence - 1;
+    }
+    return SequenceOutcome.LATE;
+  }
+
+  /**
+   * Drops every gap except the {@code recentCount} highest, the 16 longest, the lowest, and the 16
+   * around the latest late sequence, which keep the retries of a backfill decidable.
+   */
+  void compact(int recentCount) {
+    int recentIndex = count;
+    for (int remaining = Math.max(recentCount, KEPT_GAP_COUNT);
+        remaining > 0 && recentIndex > 0; ) {
+      recentIndex--;
+      remaining -= firsts[recentIndex] <= lasts[recentIndex] ? 1 : 0;
+    }
+    if (recentIndex <= KEPT_GAP_COUNT) {
+      return;
+    }
+    findLongestLengths(recentIndex);
+    long threshold = longestLengths[0];
+    int tieCount = 0;
+    while (tieCount < KEPT_GAP_COUNT && longestLengths[tieCount] == threshold) {
+      tieCount++;
+    }
+    int keptCount = 1;
+    boolean dropped = false;
+    for (int index = 1; index < count; index++) {
+      long length = lasts[index] - firsts[index];
+      if (length < 0
+          && index + 1 < count
+          && expiredRuns[index + 1]
+          && (dropped || expiredRuns[index])) {
+        dropped = true;
+      } else if (index >= recentIndex
+          || length > threshold
+          || (length == threshold && tieCount-- > 0)
+          || (insertionIndex >= 0 && Math.abs(index - insertionIndex) <= KEPT_GAP_COUNT / 2)) {
+        firsts[keptCount] = firsts[index];
+        lasts[keptCount] = lasts[index];
+        expiredRuns[keptCount++] = expiredRuns[index] || dropped;
+        dropped = false;
+      } else {
+        dropped = true;
+      }
+    }
+    count = keptCount;
+  }
+
+  /** Sets {@code longestLengths}, in ascending order, from the gaps 1 to {@code endIndex - 1}. */
+  private void findLongestLengths(int endIndex) {
+    Arrays.fill(longestLengths, -1);
+    for (int index = 1; index < endIndex; index++) {
+      long length = lasts[index] - firsts[index];
+      if (length > longestLengths[0]) {
+        int rank = 0;
+        for (; rank + 1 < KEPT_GAP_COUNT && longestLengths[rank + 1] < length; rank++) {
+          longestLengths[rank] = longestLengths[rank + 1];
+        }
+        longestLengths[rank] = length;
+      }
+    }
+  }
+
+  private void insertGap(int index, long first, long last) {
+    if (count == firsts.length) {
+      firsts = Arrays.copyOf(firsts, 2 * count);
+      lasts = Arrays.copyOf(lasts, 2 * count);
+      expiredRuns = Arrays.copyOf(expiredRuns, 2 * count);
+    }
+    if (index < count) {
+      moveGaps(index, index + 1);
+    }
+    count++;
+    firsts[index] = first;
+    lasts[index] = last;
+    expiredRuns[index] = false;
+  }
+
+  /** Removes a gap of one sequence, or leaves it empty where it delimits an expired run. */
+  private void removeGap(int index) {
+    if (expiredRuns[index] || (index + 1 < count && expiredRuns[index + 1])) {
+      firsts[index]++;
+    } else {
+      moveGaps(index + 1, index);
+      count--;
+    }
+  }
+
+  private void moveGaps(int fromIndex, int toIndex) {
+    System.arraycopy(firsts, fromIndex, firsts, toIndex, count - fromIndex);
+    System.arraycopy(lasts, fromIndex, lasts, toIndex, count - fromIndex);
+    System.arraycopy(expiredRuns, fromIndex, expiredRuns, toIndex, count - fromIndex);
+  }
+}
