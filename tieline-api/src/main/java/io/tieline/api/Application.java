@@ -4,12 +4,28 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 
 /**
  * A set of actor types and a reader for their topology. Found through {@link
  * java.util.ServiceLoader}.
  */
 public interface Application {
+  /** Returns the application on the class path that has this name. */
+  static Application find(String name) {
+    List<Application> applications =
+        ServiceLoader.load(Application.class).stream().map(ServiceLoader.Provider::get).toList();
+    return applications.stream()
+        .filter(application -> application.getName().equals(name))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "unknown application '"
+                    + name
+                    + "'; the class path has "
+                    + applications.stream().map(Application::getName).toList()));
+  }
+
   /** Returns the name that a node's configuration file uses to select this application. */
   String getName();
 

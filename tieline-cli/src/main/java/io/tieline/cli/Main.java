@@ -11,6 +11,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      io.tieline.cli.local.LocalCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

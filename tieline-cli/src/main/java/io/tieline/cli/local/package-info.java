@@ -1,0 +1,2 @@
+/** The {@code local} and {@code demo} commands. */
+package io.tieline.cli.local;
