@@ -9,6 +9,7 @@
 
   <modules>
     <module>tieline-api</module>
+    <module>tieline-csv</module>
     <module>tieline-protocol</module>
     <module>tieline-core</module>
     <module>tieline-client</module>

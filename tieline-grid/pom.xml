@@ -15,8 +15,9 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
+      <groupId>io.tieline</groupId>
+      <artifactId>tieline-csv</artifactId>
+      <version>${project.version}</version>
     </dependency>
   </dependencies>
 </project>

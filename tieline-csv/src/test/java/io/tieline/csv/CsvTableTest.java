@@ -1,0 +1,85 @@
+package io.tieline.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvTableTest {
+  private static List<String> readRows(byte[] bytes) throws IOException {
+    CsvTable table =
+        new CsvTable(new ByteArrayInputStream(bytes), List.of("id", "power_w"), List.of("rating"));
+    List<String> rows = new ArrayList<>();
+    while (table.readRow()) {
+      try {
+        rows.add(table.getText(0) + "=" + table.getInteger(1));
+      } catch (CsvException exception) {
+        rows.add("line " + table.getLineNumber() + ": " + exception.getMessage());
+      }
+    }
+    return rows;
+  }
+
+  private static List<String> readRows(String text) throws IOException {
+    return readRows(text.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,power_w\na,1921\nb,-7",
+        "\ufeff\"ID\",Power W\r\n\r\na,1921.0\r\n,\r\nb,-7\r\n",
+        "sep=;\npower_w;id;note\r1921,00;a;x,y\r-7;b;\r",
+        "Export\t\n\nid\tpower_w\t\na\t+1921\t\nb\t-7\t\n",
+        " id , power_w \n \"a\" , \"1921\" \n b ,\u00a0-7,\n",
+        "id,note,power_w\na,\"two\r\nlines\",1921\nid,note,power_w\nb,5\" pipe,-7\n"
+      })
+  void readsEveryDialectAlike(String text) throws IOException {
+    assertThat(readRows(text)).containsExactly("a=1921", "b=-7");
+  }
+
+  @Test
+  void unbalancedQuotesAffectOnlyTheirOwnRows() throws IOException {
+    assertThat(readRows("id,power_w,note\na,1,\"x\nb,2,y\nc,3,z\"\n\"d,4,\ne,5,\n"))
+        .containsExactly(
+            "line 2: the row has an unbalanced or misplaced quote",
+            "b=2",
+            "c=3",
+            "line 5: the row has an unbalanced or misplaced quote",
+            "e=5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1,234|unquoted separator", "\"1,234\"|ambiguous", "1.000|ambiguous", "1.4665E+12|exponent",
+        "12.5|not an integer", "9223372036854775808|64 bits", "-|not a number", "12 W|not a number"
+      })
+  void refusesUncertainNumbers(String cell, String expectedCause) throws IOException {
+    assertThat(readRows("id,power_w,rating\na," + cell + ",\n"))
+        .singleElement()
+        .asString()
+        .startsWith("line 2")
+        .contains(expectedCause);
+  }
+
+  @Test
+  void namesTheCauseOfABadHeader() {
+    assertThatThrownBy(() -> readRows("id,watts\na,1")).hasMessageContaining("lacks power_w");
+    assertThatThrownBy(() -> readRows("a,1\nid,power_w\nb,2")).hasMessageContaining("line 1");
+    assertThatThrownBy(() -> readRows("id,power_w,ID\n")).hasMessageContaining("id twice");
+    assertThatThrownBy(() -> readRows("")).hasMessageContaining("empty");
+    assertThatThrownBy(() -> readRows("id,power_w\n".getBytes(UTF_16LE)))
+        .hasMessageContaining("UTF-8");
+  }
+}
