@@ -34,6 +34,15 @@ public final class ClusterMap {
     return sites;
   }
 
+  /** Returns every node, site by site. */
+  public List<NodeInfo> listNodes() {
+    return sites.stream().flatMap(site -> site.nodes().stream()).toList();
+  }
+
+  public @Nullable SiteMap findSite(String name) {
+    return sites.stream().filter(site -> site.name().equals(name)).findFirst().orElse(null);
+  }
+
   public SiteMap getHomeSite(int partitionId) {
     return sites.get(PartitionInfo.getSiteIndex(partitionId));
   }

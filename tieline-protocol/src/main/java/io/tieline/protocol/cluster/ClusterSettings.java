@@ -10,6 +10,8 @@ import java.util.Map;
  * @param schemas the actor types, by type index
  * @param staleAfterMs the age above which a copy is stale
  * @param silentAfterMs the owner time without a new highest sequence after which a source is silent
+ * @param replaceAfterMs the time without an answer after which a node's replicas are replaced
+ * @param inputChecksum identifies the nodes, topology and settings that {@code cluster init} got
  */
 public record ClusterSettings(
     long clusterId,
@@ -17,9 +19,44 @@ public record ClusterSettings(
     Map<String, String> applicationSettings,
     List<ActorSchema> schemas,
     long staleAfterMs,
-    long silentAfterMs) {
+    long silentAfterMs,
+    long replaceAfterMs,
+    long inputChecksum) {
   public static final long DEFAULT_STALE_AFTER_MS = 1_000;
   public static final long DEFAULT_SILENT_AFTER_MS = 6_000;
+  public static final long DEFAULT_REPLACE_AFTER_MS = 30_000;
+
+  /** Creates settings with the default replacement timeout and no input checksum. */
+  public ClusterSettings(
+      long clusterId,
+      String application,
+      Map<String, String> applicationSettings,
+      List<ActorSchema> schemas,
+      long staleAfterMs,
+      long silentAfterMs) {
+    this(
+        clusterId,
+        application,
+        applicationSettings,
+        schemas,
+        staleAfterMs,
+        silentAfterMs,
+        DEFAULT_REPLACE_AFTER_MS,
+        0);
+  }
+
+  /** Returns these settings for a particular run of {@code cluster init}. */
+  public ClusterSettings withIdentity(long newClusterId, long newInputChecksum) {
+    return new ClusterSettings(
+        newClusterId,
+        application,
+        applicationSettings,
+        schemas,
+        staleAfterMs,
+        silentAfterMs,
+        replaceAfterMs,
+        newInputChecksum);
+  }
 
   /** Returns the type index of {@code typeName}, or -1. */
   public int findTypeIndex(String typeName) {

@@ -1,11 +1,19 @@
 package io.tieline.protocol.cluster;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * A copy of one site's catalog. The higher {@code version} wins.
+ * A copy of one site's catalog. The higher {@code version} wins. The lists are sorted, so every
+ * copy of a version is equal, whichever deltas produced it.
  *
  * @param partitions the data partitions, without the catalog
+ * @param drainingNodes the nodes that must give up their replicas and get no new ones
+ * @param topologyVersion increases whenever the set of actors in a partition has changed; 0 until
+ *     {@code cluster init} has loaded the site
+ * @param topologyStable false while actors are being added, removed or moved; the site then
+ *     confirms the absence of no actor
  */
 public record SiteMap(
     String name,
@@ -13,4 +21,121 @@ public record SiteMap(
     List<NodeInfo> nodes,
     PartitionInfo catalog,
     List<PartitionInfo> partitions,
-    List<PinnedView> pinnedViews) {}
+    List<PinnedView> pinnedViews,
+    List<String> drainingNodes,
+    long topologyVersion,
+    boolean topologyStable) {
+  private static final Comparator<PinnedView> VIEW_ORDER =
+      Comparator.comparing((PinnedView view) -> view.address().type())
+          .thenComparing(view -> view.address().id());
+
+  public SiteMap {
+    nodes = nodes.stream().sorted(Comparator.comparing(NodeInfo::name)).toList();
+    partitions = partitions.stream().sorted(Comparator.comparingInt(PartitionInfo::id)).toList();
+    pinnedViews = pinnedViews.stream().sorted(VIEW_ORDER).toList();
+    drainingNodes = drainingNodes.stream().sorted().distinct().toList();
+  }
+
+  /** Creates the map of a site that is loaded and has no change in progress. */
+  public SiteMap(
+      String name,
+      long version,
+      List<NodeInfo> nodes,
+      PartitionInfo catalog,
+      List<PartitionInfo> partitions,
+      List<PinnedView> pinnedViews) {
+    this(name, version, nodes, catalog, partitions, pinnedViews, List.of(), 1, true);
+  }
+
+  public int getIndex() {
+    return PartitionInfo.getSiteIndex(catalog.id());
+  }
+
+  /** Returns whether {@code cluster init} has finished with this site. */
+  public boolean isLoaded() {
+    return topologyVersion > 0;
+  }
+
+  /** Returns the catalog and the data partitions. */
+  public List<PartitionInfo> listGroups() {
+    return Stream.concat(Stream.of(catalog), partitions.stream()).toList();
+  }
+
+  /** Returns the position of a node in {@link #nodes}, or -1. */
+  public int findNodeIndex(String nodeName) {
+    return nodes.stream().map(NodeInfo::name).toList().indexOf(nodeName);
+  }
+
+  public SiteMap withVersion(long newVersion) {
+    return new SiteMap(
+        name,
+        newVersion,
+        nodes,
+        catalog,
+        partitions,
+        pinnedViews,
+        drainingNodes,
+        topologyVersion,
+        topologyStable);
+  }
+
+  public SiteMap withNodes(List<NodeInfo> newNodes, List<String> newDrainingNodes) {
+    return new SiteMap(
+        name,
+        version,
+        newNodes,
+        catalog,
+        partitions,
+        pinnedViews,
+        newDrainingNodes,
+        topologyVersion,
+        topologyStable);
+  }
+
+  /** Returns a copy in which {@code group} is added, or replaces the group with its id. */
+  public SiteMap withGroup(PartitionInfo group) {
+    if (group.id() == catalog.id()) {
+      return new SiteMap(
+          name,
+          version,
+          nodes,
+          group,
+          partitions,
+          pinnedViews,
+          drainingNodes,
+          topologyVersion,
+          topologyStable);
+    }
+    return withPartitions(
+        Stream.concat(
+                partitions.stream().filter(other -> other.id() != group.id()), Stream.of(group))
+            .toList(),
+        pinnedViews);
+  }
+
+  public SiteMap withPartitions(List<PartitionInfo> newPartitions, List<PinnedView> newViews) {
+    return new SiteMap(
+        name,
+        version,
+        nodes,
+        catalog,
+        newPartitions,
+        newViews,
+        drainingNodes,
+        topologyVersion,
+        topologyStable);
+  }
+
+  public SiteMap withTopology(long newTopologyVersion, boolean stable) {
+    return new SiteMap(
+        name,
+        version,
+        nodes,
+        catalog,
+        partitions,
+        pinnedViews,
+        drainingNodes,
+        newTopologyVersion,
+        stable);
+  }
+}

@@ -1,0 +1,161 @@
+package io.tieline.protocol.cluster;
+
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner guesses and look-ups of clients and nodes. A subclass obtains the map.
+ *
+ * <p>Look-ups of one loop cycle share batches. Those that start before the first map wait briefly
+ * for it.
+ */
+public abstract class AbstractDirectory implements Directory {
+  private static final long FIRST_MAP_TIMEOUT_NS = 900_000_000;
+
+  private final EventLoop loop;
+  private final ControlClient control;
+  private final List<Runnable> mapListeners = new ArrayList<>();
+  private final Map<Integer, String> ownerGuesses = new HashMap<>();
+  private final List<SiteChannel> siteChannels = new ArrayList<>();
+  private final List<Consumer<List<SiteChannel>>> pendingLookups = new ArrayList<>();
+  private final Timer lookupTimer;
+  private @Nullable LocateBatch openBatch;
+  private volatile @Nullable ClusterMap map;
+
+  protected AbstractDirectory(EventLoop loop, ControlClient control) {
+    this.loop = loop;
+    this.control = control;
+    lookupTimer = loop.createTimer(this::startLookups);
+  }
+
+  /** Any thread may call this method. */
+  @Override
+  public final @Nullable ClusterMap getMap() {
+    return map;
+  }
+
+  @Override
+  public final void addMapListener(Runnable listener) {
+    mapListeners.add(listener);
+  }
+
+  @Override
+  public final void locate(int typeIndex, List<String> ids, LocationListener listener) {
+    int offset = 0;
+    while (offset < ids.size()) {
+      LocateBatch batch = openBatch;
+      if (batch == null || batch.getTypeIndex() != typeIndex || batch.getFreeCount() == 0) {
+        batch = new LocateBatch(typeIndex);
+        openBatch = batch;
+        addLookup(batch::start);
+      }
+      int count = Math.min(batch.getFreeCount(), ids.size() - offset);
+      batch.addIds(ids.subList(offset, offset + count), offset, listener);
+      offset += count;
+    }
+  }
+
+  @Override
+  public final void listIds(
+      int typeIndex, String afterId, int limit, Consumer<@Nullable List<String>> callback) {
+    addLookup(new IdListing(typeIndex, afterId, limit, callback)::start);
+  }
+
+  @Override
+  public final @Nullable NodeInfo findOwner(int partitionId) {
+    ClusterMap current = map;
+    PartitionInfo partition = current == null ? null : current.findPartition(partitionId);
+    if (current == null || partition == null) {
+      onMapOutdated();
+      return null;
+    }
+    return current.findNode(ownerGuesses.getOrDefault(partitionId, partition.replicas().get(0)));
+  }
+
+  @Override
+  public final void reportNotOwner(int partitionId, String nodeName, String ownerHint) {
+    ClusterMap current = map;
+    PartitionInfo partition = current == null ? null : current.findPartition(partitionId);
+    if (current == null || partition == null) {
+      return;
+    }
+    List<String> replicas = partition.replicas();
+    if (!ownerHint.isEmpty() && !replicas.contains(ownerHint)) {
+      onMapOutdated();
+    }
+    if (ownerGuesses.getOrDefault(partitionId, replicas.get(0)).equals(nodeName)) {
+      ownerGuesses.put(
+          partitionId,
+          current.findNode(ownerHint) != null
+              ? ownerHint
+              : replicas.get((replicas.indexOf(nodeName) + 1) % replicas.size()));
+    }
+  }
+
+  /** Returns the node through which this directory reaches a site. Requires a map. */
+  public final NodeInfo getContact(int siteIndex) {
+    return siteChannels.get(siteIndex).getContact();
+  }
+
+  /** Moves on to the site's next node, if {@code node} is its contact. */
+  public final void reportContactFailure(int siteIndex, NodeInfo node) {
+    siteChannels.get(siteIndex).reportFailure(node);
+  }
+
+  /** A peer named a partition or a replica that the map lacks. */
+  protected abstract void onMapOutdated();
+
+  /**
+   * Publishes a newer map.
+   *
+   * @param homeSite the nearest site, whose contact is replaced sooner when it is silent
+   * @param contactIndex the position of the first contact among each site's nodes
+   */
+  protected final void publishMap(ClusterMap newMap, String homeSite, int contactIndex) {
+    ClusterMap previous = map;
+    map = newMap;
+    if (previous == null) {
+      for (SiteMap site : newMap.getSites()) {
+        int siteIndex = site.getIndex();
+        siteChannels.add(
+            new SiteChannel(
+                loop,
+                control,
+                () -> Objects.requireNonNull(map).getSites().get(siteIndex).nodes(),
+                site.name().equals(homeSite),
+                contactIndex));
+      }
+      lookupTimer.scheduleBy(loop.getNowNs());
+    } else {
+      ownerGuesses
+          .entrySet()
+          .removeIf(guess ->
+              newMap.findNode(guess.getValue()) == null
+                  || !Objects.equals(
+                      previous.findPartition(guess.getKey()),
+                      newMap.findPartition(guess.getKey())));
+    }
+    List.copyOf(mapListeners).forEach(Runnable::run);
+  }
+
+  private void addLookup(Consumer<List<SiteChannel>> lookup) {
+    pendingLookups.add(lookup);
+    lookupTimer.scheduleBy(loop.getNowNs() + (map == null ? FIRST_MAP_TIMEOUT_NS : 0));
+  }
+
+  private void startLookups() {
+    List<Consumer<List<SiteChannel>>> lookups = List.copyOf(pendingLookups);
+    pendingLookups.clear();
+    openBatch = null;
+    List<SiteChannel> channels = List.copyOf(siteChannels);
+    lookups.forEach(lookup -> lookup.accept(channels));
+  }
+}

@@ -1,0 +1,143 @@
+package io.tieline.protocol.cluster;
+
+import io.tieline.protocol.cluster.Directory.LocationListener;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locates a bounded number of ids of one type, in up to two rounds.
+ *
+ * <p>In the first round each site answers from any replica, and a match is delivered at once. Ids
+ * that no site has go to a second round, in which each site must confirm their absence from state
+ * that is current. Only then is an id {@link Directory#UNKNOWN}.
+ */
+final class LocateBatch {
+  /** Batches up to this size pass a bulk look-up in the queue. */
+  private static final int MAX_URGENT_ID_COUNT = 256;
+
+  /** The ids from {@code offset} on belong to {@code listener}, starting at {@code idIndex}. */
+  private record Segment(int offset, int idIndex, LocationListener listener) {}
+
+  private final int typeIndex;
+  private final List<String> ids = new ArrayList<>();
+  private final List<Segment> segments = new ArrayList<>();
+  private final BitSet openPositions = new BitSet();
+  private List<SiteChannel> sites = List.of();
+  private int openRequestCount;
+  private boolean confirming;
+  private boolean incomplete;
+
+  LocateBatch(int typeIndex) {
+    this.typeIndex = typeIndex;
+  }
+
+  int getTypeIndex() {
+    return typeIndex;
+  }
+
+  int getFreeCount() {
+    return LookupCodec.MAX_ID_COUNT - ids.size();
+  }
+
+  void addIds(List<String> newIds, int firstIdIndex, LocationListener listener) {
+    segments.add(new Segment(ids.size(), firstIdIndex, listener));
+    openPositions.set(ids.size(), ids.size() + newIds.size());
+    ids.addAll(newIds);
+  }
+
+  /** Starts the first round, which fails at once if there is no site. */
+  void start(List<SiteChannel> siteChannels) {
+    sites = siteChannels;
+    if (sites.isEmpty()) {
+      resolveRemaining(Directory.UNREACHABLE);
+    } else {
+      startRound();
+    }
+  }
+
+  private void startRound() {
+    openRequestCount = sites.size();
+    for (SiteChannel site : sites) {
+      site.send(new SiteRequest(), ids.size() <= MAX_URGENT_ID_COUNT);
+    }
+  }
+
+  private void finishRequest(boolean complete) {
+    incomplete |= !complete;
+    if (--openRequestCount > 0 || openPositions.isEmpty()) {
+      return;
+    }
+    if (incomplete || confirming) {
+      resolveRemaining(incomplete ? Directory.UNREACHABLE : Directory.UNKNOWN);
+    } else {
+      confirming = true;
+      startRound();
+    }
+  }
+
+  private void resolveRemaining(long location) {
+    for (int position : openPositions.stream().toArray()) {
+      resolve(position, location);
+    }
+  }
+
+  private void resolve(int position, long location) {
+    if (!openPositions.get(position)) {
+      return;
+    }
+    openPositions.clear(position);
+    int low = 0;
+    int high = segments.size() - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (segments.get(middle).offset() <= position) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    Segment segment = segments.get(low);
+    segment.listener().onLocation(segment.idIndex() + position - segment.offset(), location);
+  }
+
+  /** Asks one site for the ids that are still open when its window has room. */
+  private final class SiteRequest implements SiteChannel.Request {
+    private int[] positions = {};
+
+    @Override
+    public String getMethod() {
+      return LookupCodec.LOCATE_METHOD;
+    }
+
+    @Override
+    public @Nullable WireWriter createBody() {
+      positions = openPositions.stream().toArray();
+      if (positions.length == 0) {
+        return null;
+      }
+      List<String> openIds = new ArrayList<>(positions.length);
+      for (int position : positions) {
+        openIds.add(ids.get(position));
+      }
+      return LookupCodec.writeQuery(
+          new WireWriter(16 * positions.length).writeBoolean(confirming), typeIndex, openIds);
+    }
+
+    @Override
+    public void onReply(WireReader reply) {
+      boolean confirmed = reply.readBoolean();
+      LookupCodec.readMatches(
+          reply, positions.length, (index, location) -> resolve(positions[index], location));
+      finishRequest(confirmed || !confirming);
+    }
+
+    @Override
+    public void onFailure() {
+      finishRequest(false);
+    }
+  }
+}

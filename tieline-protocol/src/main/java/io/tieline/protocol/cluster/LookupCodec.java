@@ -1,0 +1,54 @@
+package io.tieline.protocol.cluster;
+
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.List;
+
+/** The look-up requests that any node answers for its whole site. */
+public final class LookupCodec {
+  /**
+   * Request: whether to confirm absence, and a {@link #writeQuery query}. Reply: whether the
+   * absence of the other ids is confirmed, and the {@link #writeMatches matches}.
+   */
+  public static final String LOCATE_METHOD = "site.locate";
+
+  /** Request: type index, the id to start above, limit. Reply: the ids, in order. */
+  public static final String LIST_METHOD = "site.list";
+
+  /** The limit on the ids in one request or reply, which keeps a node's work near 2 ms. */
+  public static final int MAX_ID_COUNT = 4096;
+
+  private LookupCodec() {}
+
+  public static WireWriter writeQuery(WireWriter output, int typeIndex, List<String> ids) {
+    return output.writeVarLong(typeIndex).writeList(ids, WireWriter::writeString);
+  }
+
+  /** Writes the position and location of each element of {@code locations} that is not negative. */
+  public static WireWriter writeMatches(WireWriter output, long[] locations) {
+    for (int position = 0; position < locations.length; position++) {
+      if (locations[position] >= 0) {
+        output
+            .writeVarLong(position)
+            .writeVarLong(Directory.getPartitionId(locations[position]))
+            .writeVarLong(Directory.getHandle(locations[position]));
+      }
+    }
+    return output;
+  }
+
+  /** Reads the rest of {@code input} as the matches of a query with {@code idCount} ids. */
+  public static void readMatches(
+      WireReader input, int idCount, Directory.LocationListener listener) {
+    while (input.hasRemaining()) {
+      listener.onLocation(
+          input.readIndex(idCount),
+          Directory.createLocation(input.readVarInt(), input.readVarInt()));
+    }
+  }
+
+  /** Returns the first {@code limit} distinct ids in order. */
+  public static List<String> selectFirstIds(List<String> ids, int limit) {
+    return ids.stream().sorted().distinct().limit(limit).toList();
+  }
+}

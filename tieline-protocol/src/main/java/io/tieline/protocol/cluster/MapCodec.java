@@ -1,0 +1,209 @@
+package io.tieline.protocol.cluster;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventField;
+import io.tieline.api.EventSchema;
+import io.tieline.api.LinkPriority;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** The encoding of the map records; see docs/formats/catalog.md. Equal values give equal bytes. */
+public final class MapCodec {
+  private static final int PORT_BOUND = 1 << 16;
+
+  private MapCodec() {}
+
+  public static WireWriter writeMap(WireWriter output, ClusterMap map) {
+    return writeSettings(output, map.getSettings()).writeList(map.getSites(), MapCodec::writeSite);
+  }
+
+  public static ClusterMap readMap(WireReader input) {
+    ClusterSettings settings = readSettings(input);
+    List<SiteMap> sites = input.readList(MapCodec::readSite);
+    for (int index = 0; index < sites.size(); index++) {
+      if (sites.get(index).getIndex() != index) {
+        throw new MalformedDataException(
+            "site at position " + index + " has the index " + sites.get(index).getIndex());
+      }
+    }
+    return new ClusterMap(settings, sites);
+  }
+
+  public static WireWriter writeSite(WireWriter output, SiteMap site) {
+    output
+        .writeString(site.name())
+        .writeVarLong(site.version())
+        .writeList(site.nodes(), MapCodec::writeNode);
+    return writePartition(output, site.catalog())
+        .writeList(site.partitions(), MapCodec::writePartition)
+        .writeList(site.pinnedViews(), MapCodec::writePinnedView)
+        .writeList(site.drainingNodes(), WireWriter::writeString)
+        .writeVarLong(site.topologyVersion())
+        .writeBoolean(site.topologyStable());
+  }
+
+  public static SiteMap readSite(WireReader input) {
+    return new SiteMap(
+        input.readString(),
+        input.readVarLong(),
+        input.readList(MapCodec::readNode),
+        readPartition(input),
+        input.readList(MapCodec::readPartition),
+        input.readList(MapCodec::readPinnedView),
+        input.readList(WireReader::readString),
+        input.readVarLong(),
+        input.readBoolean());
+  }
+
+  public static WireWriter writeNode(WireWriter output, NodeInfo node) {
+    return output
+        .writeString(node.name())
+        .writeString(node.site())
+        .writeString(node.endpoint().host())
+        .writeVarLong(node.endpoint().port())
+        .writeString(node.httpUrl());
+  }
+
+  public static NodeInfo readNode(WireReader input) {
+    return new NodeInfo(
+        input.readString(),
+        input.readString(),
+        new Endpoint(input.readString(), input.readIndex(PORT_BOUND)),
+        input.readString());
+  }
+
+  public static WireWriter writePartition(WireWriter output, PartitionInfo partition) {
+    return output
+        .writeVarLong(partition.id())
+        .writeList(partition.replicas(), WireWriter::writeString);
+  }
+
+  public static PartitionInfo readPartition(WireReader input) {
+    PartitionInfo partition =
+        new PartitionInfo(input.readVarInt(), input.readList(WireReader::readString));
+    if (partition.replicas().isEmpty()) {
+      throw new MalformedDataException("group " + partition.id() + " has no replica");
+    }
+    return partition;
+  }
+
+  public static WireWriter writeAddress(WireWriter output, ActorAddress address) {
+    return output.writeString(address.type()).writeString(address.id());
+  }
+
+  public static ActorAddress readAddress(WireReader input) {
+    return new ActorAddress(input.readString(), input.readString());
+  }
+
+  public static WireWriter writeSettings(WireWriter output, ClusterSettings settings) {
+    output.writeLong(settings.clusterId()).writeString(settings.application());
+    return writeEntries(output, settings.applicationSettings(), WireWriter::writeString)
+        .writeList(settings.schemas(), MapCodec::writeSchema)
+        .writeVarLong(settings.staleAfterMs())
+        .writeVarLong(settings.silentAfterMs())
+        .writeVarLong(settings.replaceAfterMs())
+        .writeLong(settings.inputChecksum());
+  }
+
+  private static ClusterSettings readSettings(WireReader input) {
+    return new ClusterSettings(
+        input.readLong(),
+        input.readString(),
+        readEntries(input, WireReader::readString),
+        input.readList(MapCodec::readSchema),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readLong());
+  }
+
+  private static void writePinnedView(WireWriter output, PinnedView view) {
+    writeAddress(output, view.address()).writeVarLong(view.partitionId());
+    writeEntries(
+        output,
+        view.attributes(),
+        (writer, values) -> writer.writeList(values, WireWriter::writeString));
+  }
+
+  private static PinnedView readPinnedView(WireReader input) {
+    return new PinnedView(
+        readAddress(input),
+        input.readVarInt(),
+        readEntries(input, reader -> reader.readList(WireReader::readString)));
+  }
+
+  private static void writeSchema(WireWriter output, ActorSchema schema) {
+    EventSchema events = schema.events();
+    output
+        .writeString(schema.name())
+        .writeList(schema.fields(), WireWriter::writeString)
+        .writeVarLong(schema.priority().ordinal())
+        .writeBoolean(schema.pinned())
+        .writeBoolean(events != null);
+    if (events != null) {
+      output
+          .writeString(events.collection())
+          .writeString(events.idField())
+          .writeList(
+              events.fields(),
+              (writer, field) ->
+                  writer
+                      .writeString(field.name())
+                      .writeBoolean(field.required())
+                      .writeSignedVarLong(field.minimum())
+                      .writeSignedVarLong(field.maximum()));
+    }
+  }
+
+  private static ActorSchema readSchema(WireReader input) {
+    String name = input.readString();
+    List<String> fields = input.readList(WireReader::readString);
+    if (fields.size() > ActorSchema.MAX_FIELD_COUNT) {
+      throw new MalformedDataException("type " + name + " has " + fields.size() + " fields");
+    }
+    return new ActorSchema(
+        name,
+        fields,
+        input.readEnum(LinkPriority.values()),
+        input.readBoolean(),
+        input.readBoolean() ? readEvents(input) : null);
+  }
+
+  private static EventSchema readEvents(WireReader input) {
+    return new EventSchema(
+        input.readString(),
+        input.readString(),
+        input.readList(reader ->
+            new EventField(
+                reader.readString(),
+                reader.readBoolean(),
+                reader.readSignedVarLong(),
+                reader.readSignedVarLong())));
+  }
+
+  private static <T> WireWriter writeEntries(
+      WireWriter output, Map<String, T> entries, BiConsumer<WireWriter, T> valueWriter) {
+    return output.writeList(
+        new TreeMap<>(entries).entrySet(),
+        (writer, entry) ->
+            valueWriter.accept(writer.writeString(entry.getKey()), entry.getValue()));
+  }
+
+  private static <T> Map<String, T> readEntries(
+      WireReader input, Function<WireReader, T> valueReader) {
+    Map<String, T> entries = new TreeMap<>();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      entries.put(input.readString(), valueReader.apply(input));
+    }
+    return entries.isEmpty() ? Map.of() : Collections.unmodifiableMap(entries);
+  }
+}

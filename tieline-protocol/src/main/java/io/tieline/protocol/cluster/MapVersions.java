@@ -1,0 +1,43 @@
+package io.tieline.protocol.cluster;
+
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a holder of a map tells its peer, so that only newer parts are sent.
+ *
+ * @param clusterId 0 if the holder has no map
+ * @param siteVersions by site index
+ */
+public record MapVersions(long clusterId, List<Long> siteVersions) {
+  public static MapVersions of(@Nullable ClusterMap map) {
+    return map == null
+        ? new MapVersions(0, List.of())
+        : new MapVersions(
+            map.getSettings().clusterId(), map.getSites().stream().map(SiteMap::version).toList());
+  }
+
+  public static MapVersions read(WireReader input) {
+    return new MapVersions(input.readLong(), input.readList(WireReader::readVarLong));
+  }
+
+  public WireWriter write(WireWriter output) {
+    return output.writeLong(clusterId).writeList(siteVersions, WireWriter::writeVarLong);
+  }
+
+  /** Returns whether both holders have maps, of different clusters. */
+  public boolean conflictsWith(MapVersions other) {
+    return clusterId != 0 && other.clusterId != 0 && clusterId != other.clusterId;
+  }
+
+  /** Returns whether this holder has an older version of {@code site}, or none. */
+  public boolean lacks(SiteMap site) {
+    return getVersion(site.getIndex()) < site.version();
+  }
+
+  long getVersion(int siteIndex) {
+    return siteIndex < siteVersions.size() ? siteVersions.get(siteIndex) : 0;
+  }
+}

@@ -1,0 +1,127 @@
+package io.tieline.protocol.cluster;
+
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A client's directory. It polls one node for newer site maps, and after a failure tries the other
+ * seeds, the nodes of its own site and the remaining nodes, in that order.
+ */
+public final class RemoteDirectory extends AbstractDirectory {
+  private static final long POLL_INTERVAL_NS = 1_000_000_000;
+  private static final long RETRY_INTERVAL_NS = 200_000_000;
+  private static final long CALL_TIMEOUT_NS = 3_000_000_000L;
+
+  private final EventLoop loop;
+  private final ControlClient control;
+  private final List<Endpoint> seeds;
+  private final MapCopy copy = new MapCopy();
+  private final Timer pollTimer;
+  private final int contactIndex;
+  private List<Endpoint> candidates;
+  private String homeSite;
+  private String lastFailure = "no node has answered yet";
+  private int candidateIndex;
+  private long lastPollNs;
+  private boolean answered = true;
+  private boolean closed;
+
+  /** Creates a directory whose own site is that of the first node that answers. */
+  public RemoteDirectory(EventLoop loop, ControlClient control, List<Endpoint> seeds) {
+    this(loop, control, seeds, "");
+  }
+
+  /** Starts to poll. {@code site} is the client's own site, or empty. */
+  public RemoteDirectory(EventLoop loop, ControlClient control, List<Endpoint> seeds, String site) {
+    super(loop, control);
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("seeds must hold at least one endpoint");
+    }
+    this.loop = loop;
+    this.control = control;
+    this.seeds = List.copyOf(seeds);
+    candidates = this.seeds;
+    homeSite = site;
+    contactIndex = loop.getRandom().nextInt(1 << 20);
+    pollTimer = loop.createTimer(this::pollMap);
+    pollTimer.scheduleBy(loop.getNowNs());
+  }
+
+  /** Returns why the latest failed poll failed, for the error of a caller that gets no map. */
+  public String getLastFailure() {
+    return lastFailure;
+  }
+
+  /** Stops polling. */
+  public void close() {
+    closed = true;
+    pollTimer.cancel();
+  }
+
+  @Override
+  protected void onMapOutdated() {
+    pollTimer.scheduleBy(lastPollNs + RETRY_INTERVAL_NS);
+  }
+
+  private void pollMap() {
+    if (closed) {
+      return;
+    }
+    candidateIndex = (candidateIndex + (answered ? 0 : 1)) % candidates.size();
+    answered = false;
+    lastPollNs = loop.getNowNs();
+    pollTimer.scheduleBy(lastPollNs + (getMap() == null ? RETRY_INTERVAL_NS : POLL_INTERVAL_NS));
+    Endpoint target = candidates.get(candidateIndex);
+    control.call(
+        target,
+        MapCopy.PULL_METHOD,
+        copy.getVersions().write(new WireWriter()),
+        CALL_TIMEOUT_NS,
+        ControlCallback.of(reply -> handleReply(target, reply), this::handleFailure));
+  }
+
+  private void handleReply(Endpoint target, WireReader reply) {
+    if (MapVersions.read(reply).clusterId() == 0) {
+      handleFailure("the node at " + target + " belongs to no cluster; run 'tieline cluster init'");
+      return;
+    }
+    answered = true;
+    ClusterMap updated = copy.readUpdate(reply);
+    if (updated != null && !closed) {
+      copy.setMap(updated);
+      updateCandidates(updated, target);
+      publishMap(updated, homeSite, contactIndex);
+    }
+    candidateIndex = Math.max(0, candidates.indexOf(target));
+  }
+
+  private void handleFailure(String message) {
+    lastFailure = message;
+    onMapOutdated();
+  }
+
+  private void updateCandidates(ClusterMap map, Endpoint source) {
+    List<NodeInfo> nodes = map.listNodes();
+    if (homeSite.isEmpty()) {
+      homeSite =
+          nodes.stream()
+              .filter(node -> node.endpoint().equals(source))
+              .map(NodeInfo::site)
+              .findFirst()
+              .orElse("");
+    }
+    List<Endpoint> endpoints = new ArrayList<>(seeds);
+    nodes.stream()
+        .filter(node -> node.site().equals(homeSite))
+        .forEach(node -> endpoints.add(node.endpoint()));
+    nodes.forEach(node -> endpoints.add(node.endpoint()));
+    candidates = endpoints.stream().distinct().toList();
+  }
+}

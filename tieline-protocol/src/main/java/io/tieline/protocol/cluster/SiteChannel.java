@@ -1,0 +1,211 @@
+package io.tieline.protocol.cluster;
+
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends look-ups to one site, through one contact node at a time.
+ *
+ * <p>Each site has its own queue and window, so a site that is cut off delays no other. When the
+ * contact refuses or is silent, the next node becomes the contact and gets the open requests too;
+ * the first reply wins. Silence is measured since the site's last reply of any kind, so a long
+ * queue at a healthy node causes neither duplicates nor failures.
+ */
+final class SiteChannel {
+  /** The silence after which a request fails. */
+  private static final long FAILURE_TIMEOUT_NS = 900_000_000;
+
+  /** The silence after which a contact in another site is replaced; a dial takes 3 round trips. */
+  private static final long REMOTE_HEDGE_TIMEOUT_NS = 300_000_000;
+
+  private static final long HOME_HEDGE_TIMEOUT_NS = 150_000_000;
+
+  /** Longer than the failure timeout, so that a dial over a slow path completes for later use. */
+  private static final long CALL_TIMEOUT_NS = 2_000_000_000L;
+
+  private static final int MAX_OPEN_REQUEST_COUNT = 16;
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** A request to the site. Exactly one of the callbacks runs, unless the body is null. */
+  interface Request {
+    String getMethod();
+
+    /** Called when the window has room. Returns null if the request is no longer needed. */
+    @Nullable WireWriter createBody();
+
+    void onReply(WireReader reply);
+
+    void onFailure();
+  }
+
+  private final EventLoop loop;
+  private final ControlClient control;
+  private final Supplier<List<NodeInfo>> nodes;
+  private final boolean home;
+  private final Timer timer;
+  private final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
+  private final List<Call> openCalls = new ArrayList<>();
+  private int contactIndex;
+  private long lastReplyNs;
+
+  SiteChannel(
+      EventLoop loop,
+      ControlClient control,
+      Supplier<List<NodeInfo>> nodes,
+      boolean home,
+      int contactIndex) {
+    this.loop = loop;
+    this.control = control;
+    this.nodes = nodes;
+    this.home = home;
+    this.contactIndex = contactIndex;
+    timer = loop.createTimer(this::processCalls);
+  }
+
+  NodeInfo getContact() {
+    return nodes.get().get(Math.floorMod(contactIndex, nodes.get().size()));
+  }
+
+  /** Makes the next node the contact, if {@code node} is the present one. */
+  void reportFailure(NodeInfo node) {
+    if (getContact().name().equals(node.name())) {
+      contactIndex++;
+    }
+  }
+
+  /** Queues a request; an {@code urgent} one passes those that wait for the window. */
+  void send(Request request, boolean urgent) {
+    if (urgent) {
+      queuedCalls.addFirst(new Call(request));
+    } else {
+      queuedCalls.addLast(new Call(request));
+    }
+    timer.scheduleBy(loop.getNowNs());
+  }
+
+  private void processCalls() {
+    long nowNs = loop.getNowNs();
+    if (nowNs - lastReplyNs >= FAILURE_TIMEOUT_NS) {
+      List<Call> expired = queuedCalls.stream().filter(Call::isExpired).toList();
+      queuedCalls.removeIf(Call::isExpired);
+      expired.forEach(call -> call.request.onFailure());
+    }
+    for (Call call : List.copyOf(openCalls)) {
+      if (call.isExpired()) {
+        call.fail();
+      } else if (nowNs >= call.getHedgeTimeNs()) {
+        call.retry();
+      }
+    }
+    while (openCalls.size() < MAX_OPEN_REQUEST_COUNT && !queuedCalls.isEmpty()) {
+      queuedCalls.remove().start();
+    }
+    for (Call call : openCalls) {
+      timer.scheduleBy(Math.min(call.getHedgeTimeNs(), call.getDeadlineNs()));
+    }
+  }
+
+  private final class Call {
+    private final Request request;
+    private final long creationNs = loop.getNowNs();
+    private final List<NodeInfo> askedNodes = new ArrayList<>();
+    private WireWriter body = new WireWriter(0);
+    private long sendTimeNs;
+    private int failureCount;
+
+    Call(Request request) {
+      this.request = request;
+    }
+
+    long getDeadlineNs() {
+      return Math.max(creationNs, lastReplyNs) + FAILURE_TIMEOUT_NS;
+    }
+
+    boolean isExpired() {
+      return loop.getNowNs() >= getDeadlineNs();
+    }
+
+    long getHedgeTimeNs() {
+      return canRetry()
+          ? Math.max(sendTimeNs, lastReplyNs)
+              + (home ? HOME_HEDGE_TIMEOUT_NS : REMOTE_HEDGE_TIMEOUT_NS)
+          : Long.MAX_VALUE;
+    }
+
+    void start() {
+      WireWriter created = request.createBody();
+      if (created != null) {
+        body = created;
+        openCalls.add(this);
+        sendTo(getContact());
+      }
+    }
+
+    void retry() {
+      reportFailure(askedNodes.get(askedNodes.size() - 1));
+      int index = contactIndex;
+      List<NodeInfo> candidates = nodes.get();
+      while (askedNodes.contains(candidates.get(Math.floorMod(index, candidates.size())))) {
+        index++;
+      }
+      sendTo(candidates.get(Math.floorMod(index, candidates.size())));
+    }
+
+    void fail() {
+      openCalls.remove(this);
+      request.onFailure();
+    }
+
+    private boolean canRetry() {
+      return askedNodes.size() < Math.min(MAX_ATTEMPT_COUNT, nodes.get().size());
+    }
+
+    private void sendTo(NodeInfo node) {
+      askedNodes.add(node);
+      sendTimeNs = loop.getNowNs();
+      control.call(
+          node.endpoint(),
+          request.getMethod(),
+          body,
+          CALL_TIMEOUT_NS,
+          ControlCallback.of(reply -> handleReply(node, reply), message -> handleFailure(node)));
+    }
+
+    private void handleReply(NodeInfo node, WireReader reply) {
+      lastReplyNs = loop.getNowNs();
+      timer.scheduleBy(lastReplyNs);
+      if (openCalls.contains(this)) {
+        // If the reply is malformed, the call stays open and times out.
+        request.onReply(reply);
+        openCalls.remove(this);
+        int nodeIndex = nodes.get().indexOf(node);
+        contactIndex = askedNodes.size() > 1 && nodeIndex >= 0 ? nodeIndex : contactIndex;
+      }
+    }
+
+    private void handleFailure(NodeInfo node) {
+      if (!openCalls.contains(this)) {
+        return;
+      }
+      reportFailure(node);
+      timer.scheduleBy(loop.getNowNs());
+      failureCount++;
+      if (failureCount == askedNodes.size()) {
+        if (canRetry()) {
+          retry();
+        } else {
+          fail();
+        }
+      }
+    }
+  }
+}
