@@ -12,6 +12,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       io.tieline.cli.local.LocalCommand.class,
+      io.tieline.cli.topology.TopologyCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

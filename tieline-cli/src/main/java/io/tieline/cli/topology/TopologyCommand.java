@@ -1,0 +1,73 @@
+package io.tieline.cli.topology;
+
+import io.tieline.cli.OutputOptions;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.TopologyGenerator;
+import io.tieline.grid.topology.TopologyReader;
+import io.tieline.grid.topology.TopologySummary;
+import io.tieline.grid.topology.TopologyWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code topology} subcommands that need no cluster. */
+@Command(name = "topology", description = "Generate and check topology files.")
+public final class TopologyCommand {
+  @Command(name = "generate", description = "Write the topology file of a skewed synthetic grid.")
+  void generateFile(
+      @Mixin GridShapeOptions shape,
+      @Option(
+              names = "--output",
+              paramLabel = "FILE",
+              description = "The file to create (default: standard output).")
+          @Nullable Path file,
+      @Option(names = "--force", description = "Replace the file if it exists.") boolean force,
+      @Mixin OutputOptions output)
+      throws IOException {
+    Topology topology = TopologyGenerator.generate(shape.createShape());
+    if (file == null) {
+      // System.out hides write errors, such as a full disk.
+      TopologyWriter.write(
+          topology,
+          new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8));
+      return;
+    }
+    if (!force && Files.exists(file) && Files.size(file) > 0) {
+      throw new IOException(file + " already exists; add --force to replace it");
+    }
+    TopologyWriter.write(
+        topology,
+        Files.newBufferedWriter(
+            file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING));
+    printSummary(topology, output);
+  }
+
+  @Command(name = "check", description = "Validate a topology file and print its counts.")
+  void checkFile(
+      @Parameters(paramLabel = "FILE", description = "The topology file.") Path file,
+      @Option(
+              names = "--site",
+              paramLabel = "SITE",
+              split = ",",
+              description = "The sites that the file may name (default: any).")
+          @Nullable List<String> sites,
+      @Mixin OutputOptions output)
+      throws IOException {
+    printSummary(TopologyReader.read(file, sites == null ? List.of() : sites), output);
+  }
+
+  private static void printSummary(Topology topology, OutputOptions output) {
+    output.printResult(TopologySummary.create(topology));
+  }
+}

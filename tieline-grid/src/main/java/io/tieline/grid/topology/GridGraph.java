@@ -1,0 +1,148 @@
+package io.tieline.grid.topology;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+import static java.util.stream.Collectors.toList;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Builds the actor graph of a grid.
+ *
+ * <p>A transformer links its meters, and a substation and a region link their transformers. A
+ * {@code region_local} view links only what its site owns entirely: the substations that lie wholly
+ * in the site, and the site's transformers of every other substation.
+ */
+public final class GridGraph {
+  public static final String METER = "meter";
+  public static final String TRANSFORMER = "transformer";
+  public static final String SUBSTATION = "substation";
+  public static final String REGION = "region";
+  public static final String REGION_LOCAL = "region_local";
+
+  static final String SITE_SEPARATOR = "@";
+
+  private final List<ViewDefinition> views = new ArrayList<>();
+  private final RegionInputs regionInputs;
+
+  private GridGraph(RegionInputs regionInputs) {
+    this.regionInputs = regionInputs;
+  }
+
+  /** Builds the graph with the default settings. */
+  public static Graph build(Topology topology) {
+    return build(topology, Map.of());
+  }
+
+  public static Graph build(Topology topology, Map<String, String> settings) {
+    GridGraph graph = new GridGraph(RegionInputs.fromSettings(settings));
+    groupTransformers(topology.transformers(), Transformer::regionId).forEach(graph::addRegion);
+    return new Graph(graph.views);
+  }
+
+  public static ActorAddress createLocalRegionAddress(String regionId, String site) {
+    return new ActorAddress(REGION_LOCAL, regionId + SITE_SEPARATOR + site);
+  }
+
+  private void addRegion(String regionId, List<Transformer> transformers) {
+    List<ActorAddress> inputs = new ArrayList<>();
+    Map<String, List<ActorAddress>> localInputsBySite = new TreeMap<>();
+    groupTransformers(transformers, Transformer::substationId)
+        .forEach((substationId, members) -> {
+          ViewDefinition substation = addSubstation(regionId, substationId, members);
+          inputs.addAll(
+              regionInputs == RegionInputs.TRANSFORMERS
+                  ? substation.inputs()
+                  : List.of(substation.address()));
+          groupTransformers(members, Transformer::site)
+              .forEach((site, siteMembers) ->
+                  localInputsBySite
+                      .computeIfAbsent(site, key -> new ArrayList<>())
+                      .addAll(
+                          siteMembers.size() == members.size()
+                              ? List.of(substation.address())
+                              : siteMembers.stream().map(GridGraph::createAddress).toList()));
+        });
+    List<String> path = List.of(regionId);
+    List<String> localViews = new ArrayList<>();
+    localInputsBySite.forEach((site, localInputs) -> {
+      ActorAddress address = createLocalRegionAddress(regionId, site);
+      addAggregate(address, site, path, localInputs, Map.of());
+      localViews.add(address.toString());
+    });
+    addAggregate(
+        new ActorAddress(REGION, regionId),
+        findHomeSite(transformers),
+        path,
+        inputs,
+        Map.of("local_views", List.copyOf(localViews)));
+  }
+
+  private ViewDefinition addSubstation(
+      String regionId, String substationId, List<Transformer> transformers) {
+    List<String> path = List.of(regionId, substationId);
+    List<ActorAddress> inputs = new ArrayList<>();
+    for (Transformer transformer : transformers) {
+      ActorAddress address = createAddress(transformer);
+      inputs.add(address);
+      views.add(
+          new ViewDefinition(
+              address,
+              transformer.site(),
+              path,
+              List.of(transformer.ratingVa()),
+              METER,
+              transformer.meterIds(),
+              List.of(),
+              Map.of()));
+    }
+    return addAggregate(
+        new ActorAddress(SUBSTATION, substationId),
+        findHomeSite(transformers),
+        path,
+        inputs,
+        Map.of());
+  }
+
+  private ViewDefinition addAggregate(
+      ActorAddress address,
+      String site,
+      List<String> path,
+      List<ActorAddress> inputs,
+      Map<String, List<String>> attributes) {
+    views.add(
+        new ViewDefinition(
+            address, site, path, List.of(), "", List.of(), List.copyOf(inputs), attributes));
+    return views.getLast();
+  }
+
+  private static ActorAddress createAddress(Transformer transformer) {
+    return new ActorAddress(TRANSFORMER, transformer.id());
+  }
+
+  /** Returns the site with the most meters; of equal ones, the first in alphabetical order. */
+  private static String findHomeSite(List<Transformer> transformers) {
+    Map<String, Long> meterCounts =
+        transformers.stream()
+            .collect(
+                groupingBy(
+                    Transformer::site,
+                    TreeMap::new,
+                    summingLong(member -> member.meterIds().size())));
+    return Collections.max(meterCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  private static Map<String, List<Transformer>> groupTransformers(
+      List<Transformer> transformers, Function<Transformer, String> key) {
+    return transformers.stream().collect(groupingBy(key, LinkedHashMap::new, toList()));
+  }
+}

@@ -1,0 +1,215 @@
+package io.tieline.grid.topology;
+
+import static io.tieline.csv.CsvException.quoteText;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.csv.CsvTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads a topology file, which has one row per meter. The first invalid row ends the read. */
+public final class TopologyReader {
+  static final List<String> REQUIRED_COLUMNS =
+      List.of("meter_id", "transformer_id", "substation_id", "region_id", "site");
+  static final String RATING_COLUMN = "rating_kva";
+
+  private static final int METER = 0;
+  private static final int TRANSFORMER = 1;
+  private static final int SUBSTATION = 2;
+  private static final int REGION = 3;
+  private static final int SITE = 4;
+  private static final int RATING = 5;
+  private static final BigDecimal MAX_RATING_KVA = BigDecimal.valueOf(1_000_000_000);
+
+  /** The value of a column, and the line that first gave it. */
+  private record Assignment(String value, long lineNumber) {}
+
+  private static final class PendingTransformer {
+    final Assignment substation;
+    final Assignment site;
+    final String regionId;
+    final List<String> meterIds = new ArrayList<>();
+    String ratingText = "";
+    long ratingVa;
+    long ratingLineNumber;
+
+    PendingTransformer(Assignment substation, Assignment site, String regionId) {
+      this.substation = substation;
+      this.site = site;
+      this.regionId = regionId;
+    }
+  }
+
+  private final CsvTable table;
+  private final List<String> sites;
+  private final Map<String, Long> meterLineNumbers = new HashMap<>();
+  private final Map<String, PendingTransformer> transformers = new LinkedHashMap<>();
+  private final Map<String, Assignment> substationRegions = new HashMap<>();
+
+  private TopologyReader(CsvTable table, List<String> sites) {
+    this.table = table;
+    this.sites = sites;
+  }
+
+  /**
+   * Reads {@code file}.
+   *
+   * @param sites the cluster's sites; if empty, the file may name any site
+   * @throws IllegalArgumentException if the file is invalid, with a message that names the line
+   */
+  public static Topology read(Path file, List<String> sites) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + " is a directory; expected a topology file");
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      return new TopologyReader(
+              new CsvTable(input, REQUIRED_COLUMNS, List.of(RATING_COLUMN)), sites)
+          .readRows();
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  private Topology readRows() throws IOException {
+    while (table.readRow()) {
+      try {
+        addRow();
+      } catch (IllegalArgumentException exception) {
+        throw new IllegalArgumentException(
+            "line " + table.getLineNumber() + ": " + exception.getMessage(), exception);
+      }
+    }
+    if (transformers.isEmpty()) {
+      throw new IllegalArgumentException("the file has a header but no meters");
+    }
+    List<Transformer> result = new ArrayList<>();
+    transformers.forEach((id, pending) ->
+        result.add(
+            new Transformer(
+                id,
+                pending.substation.value(),
+                pending.regionId,
+                pending.site.value(),
+                pending.ratingVa,
+                List.copyOf(pending.meterIds))));
+    return new Topology(result);
+  }
+
+  private void addRow() {
+    long lineNumber = table.getLineNumber();
+    String meterId = readId(METER);
+    String transformerId = readId(TRANSFORMER);
+    String substationId = readId(SUBSTATION);
+    String regionId = readId(REGION);
+    String site = readId(SITE);
+    Long firstLineNumber = meterLineNumbers.putIfAbsent(meterId, lineNumber);
+    if (firstLineNumber != null) {
+      throw new IllegalArgumentException(
+          "meter " + quoteText(meterId) + " is repeated; it is also on line " + firstLineNumber);
+    }
+    Assignment region =
+        substationRegions.computeIfAbsent(substationId, id -> new Assignment(regionId, lineNumber));
+    PendingTransformer transformer = transformers.get(transformerId);
+    if (transformer == null) {
+      checkSite(site);
+      transformer =
+          new PendingTransformer(
+              new Assignment(substationId, lineNumber),
+              new Assignment(site, lineNumber),
+              region.value());
+      transformers.put(transformerId, transformer);
+    }
+    checkSameValue(
+        "transformer", transformerId, "substations", transformer.substation, substationId);
+    checkSameValue("transformer", transformerId, "sites", transformer.site, site);
+    checkSameValue("substation", substationId, "regions", region, regionId);
+    readRating(transformerId, transformer);
+    transformer.meterIds.add(meterId);
+  }
+
+  private String readId(int columnIndex) {
+    String id = table.getText(columnIndex);
+    if (!ActorAddress.isValidId(id)) {
+      throw new IllegalArgumentException(
+          REQUIRED_COLUMNS.get(columnIndex)
+              + (id.isEmpty()
+                  ? " is empty"
+                  : " "
+                      + quoteText(id)
+                      + " is longer than "
+                      + ActorAddress.MAX_ID_BYTES
+                      + " bytes"));
+    }
+    return id;
+  }
+
+  private void checkSite(String site) {
+    if (!sites.isEmpty() && !sites.contains(site)) {
+      throw new IllegalArgumentException(
+          "unknown site " + quoteText(site) + "; the cluster's sites are " + sites);
+    }
+    if (site.contains(GridGraph.SITE_SEPARATOR)) {
+      throw new IllegalArgumentException(
+          "site "
+              + quoteText(site)
+              + " contains '"
+              + GridGraph.SITE_SEPARATOR
+              + "', which separates the region from the site in a region_local id");
+    }
+  }
+
+  /**
+   * A transformer's rating may be on any of its rows, and must be the same on all that have one.
+   */
+  private void readRating(String transformerId, PendingTransformer transformer) {
+    String text = table.getText(RATING);
+    if (text.isEmpty() || text.equals(transformer.ratingText)) {
+      return;
+    }
+    BigDecimal ratingKva = table.getDecimal(RATING);
+    if (ratingKva.signum() < 0 || ratingKva.compareTo(MAX_RATING_KVA) > 0) {
+      throw new IllegalArgumentException(
+          RATING_COLUMN + " " + quoteText(text) + " is outside the range 0 to " + MAX_RATING_KVA);
+    }
+    long ratingVa = ratingKva.movePointRight(3).setScale(0, RoundingMode.UP).longValueExact();
+    if (transformer.ratingText.isEmpty()) {
+      transformer.ratingText = text;
+      transformer.ratingVa = ratingVa;
+      transformer.ratingLineNumber = table.getLineNumber();
+    } else if (ratingVa != transformer.ratingVa) {
+      checkSameValue(
+          "transformer",
+          transformerId,
+          "ratings",
+          new Assignment(transformer.ratingText, transformer.ratingLineNumber),
+          text);
+    }
+  }
+
+  private static void checkSameValue(
+      String type, String id, String property, Assignment first, String value) {
+    if (!first.value().equals(value)) {
+      throw new IllegalArgumentException(
+          type
+              + " "
+              + quoteText(id)
+              + " has two "
+              + property
+              + ": "
+              + quoteText(value)
+              + " here and "
+              + quoteText(first.value())
+              + " on line "
+              + first.lineNumber());
+    }
+  }
+}

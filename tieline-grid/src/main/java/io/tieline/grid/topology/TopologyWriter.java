@@ -1,0 +1,43 @@
+package io.tieline.grid.topology;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.io.Writer;
+import java.math.BigDecimal;
+import java.util.stream.Stream;
+
+/** Writes the topology file that {@link TopologyReader} reads. */
+public final class TopologyWriter {
+  private TopologyWriter() {}
+
+  /** Writes one row per meter, and closes {@code output}. */
+  public static void write(Topology topology, Writer output) throws IOException {
+    try (CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output)) {
+      writer.writeRecord(
+          Stream.concat(
+                  TopologyReader.REQUIRED_COLUMNS.stream(), Stream.of(TopologyReader.RATING_COLUMN))
+              .toList());
+      for (Transformer transformer : topology.transformers()) {
+        String ratingKva = formatRating(transformer.ratingVa());
+        for (String meterId : transformer.meterIds()) {
+          writer.writeRecord(
+              meterId,
+              transformer.id(),
+              transformer.substationId(),
+              transformer.regionId(),
+              transformer.site(),
+              ratingKva);
+        }
+      }
+    }
+  }
+
+  /** Three decimals would look like a thousands separator, so they get a fourth. */
+  private static String formatRating(long ratingVa) {
+    BigDecimal ratingKva = BigDecimal.valueOf(ratingVa, 3).stripTrailingZeros();
+    return ratingVa == 0
+        ? ""
+        : (ratingKva.scale() == 3 ? ratingKva.setScale(4) : ratingKva).toPlainString();
+  }
+}

@@ -1,0 +1,90 @@
+package io.tieline.grid.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TopologyReaderTest {
+  private static final String HEADER =
+      "meter_id,transformer_id,substation_id,region_id,site,rating_kva\n";
+
+  @TempDir Path directory;
+
+  private Topology readText(String text) throws IOException {
+    return TopologyReader.read(
+        Files.writeString(directory.resolve("grid.csv"), text), List.of("a", "b", "x@y"));
+  }
+
+  @Test
+  void readsSpreadsheetExportLikeCleanFile() throws IOException {
+    Topology clean = readText(HEADER + "m1,T1,S1,R1,a,37.5\nM1,T2,S1,R1,b,\nm/3,T1,S1,R1,a,37.5\n");
+    assertThat(clean.transformers())
+        .containsExactly(
+            new Transformer("T1", "S1", "R1", "a", 37_500, List.of("m1", "m/3")),
+            new Transformer("T2", "S1", "R1", "b", 0, List.of("M1")));
+    assertThat(
+            readText(
+                "\ufeffSITE;Note;Rating_kVA;Region_ID;Substation_ID;Transformer_ID;Meter_ID\r\n"
+                    + "a;\"x;y\";;R1;S1;T1;m1\r\n;;;;;;\r\nb;;;R1;S1;T2;M1\r\n\r\na;;37,50;R1;S1;T1;m/3\r\n"))
+        .isEqualTo(clean);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          m1,T2,S1,R1,a,100   | meter 'm1' is repeated; it is also on line 2
+          m2,T1,S2,R1,a,100   | transformer 'T1' has two substations: 'S2' here and 'S1' on line 2
+          m2,T1,S1,R1,b,100   | transformer 'T1' has two sites: 'b' here and 'a' on line 2
+          m2,T2,S1,R2,a,100   | substation 'S1' has two regions: 'R2' here and 'R1' on line 2
+          m2,T1,S1,R1,a,160   | transformer 'T1' has two ratings: '160' here and '100' on line 2
+          m2,T2,S1,R1,c,100   | unknown site 'c'
+          m2,T2,S1,R1,x@y,100 | site 'x@y' contains '@'
+          m2,,S1,R1,a,100     | transformer_id is empty
+          m2,T2,S1,R1,a,-1    | rating_kva '-1' is outside the range
+          m2,T2,S1,R1,a,1.000 | rating_kva '1.000' is ambiguous
+          m2,T2,S1            | the row has 3 cells
+          """)
+  void namesLineAndCause(String row, String expectedMessage) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readText(HEADER + "m1,T1,S1,R1,a,100\n\n" + row))
+        .withMessageContaining("line 4: " + expectedMessage);
+  }
+
+  @Test
+  void limitsIdsInBytes() throws IOException {
+    assertThat(readText(HEADER + "é".repeat(64) + ",T1,S1,R1,a,").countMeters()).isEqualTo(1);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readText(HEADER + "é".repeat(65) + ",T1,S1,R1,a,"))
+        .withMessageContaining("longer than 128 bytes");
+  }
+
+  @Test
+  void rejectsFileWithoutMeters() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readText(HEADER))
+        .withMessageContaining("no meters");
+  }
+
+  @Test
+  void readsWrittenTopology() throws IOException {
+    Topology topology =
+        new Topology(
+            List.of(
+                new Transformer("T,1", "S\"1", "R;1", "a", 1_234, List.of("#m1", "m 2")),
+                new Transformer("T2", "S2", "R2", "b", 100_000, List.of("m3"))));
+    Path file = directory.resolve("written.csv");
+    TopologyWriter.write(topology, Files.newBufferedWriter(file));
+    assertThat(TopologyReader.read(file, List.of())).isEqualTo(topology);
+  }
+}
