@@ -1,0 +1,155 @@
+package io.tieline.server.disk;
+
+import io.tieline.core.storage.FileOperations;
+import io.tieline.core.storage.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** File operations for one thread. The file that was last written stays open. */
+final class DirectoryOperations implements FileOperations {
+  /** The JDK copies through a direct buffer of the size of a call, and keeps it for the thread. */
+  private static final int MAX_CALL_BYTES = 1 << 20;
+
+  /** Bounds the burst of a large file's writes that a commit can queue behind in the device. */
+  private static final int MAX_UNSYNCED_BYTES = 4 << 20;
+
+  private final Path directory;
+  private @Nullable FileChannel openChannel;
+  private String openName = "";
+  private long unsyncedBytes;
+
+  DirectoryOperations(Path directory) {
+    this.directory = directory;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.map(path -> path.getFileName().toString()).sorted().toList();
+    } catch (IOException exception) {
+      throw createFailure("list", "", exception);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] readFile(String name) {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
+      byte[] content = new byte[Math.toIntExact(channel.size())];
+      for (int offset = 0; offset < content.length; ) {
+        int count =
+            channel.read(
+                ByteBuffer.wrap(
+                    content, offset, Math.min(content.length - offset, MAX_CALL_BYTES)));
+        if (count < 0) {
+          throw new IOException("the file was truncated during the read");
+        }
+        offset += count;
+      }
+      return content;
+    } catch (NoSuchFileException exception) {
+      return null;
+    } catch (IOException exception) {
+      throw createFailure("read", name, exception);
+    }
+  }
+
+  @Override
+  public void writeFile(String name, long position, byte[] data, int length) {
+    try {
+      FileChannel channel = openFile(name);
+      for (int offset = 0; offset < length; ) {
+        if (unsyncedBytes >= MAX_UNSYNCED_BYTES) {
+          syncFile(name);
+        }
+        int count =
+            channel.write(
+                ByteBuffer.wrap(data, offset, Math.min(length - offset, MAX_CALL_BYTES)),
+                position + offset);
+        offset += count;
+        unsyncedBytes += count;
+      }
+    } catch (IOException exception) {
+      throw createFailure("write", name, exception);
+    }
+  }
+
+  @Override
+  public void syncFile(String name) {
+    try {
+      openFile(name).force(false);
+      unsyncedBytes = 0;
+    } catch (IOException exception) {
+      throw createFailure("sync", name, exception);
+    }
+  }
+
+  @Override
+  public void renameFile(String oldName, String newName) {
+    try {
+      closeFile();
+      Files.move(
+          directory.resolve(oldName), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException exception) {
+      throw createFailure("rename", oldName, exception);
+    }
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    try {
+      closeFile();
+      Files.deleteIfExists(directory.resolve(name));
+    } catch (IOException exception) {
+      throw createFailure("delete", name, exception);
+    }
+  }
+
+  @Override
+  public void syncDirectory() {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      closeFile();
+      channel.force(true);
+    } catch (IOException exception) {
+      throw createFailure("sync", "", exception);
+    }
+  }
+
+  void closeFile() throws IOException {
+    if (openChannel != null) {
+      openChannel.close();
+      openChannel = null;
+    }
+  }
+
+  private FileChannel openFile(String name) throws IOException {
+    if (openChannel == null || !openName.equals(name)) {
+      closeFile();
+      openChannel =
+          FileChannel.open(
+              directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      openName = name;
+    }
+    return openChannel;
+  }
+
+  private StorageException createFailure(String operation, String name, IOException cause) {
+    return new StorageException(
+        "cannot "
+            + operation
+            + " "
+            + directory.resolve(name)
+            + ": "
+            + cause
+            + "; free space or repair the disk, then start the node again",
+        cause);
+  }
+}

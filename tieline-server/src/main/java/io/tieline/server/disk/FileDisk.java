@@ -1,0 +1,144 @@
+package io.tieline.server.disk;
+
+import io.tieline.core.storage.Disk;
+import io.tieline.core.storage.FileOperations;
+import io.tieline.core.storage.StorageException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/**
+ * A {@link Disk} with one thread per queue. A failed job is rethrown on the event loop, which stops
+ * the node. A failed fsync is never retried, because the retry can succeed without the data.
+ */
+public final class FileDisk implements Disk, AutoCloseable {
+  private static final int SEGMENT_BYTES = 16 << 20;
+
+  /** Closing any descriptor of a file releases the process's lock, so it is opened only once. */
+  private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+  private record Worker(ExecutorService thread, DirectoryOperations files) {}
+
+  private final Path directory;
+  private final Executor loop;
+  private final FileChannel lockChannel;
+  private final DirectoryOperations blockingOperations;
+  private final List<Worker> workers;
+  private volatile boolean stopped;
+
+  /**
+   * Creates {@code directory} if necessary and locks it. Callbacks run through {@code loop}.
+   *
+   * @throws IOException also if another node uses the directory
+   */
+  public FileDisk(Path directory, Executor loop) throws IOException {
+    createDurably(directory.toAbsolutePath());
+    this.directory = directory.toRealPath();
+    this.loop = loop;
+    lockChannel = lockDirectory(this.directory);
+    blockingOperations = new DirectoryOperations(this.directory);
+    workers = List.of(createWorker("tieline-log"), createWorker("tieline-snapshot"));
+  }
+
+  @Override
+  public void submit(JobQueue queue, Consumer<FileOperations> job, Runnable callback) {
+    Worker worker = workers.get(queue == JobQueue.LOG ? 0 : 1);
+    if (!stopped) {
+      worker.thread().execute(() -> runJob(worker.files(), job, callback));
+    }
+  }
+
+  @Override
+  public FileOperations getBlockingOperations() {
+    return blockingOperations;
+  }
+
+  @Override
+  public int getSegmentBytes() {
+    return SEGMENT_BYTES;
+  }
+
+  /** Waits for the running jobs, drops the queued ones and releases the lock. */
+  @Override
+  public void close() throws IOException {
+    stopped = true;
+    for (Worker worker : workers) {
+      worker.thread().close();
+      worker.files().closeFile();
+    }
+    blockingOperations.closeFile();
+    if (lockChannel.isOpen()) {
+      lockChannel.close();
+      LOCKED_DIRECTORIES.remove(directory);
+    }
+  }
+
+  private void runJob(FileOperations files, Consumer<FileOperations> job, Runnable callback) {
+    if (stopped) {
+      return;
+    }
+    try {
+      job.accept(files);
+    } catch (RuntimeException | Error failure) {
+      stopped = true;
+      loop.execute(() -> {
+        throw failure instanceof StorageException storageFailure
+            ? storageFailure
+            : new StorageException("a disk job in " + directory + " failed: " + failure, failure);
+      });
+      return;
+    }
+    if (!stopped) {
+      loop.execute(callback);
+    }
+  }
+
+  private Worker createWorker(String threadName) {
+    // Each producer of jobs bounds its own: one commit, one spare, one write per file.
+    return new Worker(
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory()),
+        new DirectoryOperations(directory));
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      if (Files.exists(directory) && !Files.isDirectory(directory)) {
+        throw new IOException("data directory path " + directory + " is not a directory");
+      }
+      createDurably(parent);
+      Files.createDirectories(directory);
+      new DirectoryOperations(parent).syncDirectory();
+    }
+  }
+
+  private static FileChannel lockDirectory(Path directory) throws IOException {
+    String message = "data directory " + directory + " is in use by another node";
+    if (!LOCKED_DIRECTORIES.add(directory)) {
+      throw new IOException(message);
+    }
+    try {
+      FileChannel channel =
+          FileChannel.open(
+              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (channel.tryLock() == null) {
+        channel.close();
+        throw new IOException(message);
+      }
+      return channel;
+    } catch (IOException | OverlappingFileLockException exception) {
+      LOCKED_DIRECTORIES.remove(directory);
+      throw exception;
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The data directory on real files. */
+package io.tieline.server.disk;

@@ -1,0 +1,147 @@
+package io.tieline.testkit.runtime;
+
+import io.tieline.core.storage.Disk;
+import io.tieline.core.storage.FileOperations;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A data directory that outlives its processes, and its faults. A crash of the process keeps the
+ * page cache; {@link #losePower} does not. A failed job crashes the attached process.
+ */
+public final class SimulatedDisk {
+  private final SimulatedWorld world;
+  private final RandomGenerator random;
+  private final int segmentBytes;
+  private SimulatedDirectory directory = new SimulatedDirectory();
+  private long minSyncNs = 200_000;
+  private long maxSyncNs = 1_500_000;
+  private long stallEndNs;
+
+  public SimulatedDisk(SimulatedWorld world) {
+    this(world, 8 << 10);
+  }
+
+  public SimulatedDisk(SimulatedWorld world, int segmentBytes) {
+    this.world = world;
+    this.segmentBytes = segmentBytes;
+    random = world.getRandom().split();
+  }
+
+  /** Returns the disk as {@code process} uses it. The previous process must have crashed. */
+  public Disk attach(SimulatedLoop process) {
+    SimulatedDirectory files = directory;
+    SimulatedJobQueue logQueue = new SimulatedJobQueue(this, files, process);
+    SimulatedJobQueue backgroundQueue = new SimulatedJobQueue(this, files, process);
+    return new Disk() {
+      @Override
+      public void submit(JobQueue queue, Consumer<FileOperations> job, Runnable callback) {
+        (queue == JobQueue.LOG ? logQueue : backgroundQueue).submit(job, callback);
+      }
+
+      @Override
+      public FileOperations getBlockingOperations() {
+        return files;
+      }
+
+      @Override
+      public int getSegmentBytes() {
+        return segmentBytes;
+      }
+    };
+  }
+
+  /** Returns direct access to the files. */
+  public FileOperations getFiles() {
+    return directory;
+  }
+
+  /** Sets the range from which the duration of each sync is drawn. */
+  public void setSyncLatency(long minNs, long maxNs) {
+    minSyncNs = minNs;
+    maxSyncNs = maxNs;
+  }
+
+  /** Delays the syncs that start within {@code durationNs} until its end. 0 ends a stall. */
+  public void stallSyncs(long durationNs) {
+    stallEndNs = world.getTimeNs() + durationNs;
+  }
+
+  /** Sets whether the next sync of a file fails, and leaves its data only in the page cache. */
+  public void setFailsNextSync(boolean fails) {
+    directory.failsNextSync = fails;
+  }
+
+  /** Sets whether writes that extend a file fail. */
+  public void setFull(boolean full) {
+    directory.full = full;
+  }
+
+  /**
+   * Keeps a random subset of the unsynced sectors and directory changes. Crash the process first.
+   */
+  public void losePower() {
+    directory.losePower(random);
+  }
+
+  /** Returns a copy of the files, as a backup of this instant would have them. */
+  public Map<String, byte[]> captureImage() {
+    Map<String, byte[]> image = new TreeMap<>();
+    directory.files.forEach((name, file) -> image.put(name, file.read()));
+    return Collections.unmodifiableMap(image);
+  }
+
+  /** Replaces the disk with one that holds {@code image}. Crash the process first. */
+  public void restoreImage(Map<String, byte[]> image) {
+    directory = new SimulatedDirectory();
+    image.forEach((name, content) -> {
+      directory.writeFile(name, 0, content, content.length);
+      directory.syncFile(name);
+    });
+    directory.syncDirectory();
+  }
+
+  /** Replaces the disk with an empty one. Crash the process first. */
+  public void erase() {
+    restoreImage(Map.of());
+  }
+
+  /** Flips one bit in a random file, more often near its start, and returns the file's name. */
+  public String flipRandomBit() {
+    String name = pickFileName();
+    if (!name.isEmpty()) {
+      SimulatedFile file = directory.getFile(name);
+      file.flipBit(
+          (int) (file.getLength() * Math.pow(random.nextDouble(), 2)), random.nextInt(Byte.SIZE));
+    }
+    return name;
+  }
+
+  /** Deletes a random file and returns its name. Crash the process first. */
+  public String deleteRandomFile() {
+    String name = pickFileName();
+    directory.deleteFile(name);
+    directory.syncDirectory();
+    return name;
+  }
+
+  public long getUsedBytes() {
+    return directory.files.values().stream().mapToLong(SimulatedFile::getLength).sum();
+  }
+
+  long drawSyncDelayNs() {
+    return Math.max(0, stallEndNs - world.getTimeNs()) + random.nextLong(minSyncNs, maxSyncNs + 1);
+  }
+
+  private String pickFileName() {
+    List<String> names =
+        directory.listFiles().stream()
+            .filter(name -> directory.getFile(name).getLength() > 0)
+            .toList();
+    return names.isEmpty() ? "" : names.get(random.nextInt(names.size()));
+  }
+}

@@ -1,0 +1,109 @@
+package io.tieline.testkit.runtime;
+
+import io.tieline.core.storage.FileOperations;
+import io.tieline.core.storage.StorageException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One disk thread. A job runs at once and its changes are recorded; they then take effect in order,
+ * each sync after its latency, so a crash can interrupt a job.
+ */
+final class SimulatedJobQueue implements FileOperations {
+  private record Job(Consumer<FileOperations> body, Runnable callback) {}
+
+  private record Step(boolean isSync, Runnable effect) {}
+
+  private final SimulatedDisk disk;
+  private final SimulatedDirectory directory;
+  private final SimulatedLoop process;
+  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+  private final ArrayDeque<Step> steps = new ArrayDeque<>();
+  private final Runnable stepRunner = this::runSteps;
+
+  SimulatedJobQueue(SimulatedDisk disk, SimulatedDirectory directory, SimulatedLoop process) {
+    this.disk = disk;
+    this.directory = directory;
+    this.process = process;
+  }
+
+  void submit(Consumer<FileOperations> body, Runnable callback) {
+    jobs.add(new Job(body, callback));
+    if (jobs.size() == 1) {
+      startJob();
+    }
+  }
+
+  private void startJob() {
+    jobs.element().body().accept(this);
+    scheduleSteps();
+  }
+
+  private void scheduleSteps() {
+    boolean isSync = !steps.isEmpty() && steps.element().isSync();
+    process.world.schedule(isSync ? disk.drawSyncDelayNs() : 0, stepRunner);
+  }
+
+  private void runSteps() {
+    if (!process.isAlive()) {
+      return;
+    }
+    try {
+      while (!steps.isEmpty()) {
+        steps.remove().effect().run();
+        if (!steps.isEmpty() && steps.element().isSync()) {
+          scheduleSteps();
+          return;
+        }
+      }
+    } catch (StorageException exception) {
+      process.logWarning("stopped: " + exception.getMessage());
+      process.crash(true);
+      return;
+    }
+    Job job = jobs.remove();
+    if (!jobs.isEmpty()) {
+      startJob();
+    }
+    process.execute(job.callback());
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return directory.listFiles();
+  }
+
+  @Override
+  public byte @Nullable [] readFile(String name) {
+    return directory.readFile(name);
+  }
+
+  @Override
+  public void writeFile(String name, long position, byte[] data, int length) {
+    byte[] copy = Arrays.copyOf(data, length);
+    steps.add(new Step(false, () -> directory.writeFile(name, position, copy, length)));
+  }
+
+  @Override
+  public void syncFile(String name) {
+    steps.add(new Step(true, () -> directory.syncFile(name)));
+  }
+
+  @Override
+  public void renameFile(String oldName, String newName) {
+    steps.add(new Step(false, () -> directory.renameFile(oldName, newName)));
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    steps.add(new Step(false, () -> directory.deleteFile(name)));
+  }
+
+  @Override
+  public void syncDirectory() {
+    steps.add(new Step(true, directory::syncDirectory));
+  }
+}
