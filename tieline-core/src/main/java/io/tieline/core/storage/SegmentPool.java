@@ -74,7 +74,8 @@ final class SegmentPool {
       if (liveSequences.contains(sequence)) {
         continue;
       }
-      if (Boolean.TRUE.equals(usedSegments.remove(sequence)) && releasedSequences.size() < MAX_RELEASED_COUNT) {
+      if (Boolean.TRUE.equals(usedSegments.remove(sequence))
+          && releasedSequences.size() < MAX_RELEASED_COUNT) {
         releasedSequences.add(sequence);
       } else {
         disk.submit(
