@@ -1,0 +1,141 @@
+package io.tieline.server.configuration;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Application;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.runtime.Endpoint;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+
+/**
+ * A node's settings; see docs/configuration.md.
+ *
+ * @param self the node as others see it
+ * @param dialAddresses the address to dial in place of an advertised address
+ */
+public record ServerConfiguration(
+    NodeInfo self,
+    Path dataDirectory,
+    Endpoint listenAddress,
+    Endpoint httpAddress,
+    Application application,
+    Map<Endpoint, Endpoint> dialAddresses) {
+  private static final Endpoint DEFAULT_LISTEN_ADDRESS = new Endpoint("127.0.0.1", 7400);
+  private static final Endpoint DEFAULT_HTTP_ADDRESS = new Endpoint("127.0.0.1", 7480);
+
+  /**
+   * Reads and checks a configuration file.
+   *
+   * @param insecure whether the node may listen without TLS on an address other than loopback
+   * @throws IllegalArgumentException with a message that names the file, the key and the cause
+   */
+  public static ServerConfiguration read(Path file, boolean insecure) throws IOException {
+    YamlSection root = YamlSection.read(file);
+    root.checkKeys(
+        "name",
+        "site",
+        "data_directory",
+        "listen_address",
+        "advertised_address",
+        "http_address",
+        "application",
+        "dial_addresses");
+    String name = root.getValue("name", ServerConfiguration::parseName);
+    String site = root.getValue("site", ServerConfiguration::parseName);
+    Path dataDirectory = root.getPath("data_directory");
+    Endpoint listenAddress =
+        root.getValue(
+            "listen_address", text -> parseListenAddress(text, insecure), DEFAULT_LISTEN_ADDRESS);
+    Endpoint httpAddress =
+        root.getValue(
+            "http_address", text -> parseListenAddress(text, insecure), DEFAULT_HTTP_ADDRESS);
+    if (listenAddress.equals(httpAddress)) {
+      throw root.createError("http_address", httpAddress + " is also the listen_address");
+    }
+    Endpoint advertisedAddress =
+        root.getValue("advertised_address", ServerConfiguration::parseAddress, listenAddress);
+    if (isWildcard(advertisedAddress)) {
+      throw root.createError(
+          "advertised_address",
+          "other nodes cannot dial "
+              + advertisedAddress
+              + "; give this machine's host name or address");
+    }
+    String httpHost = (isWildcard(httpAddress) ? advertisedAddress : httpAddress).host();
+    NodeInfo self =
+        new NodeInfo(
+            name, site, advertisedAddress, "http://" + httpHost + ":" + httpAddress.port());
+    return new ServerConfiguration(
+        self,
+        dataDirectory,
+        listenAddress,
+        httpAddress,
+        readApplication(root),
+        readDialAddresses(root.getSection("dial_addresses")));
+  }
+
+  private static String parseName(String text) {
+    if (!ActorAddress.isValidId(text) || text.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(
+          "expected 1 to " + ActorAddress.MAX_ID_BYTES + " bytes without control characters");
+    }
+    return text;
+  }
+
+  private static Endpoint parseAddress(String text) {
+    Endpoint address = Endpoint.parse(text);
+    if (address.port() == 0) {
+      throw new IllegalArgumentException("the port must be from 1 to 65535, got '" + text + "'");
+    }
+    if (!address.host().matches("[\\w.-]+|\\[[\\w:.%]+]")) {
+      throw new IllegalArgumentException(
+          "expected host:port or [IPv6 address]:port, got '" + text + "'");
+    }
+    return address;
+  }
+
+  private static Endpoint parseListenAddress(String text, boolean anyAddressAllowed) {
+    Endpoint address = parseAddress(text);
+    try {
+      if (!InetAddress.getByName(address.host()).isLoopbackAddress() && !anyAddressAllowed) {
+        throw new IllegalArgumentException(
+            address
+                + " is not a loopback address, and without TLS anyone who reaches it can read and write; pass --insecure to accept that");
+      }
+    } catch (UnknownHostException exception) {
+      throw new IllegalArgumentException("unknown host '" + address.host() + "'", exception);
+    }
+    return address;
+  }
+
+  private static boolean isWildcard(Endpoint address) {
+    return address.host().matches("0(\\.0){3}|\\[[0:]+]");
+  }
+
+  private static Application readApplication(YamlSection root) {
+    if (!root.hasValue("application")) {
+      List<ServiceLoader.Provider<Application>> providers =
+          ServiceLoader.load(Application.class).stream().toList();
+      if (providers.size() == 1) {
+        return providers.getFirst().get();
+      }
+    }
+    return root.getValue("application", Application::find);
+  }
+
+  private static Map<Endpoint, Endpoint> readDialAddresses(YamlSection section) {
+    Map<Endpoint, Endpoint> addresses = new HashMap<>();
+    for (String key : section.listKeys()) {
+      addresses.put(
+          section.getValue(key, text -> parseAddress(key)),
+          section.getValue(key, ServerConfiguration::parseAddress));
+    }
+    return Map.copyOf(addresses);
+  }
+}

@@ -1,0 +1,2 @@
+/** A node's YAML configuration file. */
+package io.tieline.server.configuration;

@@ -1,0 +1,134 @@
+package io.tieline.server.event;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventField;
+import io.tieline.api.EventSchema;
+import io.tieline.csv.CsvException;
+import io.tieline.protocol.ingest.EventValidator;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over the events of one input. An invalid event has an error and never affects the
+ * others. An event's values are its generation, sequence and timestamp, then the schema's fields;
+ * an absent one is {@link ActorSchema#NULL}.
+ */
+public abstract class EventReader {
+  public static final int GENERATION = 0;
+  public static final int SEQUENCE = 1;
+  public static final int TIMESTAMP = 2;
+  public static final int FIRST_FIELD = 3;
+
+  final EventSchema schema;
+  final List<String> valueNames;
+  String id = "";
+  long lineNumber;
+
+  private final EventValidator validator;
+  private final long[] values;
+  private @Nullable String error;
+
+  EventReader(EventSchema schema) {
+    this.schema = schema;
+    validator = new EventValidator(schema);
+    valueNames = listValueNames(schema);
+    values = new long[valueNames.size()];
+  }
+
+  /** Returns the names of an event's values, in order. */
+  public static List<String> listValueNames(EventSchema schema) {
+    return Stream.concat(
+            Stream.of("generation", "sequence", "timestamp_ms"),
+            schema.fields().stream().map(EventField::name))
+        .toList();
+  }
+
+  /**
+   * Moves to the next event, valid or not, and returns false at the end.
+   *
+   * @throws MalformedInputException if the rest of the input cannot be read
+   */
+  public final boolean readEvent() throws IOException {
+    id = "";
+    error = null;
+    Arrays.fill(values, ActorSchema.NULL);
+    if (!parseEvent()) {
+      return false;
+    }
+    if (error == null) {
+      error = findIdViolation();
+    }
+    if (error == null) {
+      error =
+          validator.findViolation(
+              values[GENERATION], values[SEQUENCE], values[TIMESTAMP], values, FIRST_FIELD);
+    }
+    return true;
+  }
+
+  /**
+   * Sets the id, the line number and the values, or rejects the event. Returns false at the end.
+   */
+  abstract boolean parseEvent() throws IOException;
+
+  final void setValue(int valueIndex, long value) {
+    if (value == ActorSchema.NULL) {
+      rejectEvent(valueNames.get(valueIndex) + " " + value + " is out of range");
+    }
+    values[valueIndex] = value;
+  }
+
+  /** Marks the event as invalid. The first cause is kept. */
+  final void rejectEvent(String cause) {
+    if (error == null) {
+      error = cause;
+    }
+  }
+
+  private @Nullable String findIdViolation() {
+    if (id.isEmpty()) {
+      return schema.idField() + " is required";
+    }
+    if (!ActorAddress.isValidId(id)) {
+      return schema.idField()
+          + " "
+          + CsvException.quoteText(id)
+          + " is longer than "
+          + ActorAddress.MAX_ID_BYTES
+          + " bytes";
+    }
+    for (int index = 0; index < id.length(); ) {
+      int codePoint = id.codePointAt(index);
+      // Encoding replaces an unpaired surrogate by '?', which could name another source.
+      if (codePoint == 0xFFFD
+          || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
+        return schema.idField() + " is not valid UTF-8";
+      }
+      index += Character.charCount(codePoint);
+    }
+    return null;
+  }
+
+  /** Returns why the event is invalid, or null. */
+  public final @Nullable String getError() {
+    return error;
+  }
+
+  public final String getId() {
+    return id;
+  }
+
+  /** Returns the values, in an array that the next event overwrites. */
+  public final long[] getValues() {
+    return values;
+  }
+
+  /** Returns the line, counted from 1, on which the event starts. */
+  public final long getLineNumber() {
+    return lineNumber;
+  }
+}

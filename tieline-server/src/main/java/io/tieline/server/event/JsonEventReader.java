@@ -1,0 +1,90 @@
+package io.tieline.server.event;
+
+import io.tieline.api.EventSchema;
+import io.tieline.csv.CsvException;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads an event from a JSON object. Unknown keys are ignored, and null means absent. */
+abstract class JsonEventReader extends EventReader {
+  static final JsonFactory FACTORY = new JsonFactory();
+
+  /** The index of each value; the id's is the value count. */
+  private final Map<String, Integer> keyIndexes = new HashMap<>();
+
+  JsonEventReader(EventSchema schema) {
+    super(schema);
+    valueNames.forEach(name -> keyIndexes.put(name, keyIndexes.size()));
+    keyIndexes.put(schema.idField(), valueNames.size());
+  }
+
+  /** Consumes the JSON value that starts at the parser's current token. */
+  final void parseObject(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      rejectEvent("expected a JSON object, got " + CsvException.quoteText(parser.getString()));
+      parser.skipChildren();
+      return;
+    }
+    long seenKeys = 0;
+    for (String key; (key = parser.nextName()) != null; parser.skipChildren()) {
+      JsonToken token = parser.nextToken();
+      Integer index = keyIndexes.get(key);
+      if (index == null && (index = keyIndexes.get(key.toLowerCase(Locale.ROOT))) == null) {
+        continue;
+      }
+      if ((seenKeys & 1L << index) != 0) {
+        rejectEvent("the key " + key + " appears twice");
+      }
+      seenKeys |= 1L << index;
+      if (token == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      if (index < valueNames.size()) {
+        parseValue(parser, index);
+      } else if (token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT) {
+        id = parser.getString();
+      } else {
+        rejectEvent(key + " must be a string, got " + CsvException.quoteText(parser.getString()));
+      }
+    }
+  }
+
+  private void parseValue(JsonParser parser, int index) {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_NUMBER_INT
+        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+      setValue(index, parser.getLongValue());
+      return;
+    }
+    String text = parser.getString();
+    if (!token.isNumeric()) {
+      rejectEvent(
+          valueNames.get(index)
+              + " must be a number, got "
+              + (token == JsonToken.VALUE_STRING ? "the string " : "")
+              + CsvException.quoteText(text));
+      return;
+    }
+    try {
+      setValue(index, new BigDecimal(text).longValueExact());
+    } catch (ArithmeticException | NumberFormatException exception) {
+      rejectEvent(
+          valueNames.get(index) + " " + CsvException.quoteText(text) + " is not a 64-bit integer");
+    }
+  }
+
+  /** Returns the parser's message without its references to the parser's own settings. */
+  static String describeSyntaxError(JacksonException exception) {
+    return "invalid JSON: "
+        + exception
+            .getOriginalMessage()
+            .replaceFirst(
+                "(?s)( \\(start marker| \\(for \\w+ starting|: enable `| \\(not recognized).*", "");
+  }
+}

@@ -1,0 +1,51 @@
+package io.tieline.server.event;
+
+import io.tieline.api.EventSchema;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+
+/**
+ * Reads one object from each line that is not blank. Each line has its own parser, so a syntax
+ * error ends only that line.
+ */
+final class JsonLinesReader extends JsonEventReader {
+  private final BufferedReader reader;
+
+  JsonLinesReader(InputStream input, EventSchema schema) {
+    super(schema);
+    reader = new BufferedReader(new InputStreamReader(input, StandardCharsets.UTF_8));
+  }
+
+  @Override
+  boolean parseEvent() throws IOException {
+    for (String line; (line = reader.readLine()) != null; ) {
+      if (++lineNumber == 1 && line.startsWith("\ufffd") && line.indexOf('\0') >= 0) {
+        throw new MalformedInputException("line 1: the input is not UTF-8 text");
+      }
+      String text = line.startsWith("\ufeff") ? line.substring(1) : line;
+      if (!text.isBlank()) {
+        parseLine(text);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void parseLine(String line) {
+    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), line)) {
+      parser.nextToken();
+      parseObject(parser);
+      if (parser.nextToken() != null) {
+        rejectEvent("the line has more than one JSON value");
+      }
+    } catch (JacksonException exception) {
+      rejectEvent(describeSyntaxError(exception));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.tieline.server.http;
+
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayDeque;
+import java.util.Enumeration;
+import java.util.function.Function;
+
+/**
+ * Receives request bodies within one memory budget. Bytes count from their arrival until the
+ * response ends, so a slow sender holds only what it has sent. Small bodies have a reserve that
+ * large ones cannot use.
+ */
+final class BodyReader {
+  static final int MAX_BODY_BYTES = 16 << 20;
+  private static final int SMALL_BODY_BYTES = 2 << 20;
+  private static final long LARGE_BUDGET_BYTES = 34 << 20;
+  private static final long TOTAL_BUDGET_BYTES = 48 << 20;
+  private static final int CHUNK_OVERHEAD_BYTES = 64;
+  private static final long TIMEOUT_MS = 120_000;
+
+  private long heldBytes;
+
+  /** A complete body. Reading it releases its chunks. */
+  static final class Body implements Enumeration<InputStream> {
+    private final ArrayDeque<InputStream> chunks = new ArrayDeque<>();
+    private int length;
+    private long heldBytes;
+
+    int getLength() {
+      return length;
+    }
+
+    InputStream openStream() {
+      return new SequenceInputStream(this);
+    }
+
+    @Override
+    public boolean hasMoreElements() {
+      return !chunks.isEmpty();
+    }
+
+    @Override
+    public InputStream nextElement() {
+      return chunks.remove();
+    }
+  }
+
+  /**
+   * Reads the body and passes it to {@code handler}. The memory counts until the handler's future
+   * completes.
+   */
+  Future<?> readBody(RoutingContext routing, Function<Body, Future<?>> handler) {
+    HttpServerRequest request = routing.request();
+    String declaredLength = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+    if (declaredLength != null && Long.parseLong(declaredLength) > MAX_BODY_BYTES) {
+      throw createTooLarge();
+    }
+    Body body = new Body();
+    Promise<Body> complete = Promise.promise();
+    Vertx vertx = routing.vertx();
+    long timerId =
+        vertx.setTimer(
+            TIMEOUT_MS,
+            ignored ->
+                complete.tryFail(
+                    new HttpProblem(
+                        408, "timeout", "the body did not arrive within " + TIMEOUT_MS + " ms")));
+    request.handler(chunk -> appendChunk(body, chunk, complete));
+    request.endHandler(ignored -> complete.tryComplete(body));
+    request.exceptionHandler(cause ->
+        complete.tryFail(
+            new HttpProblem(400, "invalid_body", "the body is incomplete: " + cause.getMessage())));
+    if ("100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT))) {
+      request.response().writeContinue();
+    }
+    return complete
+        .future()
+        .andThen(ignored -> vertx.cancelTimer(timerId))
+        .compose(received -> handler.apply(received).mapEmpty())
+        .andThen(ignored -> {
+          heldBytes -= body.heldBytes;
+          if (complete.future().failed()) {
+            body.chunks.clear();
+          }
+        });
+  }
+
+  private void appendChunk(Body body, Buffer chunk, Promise<Body> complete) {
+    if (complete.future().isComplete()) {
+      return;
+    }
+    int cost = chunk.length() + CHUNK_OVERHEAD_BYTES;
+    body.length += chunk.length();
+    if (body.length > MAX_BODY_BYTES) {
+      complete.fail(createTooLarge());
+    } else if (heldBytes + cost
+        > (body.length > SMALL_BODY_BYTES ? LARGE_BUDGET_BYTES : TOTAL_BUDGET_BYTES)) {
+      complete.fail(
+          new HttpProblem(
+              503,
+              "overloaded",
+              "the node holds too many request bodies; nothing of this one was saved"));
+    } else {
+      heldBytes += cost;
+      body.heldBytes += cost;
+      body.chunks.add(new ByteArrayInputStream(chunk.getBytes()));
+    }
+  }
+
+  private static HttpProblem createTooLarge() {
+    return new HttpProblem(
+        413,
+        "body_too_large",
+        "the body has more than "
+            + MAX_BODY_BYTES
+            + " bytes (16 MiB); split it, or use 'tieline ingest'");
+  }
+}
