@@ -1,0 +1,16 @@
+package io.tieline.api;
+
+/**
+ * An actor type that folds events into its row. The engine validates events, removes duplicates and
+ * detects silence, so each saved event causes exactly one call on each replica.
+ */
+public non-sealed interface SourceType extends ActorType {
+  /** Sets the row of a source without events. Every field starts as 0. */
+  default void initializeRow(MutableRow row) {}
+
+  /** Applies an event whose generation and sequence are above those of every earlier event. */
+  void applyEvent(Event event, MutableRow row);
+
+  /** Applies an event that is older than one already applied. It must replace no newer value. */
+  void applyLateEvent(Event event, MutableRow row);
+}

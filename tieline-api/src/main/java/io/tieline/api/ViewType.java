@@ -1,0 +1,34 @@
+package io.tieline.api;
+
+import java.util.List;
+
+/**
+ * An actor type that computes its row from the actors that it links.
+ *
+ * <p>A type states only what one input contributes. When an input changes, the engine retracts the
+ * contribution of its old row and adds that of its new row, so an update costs the same for any
+ * number of inputs.
+ */
+public non-sealed interface ViewType extends ActorType {
+  /** Returns the aggregation of each field of the schema, in the same order. */
+  List<Aggregation> getAggregations();
+
+  /**
+   * Adds the contribution of {@code input}. The engine may call this any number of times for one
+   * row, so the contribution must depend on {@code input} alone.
+   */
+  void addInput(Input input, Accumulator accumulator);
+
+  /**
+   * Sets the {@link Aggregation#DERIVED} fields, which still hold their previous values. Runs after
+   * each change of a linked source, and after each log entry that changes a linked view.
+   *
+   * @param parameters {@link ViewDefinition#parameters}; {@link ActorSchema#NULL} beyond the last
+   */
+  default void deriveFields(MutableRow row, Row parameters) {}
+
+  /** Returns whether a copy of {@code row} that is not stale has the status {@code degraded}. */
+  default boolean isDegraded(Row row) {
+    return false;
+  }
+}

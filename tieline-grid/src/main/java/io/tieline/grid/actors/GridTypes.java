@@ -1,0 +1,61 @@
+package io.tieline.grid.actors;
+
+import io.tieline.api.ActorType;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+
+/** The grid's actor types and their names. */
+public final class GridTypes {
+  public static final String METER = "meter";
+
+  /** Its parameters are [rating in volt-amperes, or 0 for none]. */
+  public static final String TRANSFORMER = "transformer";
+
+  public static final String SUBSTATION = "substation";
+  public static final String REGION_LOCAL = "region_local";
+  public static final String REGION = "region";
+
+  /** The setting for the share of silent meters above which a view is degraded. */
+  public static final String DEGRADED_PERCENT = "degraded_percent";
+
+  private static final String DEFAULT_DEGRADED_PERCENT = "10";
+
+  private GridTypes() {}
+
+  /**
+   * Returns the types in the order of their type indexes.
+   *
+   * @throws IllegalArgumentException if a setting is unknown or invalid
+   */
+  public static List<ActorType> create(Map<String, String> settings) {
+    for (String name : settings.keySet()) {
+      if (!name.equals(DEGRADED_PERCENT)) {
+        throw new IllegalArgumentException(
+            "unknown setting '" + name + "'; the grid has only " + DEGRADED_PERCENT);
+      }
+    }
+    double degradedPercent =
+        parsePercent(settings.getOrDefault(DEGRADED_PERCENT, DEFAULT_DEGRADED_PERCENT));
+    return List.of(
+        new MeterType(),
+        new TransformerType(degradedPercent),
+        new AreaType(SUBSTATION, degradedPercent),
+        new AreaType(REGION_LOCAL, degradedPercent),
+        new AreaType(REGION, degradedPercent));
+  }
+
+  private static double parsePercent(String text) {
+    String message = DEGRADED_PERCENT + " must be a number from 0 to 100, got '" + text + "'";
+    double percent;
+    try {
+      percent = new BigDecimal(text).doubleValue();
+    } catch (NumberFormatException exception) {
+      throw new IllegalArgumentException(message, exception);
+    }
+    if (percent < 0 || percent > 100) {
+      throw new IllegalArgumentException(message);
+    }
+    return percent;
+  }
+}

@@ -1,0 +1,77 @@
+package io.tieline.grid.actors;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.Aggregation;
+import io.tieline.api.LinkPriority;
+import io.tieline.api.Row;
+import io.tieline.api.ViewType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** The row that all of the grid's views share. The fields that each reading changes come first. */
+abstract class GridViewType implements ViewType {
+  static final int METER_COUNT = 0;
+  static final int READING_COUNT = 1;
+  static final int POWER_W = 2;
+  static final int ENERGY_WH = 3;
+  static final int MIN_VOLTAGE_MV = 4;
+  static final int MAX_VOLTAGE_MV = 5;
+  static final int OVERLOADED_TRANSFORMER_COUNT = 6;
+  static final int OVERLOAD_COUNT = 7;
+  static final int SILENT_METER_COUNT = 8;
+  static final int SILENT_POWER_W = 9;
+  static final int UNREACHABLE_METER_COUNT = 10;
+  static final int DEENERGIZED_METER_COUNT = 11;
+  static final int STALE_INPUT_COUNT = 12;
+  static final int STALE_POWER_W = 13;
+
+  private static final List<String> FIELDS =
+      List.of(
+          "meter_count",
+          "reading_count",
+          "power_w",
+          "energy_wh",
+          "min_voltage_mv",
+          "max_voltage_mv",
+          "overloaded_transformer_count",
+          "overload_count",
+          "silent_meter_count",
+          "silent_power_w",
+          "unreachable_meter_count",
+          "deenergized_meter_count",
+          "stale_input_count",
+          "stale_power_w");
+
+  private final ActorSchema schema;
+  private final List<Aggregation> aggregations;
+  private final double degradedPercent;
+
+  GridViewType(
+      String name, LinkPriority priority, Aggregation overloadAggregation, double degradedPercent) {
+    schema = new ActorSchema(name, FIELDS, priority, priority == LinkPriority.HIGH, null);
+    List<Aggregation> byField =
+        new ArrayList<>(Collections.nCopies(FIELDS.size(), Aggregation.SUM));
+    byField.set(MIN_VOLTAGE_MV, Aggregation.MINIMUM);
+    byField.set(MAX_VOLTAGE_MV, Aggregation.MAXIMUM);
+    byField.set(OVERLOADED_TRANSFORMER_COUNT, overloadAggregation);
+    byField.set(OVERLOAD_COUNT, overloadAggregation);
+    aggregations = List.copyOf(byField);
+    this.degradedPercent = degradedPercent;
+  }
+
+  @Override
+  public final ActorSchema getSchema() {
+    return schema;
+  }
+
+  @Override
+  public final List<Aggregation> getAggregations() {
+    return aggregations;
+  }
+
+  @Override
+  public final boolean isDegraded(Row row) {
+    return 100.0 * row.get(SILENT_METER_COUNT) > degradedPercent * row.get(METER_COUNT);
+  }
+}

@@ -1,0 +1,88 @@
+package io.tieline.grid.actors;
+
+import static io.tieline.api.ActorSchema.NULL;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.Event;
+import io.tieline.api.EventField;
+import io.tieline.api.EventSchema;
+import io.tieline.api.LinkPriority;
+import io.tieline.api.MutableRow;
+import io.tieline.api.SourceType;
+import java.util.List;
+
+/** A meter: its highest-sequence reading, and the number of its distinct readings. */
+final class MeterType implements SourceType {
+  static final int SEQUENCE = 0;
+  static final int TIMESTAMP_MS = 1;
+  static final int POWER_W = 2;
+  static final int VOLTAGE_MV = 3;
+  static final int ENERGY_WH = 4;
+  static final int READING_COUNT = 5;
+
+  /** The voltage that a meter reports when it loses supply. */
+  static final long LAST_GASP_VOLTAGE_MV = 0;
+
+  private static final int EVENT_POWER_W = 0;
+  private static final int EVENT_VOLTAGE_MV = 1;
+  private static final int EVENT_ENERGY_WH = 2;
+
+  private static final long MAX_POWER_W = 10_000_000_000L;
+  private static final long MAX_VOLTAGE_MV = 2_000_000_000L;
+
+  /** The sum over 46 million meters fits in 64 bits. */
+  private static final long MAX_ENERGY_WH = 200_000_000_000L;
+
+  static final ActorSchema SCHEMA =
+      new ActorSchema(
+          GridTypes.METER,
+          List.of(
+              "sequence", "timestamp_ms", "power_w", "voltage_mv", "energy_wh", "reading_count"),
+          LinkPriority.LOW,
+          false,
+          new EventSchema(
+              "readings",
+              "meter_id",
+              List.of(
+                  new EventField("power_w", true, -MAX_POWER_W, MAX_POWER_W),
+                  new EventField("voltage_mv", false, 0, MAX_VOLTAGE_MV),
+                  new EventField("energy_wh", false, 0, MAX_ENERGY_WH))));
+
+  @Override
+  public ActorSchema getSchema() {
+    return SCHEMA;
+  }
+
+  @Override
+  public void initializeRow(MutableRow row) {
+    for (int field = SEQUENCE; field < READING_COUNT; field++) {
+      row.set(field, NULL);
+    }
+  }
+
+  @Override
+  public void applyEvent(Event event, MutableRow row) {
+    row.set(SEQUENCE, event.getSequence());
+    row.set(TIMESTAMP_MS, event.getTimestampMs());
+    row.set(POWER_W, event.get(EVENT_POWER_W));
+    long voltageMv = event.get(EVENT_VOLTAGE_MV);
+    // A reading after a last gasp shows that the supply is back, even if it has no voltage.
+    if (voltageMv != NULL || row.get(VOLTAGE_MV) == LAST_GASP_VOLTAGE_MV) {
+      row.set(VOLTAGE_MV, voltageMv);
+    }
+    long energyWh = event.get(EVENT_ENERGY_WH);
+    if (energyWh != NULL) {
+      row.set(ENERGY_WH, energyWh);
+    }
+    countReading(row);
+  }
+
+  @Override
+  public void applyLateEvent(Event event, MutableRow row) {
+    countReading(row);
+  }
+
+  private static void countReading(MutableRow row) {
+    row.set(READING_COUNT, row.get(READING_COUNT) + 1);
+  }
+}

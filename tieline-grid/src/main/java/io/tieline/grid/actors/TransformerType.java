@@ -1,0 +1,53 @@
+package io.tieline.grid.actors;
+
+import io.tieline.api.Accumulator;
+import io.tieline.api.Aggregation;
+import io.tieline.api.Input;
+import io.tieline.api.LinkPriority;
+import io.tieline.api.MutableRow;
+import io.tieline.api.Row;
+
+/** Aggregates meters, and compares their power, imported or exported, with the rating. */
+final class TransformerType extends GridViewType {
+  /** The index of the parameter that holds the rating in volt-amperes; 0 means no rating. */
+  private static final int RATING_VA = 0;
+
+  TransformerType(double degradedPercent) {
+    super(GridTypes.TRANSFORMER, LinkPriority.NORMAL, Aggregation.DERIVED, degradedPercent);
+  }
+
+  @Override
+  public void addInput(Input meter, Accumulator accumulator) {
+    long powerW = meter.get(MeterType.POWER_W);
+    long voltageMv = meter.get(MeterType.VOLTAGE_MV);
+    accumulator.add(METER_COUNT, 1);
+    accumulator.add(READING_COUNT, meter.get(MeterType.READING_COUNT));
+    accumulator.add(POWER_W, powerW);
+    accumulator.add(ENERGY_WH, meter.get(MeterType.ENERGY_WH));
+    if (voltageMv == MeterType.LAST_GASP_VOLTAGE_MV) {
+      accumulator.add(DEENERGIZED_METER_COUNT, 1);
+    } else if (!meter.isSilent()) {
+      accumulator.add(MIN_VOLTAGE_MV, voltageMv);
+      accumulator.add(MAX_VOLTAGE_MV, voltageMv);
+    }
+    if (meter.isSilent()) {
+      accumulator.add(SILENT_METER_COUNT, 1);
+      accumulator.add(SILENT_POWER_W, powerW);
+      accumulator.add(UNREACHABLE_METER_COUNT, meter.isUnreachable() ? 1 : 0);
+    }
+    if (meter.isStale()) {
+      accumulator.add(STALE_INPUT_COUNT, 1);
+      accumulator.add(STALE_POWER_W, powerW);
+    }
+  }
+
+  @Override
+  public void deriveFields(MutableRow row, Row parameters) {
+    long ratingVa = parameters.get(RATING_VA);
+    long overloaded = ratingVa > 0 && Math.abs(row.get(POWER_W)) > ratingVa ? 1 : 0;
+    if (overloaded != row.get(OVERLOADED_TRANSFORMER_COUNT)) {
+      row.set(OVERLOADED_TRANSFORMER_COUNT, overloaded);
+      row.set(OVERLOAD_COUNT, row.get(OVERLOAD_COUNT) + overloaded);
+    }
+  }
+}

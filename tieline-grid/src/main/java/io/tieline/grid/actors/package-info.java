@@ -1,0 +1,2 @@
+/** The grid's actor types: meters, and the views that aggregate them. */
+package io.tieline.grid.actors;
