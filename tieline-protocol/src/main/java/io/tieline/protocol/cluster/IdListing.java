@@ -43,11 +43,12 @@ final class IdListing implements SiteChannel.Request {
   }
 
   @Override
-  public void onReply(WireReader reply) {
+  public boolean onReply(WireReader reply) {
     ids.addAll(reply.readList(WireReader::readString));
     if (--openSiteCount == 0) {
       callback.accept(LookupCodec.selectFirstIds(ids, limit));
     }
+    return true;
   }
 
   @Override

@@ -128,11 +128,12 @@ final class LocateBatch {
     }
 
     @Override
-    public void onReply(WireReader reply) {
-      boolean confirmed = reply.readBoolean();
+    public boolean onReply(WireReader reply) {
+      boolean complete = reply.readBoolean();
       LookupCodec.readMatches(
           reply, positions.length, (index, location) -> resolve(positions[index], location));
-      finishRequest(confirmed || !confirming);
+      finishRequest(complete);
+      return complete;
     }
 
     @Override

@@ -7,8 +7,8 @@ import java.util.List;
 /** The look-up requests that any node answers for its whole site. */
 public final class LookupCodec {
   /**
-   * Request: whether to confirm absence, and a {@link #writeQuery query}. Reply: whether the
-   * absence of the other ids is confirmed, and the {@link #writeMatches matches}.
+   * Request: whether to confirm absence, and a {@link #writeQuery query}. Reply: whether the whole
+   * site has answered in that way, and the {@link #writeMatches matches}.
    */
   public static final String LOCATE_METHOD = "site.locate";
 

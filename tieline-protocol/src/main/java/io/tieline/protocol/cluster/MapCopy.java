@@ -15,7 +15,7 @@ public final class MapCopy {
   /** Request: {@link MapVersions}. Reply: the node's {@link MapVersions} and an update. */
   public static final String PULL_METHOD = "map.pull";
 
-  /** Request: an update. Reply: empty. */
+  /** Request: the cluster id and an update. Reply: empty. */
   public static final String PUSH_METHOD = "map.push";
 
   private static final int MAX_HISTORY_SIZE = 32;
@@ -45,6 +45,11 @@ public final class MapCopy {
         .writeLong(getVersions().clusterId())
         .writeList(
             newer, (writer, site) -> SiteMapDelta.create(findBase(site, peer), site).write(writer));
+  }
+
+  /** Returns the body of a {@link #PUSH_METHOD} request to {@code peer}. */
+  public WireWriter createPush(MapVersions peer) {
+    return writeUpdate(new WireWriter().writeLong(getVersions().clusterId()), peer);
   }
 
   /**

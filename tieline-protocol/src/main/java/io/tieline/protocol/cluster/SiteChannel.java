@@ -42,7 +42,8 @@ final class SiteChannel {
     /** Called when the window has room. Returns null if the request is no longer needed. */
     @Nullable WireWriter createBody();
 
-    void onReply(WireReader reply);
+    /** Returns false if the node could not answer for its whole site. */
+    boolean onReply(WireReader reply);
 
     void onFailure();
   }
@@ -185,10 +186,13 @@ final class SiteChannel {
       timer.scheduleBy(lastReplyNs);
       if (openCalls.contains(this)) {
         // If the reply is malformed, the call stays open and times out.
-        request.onReply(reply);
+        boolean complete = request.onReply(reply);
         openCalls.remove(this);
         int nodeIndex = nodes.get().indexOf(node);
         contactIndex = askedNodes.size() > 1 && nodeIndex >= 0 ? nodeIndex : contactIndex;
+        if (!complete) {
+          reportFailure(node);
+        }
       }
     }
 

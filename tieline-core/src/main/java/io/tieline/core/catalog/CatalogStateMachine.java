@@ -1,0 +1,146 @@
+package io.tieline.core.catalog;
+
+import io.tieline.core.replication.Replica;
+import io.tieline.core.replication.StateMachine;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteMapDelta;
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's catalog: one replicated {@link SiteMap} with compare-and-set. Each command is a {@link
+ * SiteMapDelta}, which has no effect unless the map has its base version.
+ *
+ * <p>A leader whose node has cached a newer map than the log holds proposes that map. This is how a
+ * new catalog gets version 1, and how one that was recovered from an old replica catches up.
+ */
+final class CatalogStateMachine implements StateMachine {
+  private static final byte FORMAT_VERSION = 1;
+  private static final int MAX_PENDING_COUNT = 64;
+
+  private final Replica replica;
+  private final NodeDirectory directory;
+  private final EventLoop loop;
+  private final Timer publishTimer;
+  private final Map<Long, ControlCallback> pendingUpdates = new TreeMap<>();
+  private @Nullable SiteMap site;
+
+  CatalogStateMachine(EventLoop loop, Replica replica, NodeDirectory directory) {
+    this.loop = loop;
+    this.replica = replica;
+    this.directory = directory;
+    publishTimer = loop.createTimer(this::publishSite);
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  /** Returns the applied map if this replica leads and has one, otherwise null. */
+  @Nullable SiteMap findLeaderSite() {
+    return replica.isLeader() ? site : null;
+  }
+
+  /** Proposes {@code delta}. The reply is a success only once it has taken effect. */
+  void proposeUpdate(SiteMapDelta delta, ControlCallback reply) {
+    byte[] command = delta.write(new WireWriter().writeByte(FORMAT_VERSION)).toByteArray();
+    if (command.length > Replica.MAX_COMMAND_BYTES) {
+      reply.onFailure(
+          "catalog change has "
+              + command.length
+              + " bytes; the limit is "
+              + Replica.MAX_COMMAND_BYTES);
+      return;
+    }
+    long index = pendingUpdates.size() < MAX_PENDING_COUNT ? replica.propose(command) : -1;
+    if (index < 0) {
+      reply.onFailure("node " + directory.getSelf().name() + " cannot change the catalog now");
+    } else {
+      pendingUpdates.put(index, reply);
+    }
+  }
+
+  @Override
+  public void apply(long index, byte[] command) {
+    SiteMapDelta delta = SiteMapDelta.read(checkFormat(new WireReader(command)));
+    SiteMap updated = delta.applyTo(site);
+    if (updated != null) {
+      site = updated;
+      publishTimer.scheduleBy(loop.getNowNs());
+    }
+    ControlCallback reply = pendingUpdates.remove(index);
+    if (reply != null && updated != null) {
+      reply.onSuccess(new WireWriter(0));
+    } else if (reply != null) {
+      reply.onFailure("the catalog changed after version " + delta.baseVersion());
+    }
+  }
+
+  @Override
+  public void writeSnapshot(WireWriter output) {
+    output.writeByte(FORMAT_VERSION).writeBoolean(site != null);
+    if (site != null) {
+      MapCodec.writeSite(output, site);
+    }
+  }
+
+  @Override
+  public void restoreSnapshot(long index, WireReader input) {
+    site = checkFormat(input).readBoolean() ? MapCodec.readSite(input) : null;
+    publishTimer.scheduleBy(loop.getNowNs());
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    onProgress();
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    Map<Long, ControlCallback> lost = new TreeMap<>(pendingUpdates);
+    pendingUpdates.clear();
+    lost.values()
+        .forEach(reply ->
+            reply.onFailure(
+                "node " + directory.getSelf().name() + " lost the catalog's leadership"));
+  }
+
+  @Override
+  public void onProgress() {
+    SiteMap cached = directory.getOwnSite();
+    if (cached != null
+        && pendingUpdates.isEmpty()
+        && (site == null || site.version() < cached.version())) {
+      proposeUpdate(
+          SiteMapDelta.create(null, cached), ControlCallback.of(ignored -> {}, message -> {}));
+    }
+  }
+
+  @Override
+  public void onRemoved() {
+    onLeadershipLost();
+  }
+
+  /** Runs from a timer, because map listeners call into replication. */
+  private void publishSite() {
+    if (site != null) {
+      directory.acceptCommittedSite(site, replica.isLeader());
+    }
+  }
+
+  private static WireReader checkFormat(WireReader input) {
+    int version = input.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "catalog data has format version " + version + "; this release reads " + FORMAT_VERSION);
+    }
+    return input;
+  }
+}

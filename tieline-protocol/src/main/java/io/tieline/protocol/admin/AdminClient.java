@@ -1,0 +1,214 @@
+package io.tieline.protocol.admin;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.MapCopy;
+import io.tieline.protocol.cluster.MapVersions;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteMapDelta;
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+
+/**
+ * The steps that administrative operations are composed of. Futures complete on the event loop, and
+ * no step uses another thread, so the simulator replays them. A failure with {@link AdminException}
+ * can be retried; any other exception ends the operation.
+ */
+public final class AdminClient {
+  /** The default time for which a step is retried. */
+  public static final long DEFAULT_RETRY_TIMEOUT_NS = 60_000_000_000L;
+
+  private static final long CALL_TIMEOUT_NS = 2_000_000_000L;
+  private static final long MAX_CALL_TIMEOUT_NS = 20_000_000_000L;
+
+  /** Large bodies get the time that they need at 1 Mbit/s. */
+  private static final long CALL_TIMEOUT_NS_PER_BYTE = 8_000;
+
+  private static final long RETRY_DELAY_NS = 10_000_000;
+  private static final long MAX_RETRY_DELAY_NS = 250_000_000;
+
+  private final EventLoop loop;
+  private final ControlClient control;
+  private final long retryTimeoutNs;
+
+  public AdminClient(EventLoop loop, ControlClient control, long retryTimeoutNs) {
+    this.loop = loop;
+    this.control = control;
+    this.retryTimeoutNs = retryTimeoutNs;
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  /** Returns the exception that a dependent future wrapped. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+
+  /** Starts {@code step} for every item at once, and returns the results in order. */
+  public static <T, R> CompletableFuture<List<R>> runForEach(
+      List<T> items, Function<T, CompletableFuture<R>> step) {
+    List<CompletableFuture<R>> futures = items.stream().map(step).toList();
+    CompletableFuture<List<R>> result =
+        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+            .thenApply(ignored -> futures.stream().map(CompletableFuture::join).toList());
+    futures.forEach(future ->
+        future.whenComplete((value, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(failure);
+          }
+        }));
+    return result;
+  }
+
+  /** Sends one request. */
+  public <T> CompletableFuture<T> call(
+      Endpoint target, String method, WireWriter body, Function<WireReader, T> decoder) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    control.call(
+        target,
+        method,
+        body,
+        Math.min(
+            MAX_CALL_TIMEOUT_NS, CALL_TIMEOUT_NS + CALL_TIMEOUT_NS_PER_BYTE * body.getLength()),
+        ControlCallback.of(
+            reply -> {
+              try {
+                result.complete(decoder.apply(reply));
+              } catch (MalformedDataException | AdminException exception) {
+                result.completeExceptionally(exception);
+              }
+            },
+            message -> result.completeExceptionally(new AdminException(message))));
+    return result;
+  }
+
+  /** Sends one request whose reply is empty. */
+  public CompletableFuture<Boolean> call(Endpoint target, String method, WireWriter body) {
+    return call(target, method, body, reply -> true);
+  }
+
+  /**
+   * Runs {@code attempt} with 0, 1, 2... until it succeeds or the retry timeout has passed.
+   *
+   * @param action completes "could not ..." in the error message
+   */
+  public <T> CompletableFuture<T> retryStep(
+      String action, IntFunction<CompletableFuture<T>> attempt) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    runAttempt(action, attempt, 0, loop.getNowNs() + retryTimeoutNs, result);
+    return result;
+  }
+
+  public CompletableFuture<NodeStatus> getStatus(Endpoint node) {
+    return call(node, AdminMethods.GET_STATUS, new WireWriter(0), NodeStatus::read);
+  }
+
+  /** Returns the node's copy of the map. */
+  public CompletableFuture<ClusterMap> getMap(Endpoint node) {
+    return call(
+        node,
+        MapCopy.PULL_METHOD,
+        MapVersions.of(null).write(new WireWriter()),
+        reply -> {
+          MapVersions.read(reply);
+          ClusterMap map = new MapCopy().readUpdate(reply);
+          if (map == null) {
+            throw new AdminException(
+                "the node at " + node + " belongs to no cluster; run 'tieline cluster init'");
+          }
+          return map;
+        });
+  }
+
+  /** Offers the whole map to a node. */
+  public CompletableFuture<Boolean> pushMap(Endpoint node, ClusterMap map) {
+    MapCopy copy = new MapCopy();
+    copy.setMap(map);
+    return call(node, MapCopy.PUSH_METHOD, copy.createPush(MapVersions.of(null)));
+  }
+
+  /** Returns the current version of {@code known}, with retries. */
+  public CompletableFuture<SiteMap> readSite(SiteMap known) {
+    return updateSite(known, site -> site);
+  }
+
+  /**
+   * Applies {@code change} to the current version of {@code known}, with retries, and returns the
+   * result. A change whose reply was lost is applied again, so it must be idempotent.
+   */
+  public CompletableFuture<SiteMap> updateSite(SiteMap known, UnaryOperator<SiteMap> change) {
+    List<String> replicas = known.catalog().replicas();
+    return retryStep(
+        "reach the catalog of site " + known.name(),
+        attempt -> {
+          // The catalog may have left the nodes that the known map names, so try the others in
+          // turn.
+          int position = attempt % (replicas.size() + 1);
+          int nodeIndex =
+              position < replicas.size()
+                  ? known.findNodeIndex(replicas.get(position))
+                  : attempt / (replicas.size() + 1) % known.nodes().size();
+          return updateSiteOnce(known.nodes().get(nodeIndex), change);
+        });
+  }
+
+  private CompletableFuture<SiteMap> updateSiteOnce(
+      NodeInfo leader, UnaryOperator<SiteMap> change) {
+    return call(leader.endpoint(), AdminMethods.READ_CATALOG, new WireWriter(0), MapCodec::readSite)
+        .thenCompose(site -> {
+          SiteMap changed = change.apply(site);
+          if (changed.equals(site)) {
+            return CompletableFuture.completedFuture(site);
+          }
+          SiteMap target = changed.withVersion(site.version() + 1);
+          WireWriter body = SiteMapDelta.create(site, target).write(new WireWriter());
+          return call(leader.endpoint(), AdminMethods.UPDATE_CATALOG, body, reply -> target);
+        });
+  }
+
+  private <T> void runAttempt(
+      String action,
+      IntFunction<CompletableFuture<T>> attempt,
+      int number,
+      long deadlineNs,
+      CompletableFuture<T> result) {
+    attempt
+        .apply(number)
+        .whenComplete((value, failure) -> {
+          if (failure == null) {
+            result.complete(value);
+          } else if (!(unwrapFailure(failure) instanceof AdminException cause)) {
+            result.completeExceptionally(failure);
+          } else if (loop.getNowNs() >= deadlineNs) {
+            result.completeExceptionally(
+                new AdminException(
+                    "could not "
+                        + action
+                        + " within "
+                        + retryTimeoutNs / 1_000_000_000
+                        + " s: "
+                        + Objects.requireNonNull(cause.getMessage())));
+          } else {
+            loop.createTimer(() -> runAttempt(action, attempt, number + 1, deadlineNs, result))
+                .scheduleBy(
+                    loop.getNowNs() + Math.min(MAX_RETRY_DELAY_NS, RETRY_DELAY_NS * (number + 1)));
+          }
+        });
+  }
+}

@@ -1,0 +1,18 @@
+package io.tieline.protocol.admin;
+
+/** The names of the administrative control methods. Bodies are in docs/formats/catalog.md. */
+public final class AdminMethods {
+  /** Returns the node's {@link NodeStatus}. */
+  public static final String GET_STATUS = "node.status";
+
+  /** Creates the node's replicas of the groups in a site that is not yet loaded. */
+  public static final String CREATE_GROUPS = "node.create-groups";
+
+  /** Returns the current map of the site, from the leader of its catalog. */
+  public static final String READ_CATALOG = "catalog.read";
+
+  /** Applies a delta to the site's map if the map still has the delta's base version. */
+  public static final String UPDATE_CATALOG = "catalog.update";
+
+  private AdminMethods() {}
+}

@@ -1,0 +1,49 @@
+package io.tieline.protocol.admin;
+
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.MapVersions;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node says about itself.
+ *
+ * @param node the node's own configuration, which the map may contradict
+ * @param siteLoaded whether the node knows that {@code cluster init} has finished with its site
+ * @param readinessProblem why the node is not ready; empty if it is
+ */
+public record NodeStatus(
+    NodeInfo node,
+    String application,
+    MapVersions mapVersions,
+    boolean siteLoaded,
+    String readinessProblem,
+    List<ReplicaStatus> replicas) {
+  public static NodeStatus read(WireReader input) {
+    return new NodeStatus(
+        MapCodec.readNode(input),
+        input.readString(),
+        MapVersions.read(input),
+        input.readBoolean(),
+        input.readString(),
+        input.readList(ReplicaStatus::read));
+  }
+
+  public WireWriter write(WireWriter output) {
+    return mapVersions
+        .write(MapCodec.writeNode(output, node).writeString(application))
+        .writeBoolean(siteLoaded)
+        .writeString(readinessProblem)
+        .writeList(replicas, (writer, replica) -> replica.write(writer));
+  }
+
+  public @Nullable ReplicaStatus findReplica(int groupId) {
+    return replicas.stream()
+        .filter(replica -> replica.groupId() == groupId)
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,46 @@
+package io.tieline.protocol.admin;
+
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.List;
+
+/**
+ * One node's replica of a group.
+ *
+ * @param owner whether this replica leads and serves
+ * @param joined whether it has passed the join barrier
+ * @param voters the voters of the latest configuration in its log
+ * @param waitReason why the replica or its group cannot serve; empty if it can
+ * @param sourceCount the number of sources in the partition
+ * @param eventCount the events that this process has applied; its rate is the partition's load
+ */
+public record ReplicaStatus(
+    int groupId,
+    boolean owner,
+    boolean joined,
+    List<String> voters,
+    String waitReason,
+    long sourceCount,
+    long eventCount) {
+  static ReplicaStatus read(WireReader input) {
+    return new ReplicaStatus(
+        input.readVarInt(),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readList(WireReader::readString),
+        input.readString(),
+        input.readVarLong(),
+        input.readVarLong());
+  }
+
+  void write(WireWriter output) {
+    output
+        .writeVarLong(groupId)
+        .writeBoolean(owner)
+        .writeBoolean(joined)
+        .writeList(voters, WireWriter::writeString)
+        .writeString(waitReason)
+        .writeVarLong(sourceCount)
+        .writeVarLong(eventCount);
+  }
+}
