@@ -48,7 +48,7 @@ final class GroupIndex {
     lastIndex = entry.index();
   }
 
-  void truncateAfter(long index) {
+  private void truncateAfter(long index) {
     while (!runs.isEmpty() && Math.max(runs.getLast().firstIndex(), snapshotIndex + 1) > index) {
       runs.removeLast();
     }

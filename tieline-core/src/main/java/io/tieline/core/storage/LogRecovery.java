@@ -131,15 +131,13 @@ final class LogRecovery implements SegmentReader.RecordHandler {
   public void onEntry(int groupId, long generation, long previousTerm, LogEntry entry) {
     Group group = getGroup(groupId);
     long snapshotIndex = group.index.getSnapshotIndex();
-    if (generation < group.index.state.generation()) {
+    // A record below the snapshot truncates nothing: an earlier recovery may have skipped it.
+    if (generation < group.index.state.generation() || entry.index() <= snapshotIndex) {
       return;
     }
     group.droppedEntry = null;
     if (generation > group.index.state.generation()) {
       group.droppedEntry = entry;
-    } else if (entry.index() <= snapshotIndex) {
-      group.entries.clear();
-      group.index.truncateAfter(snapshotIndex);
     } else if (previousTerm >= 0 && group.index.getTerm(entry.index() - 1) == previousTerm) {
       group
           .entries
