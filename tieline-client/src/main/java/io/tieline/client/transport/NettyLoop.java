@@ -62,6 +62,8 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private final Runnable cycleTask = this::runCycle;
   private volatile @Nullable Endpoint ownEndpoint;
   private volatile boolean stopped;
+private volatile ClientAdmission admission = ClientAdmission.OPEN;
+private int clientConnectionCount;
   private @Nullable ScheduledFuture<?> wakeUp;
   private long wakeUpNs = Long.MAX_VALUE;
   private boolean cyclePending;
@@ -85,6 +87,12 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
    * in memory. Must not be called on the loop.
    */
   public void bind(Endpoint address, Endpoint advertised) throws IOException {
+bind(address, advertised, ClientAdmission.OPEN);
+}
+
+/** Like {@link #bind(Endpoint, Endpoint)}, for the clients that {@code clientAdmission} accepts. */
+public void bind(Endpoint address, Endpoint advertised, ClientAdmission clientAdmission) throws IOException {
+admission = clientAdmission;
     ownEndpoint = advertised;
     ChannelFuture binding =
         new ServerBootstrap()
@@ -202,7 +210,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     if (target.equals(ownEndpoint)) {
       return MemoryConnection.dial(this, service, listener);
     }
-    SocketConnection connection = SocketConnection.createOutbound(this, service, listener);
+    SocketConnection connection = SocketConnection.createOutbound(this, target, service, listener);
     resolver.resolve(
         options.dialAddresses().getOrDefault(target, target), address -> dial(connection, address));
     return connection;
@@ -243,14 +251,27 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   }
 
   Handshake createHandshake(String refusal, Service service) {
-    return new Handshake(refusal, service, clusterId, options.nodeName(), options.site());
+    return new Handshake(refusal, service, clusterId, options.nodeName(), options.site(), options.credentials().getToken());
   }
 
   boolean isOtherCluster(long peerClusterId) {
     return clusterId != 0 && peerClusterId != 0 && clusterId != peerClusterId;
   }
 
-  TransportOptions getOptions() {
+  /** Returns the number of open connections from clients. */
+public int getClientConnectionCount() {
+return clientConnectionCount;
+}
+
+void countClientConnections(int change) {
+clientConnectionCount += change;
+}
+
+ClientAdmission getAdmission() {
+return admission;
+}
+
+TransportOptions getOptions() {
     return options;
   }
 

@@ -1,5 +1,7 @@
 package io.tieline.client.transport;
 
+import io.tieline.protocol.runtime.Endpoint;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -24,40 +26,48 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketConnection extends AbstractConnection {
   private static final long HANDSHAKE_TIMEOUT_NS = 2_000_000_000L;
-  private static final int WRITE_BUFFER_BYTES = 64 << 10;
+  private static final long TOKEN_CHECK_INTERVAL_NS = 5_000_000_000L;
+private static final int WRITE_BUFFER_BYTES = 64 << 10;
 
   private final boolean inbound;
+private final @Nullable Endpoint target;
   private final Timer handshakeTimer;
   private @Nullable Channel channel;
   private @Nullable Peer peer;
   private @Nullable ByteBuf output;
-  private long queuedBytes;
+  private @Nullable Timer tokenTimer;
+private long queuedBytes;
   private boolean flushRequested;
 
-  private SocketConnection(NettyLoop loop, boolean inbound) {
-    super(loop);
-    this.inbound = inbound;
+  private SocketConnection(NettyLoop loop, @Nullable Endpoint target) { super(loop); this.target = target; inbound = target == null;
     handshakeTimer = loop.createTimer(() -> fail("connect timeout"));
     handshakeTimer.scheduleBy(NettyLoop.readClockNs() + HANDSHAKE_TIMEOUT_NS);
   }
 
   static SocketConnection createOutbound(
-      NettyLoop loop, Service service, ConnectionListener listener) {
-    SocketConnection connection = new SocketConnection(loop, false);
+      NettyLoop loop, Endpoint target, Service service, ConnectionListener listener) {
+    SocketConnection connection = new SocketConnection(loop, target);
     connection.listener = listener;
     connection.send(loop.createHandshake("", service).encode());
     return connection;
   }
 
   static void accept(NettyLoop loop, Channel channel) {
-    new SocketConnection(loop, true).attach(channel);
+    new SocketConnection(loop, null).attach(channel);
   }
 
   void attach(Channel socket) {
     channel = socket;
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    socket.pipeline().addLast(new FrameDecoder());
+    Credentials credentials = loop.getOptions().credentials();
+if (target != null && credentials.getDialContext() != null) {
+socket.pipeline().addLast(credentials.getDialContext().newHandler(socket.alloc(), target.host(), target.port()));
+} else if (inbound && credentials.getAcceptContext() != null) {
+// Plain text gets as far as the handshake, so that the refusal can name its cause.
+socket.pipeline().addLast(new OptionalSslHandler(credentials.getAcceptContext()));
+}
+socket.pipeline().addLast(new FrameDecoder());
     if (isClosed()) {
       socket.close();
     }
@@ -100,6 +110,10 @@ final class SocketConnection extends AbstractConnection {
   @Override
   void disconnect() {
     handshakeTimer.cancel();
+if (tokenTimer != null) {
+tokenTimer.cancel();
+loop.countClientConnections(-1);
+}
     flush();
     if (output != null) {
       output.release();
@@ -137,9 +151,18 @@ final class SocketConnection extends AbstractConnection {
       return;
     }
     ConnectionAcceptor acceptor = loop.findAcceptor(handshake.service());
-    if (!handshake.refusal().isEmpty()) {
+    boolean fromClient = inbound && handshake.nodeName().isEmpty();
+Role role = fromClient ? loop.getAdmission().authenticator().findRole(handshake.token()) : Role.NODE;
+String tlsRefusal = channel != null && loop.getOptions().credentials().usesTls() ? PeerCertificates.findRefusal(channel, handshake.nodeName()) : "";
+if (!handshake.refusal().isEmpty()) {
       fail("refused: " + handshake.refusal());
-    } else if (loop.isOtherCluster(handshake.clusterId())) {
+    } else if (!tlsRefusal.isEmpty()) {
+refuse(tlsRefusal);
+} else if (role == null) {
+refuse(handshake.token().isEmpty() ? "the node requires a token" : "the token is unknown or revoked");
+} else if (fromClient && loop.getClientConnectionCount() >= loop.getAdmission().maxConnectionCount()) {
+refuse("the node has reached its limit of " + loop.getAdmission().maxConnectionCount() + " client connections");
+} else if (loop.isOtherCluster(handshake.clusterId())) {
       refuse("the two ends belong to different clusters");
     } else if (inbound && acceptor == null) {
       refuse("the node does not serve " + handshake.service() + " yet");
@@ -149,7 +172,12 @@ final class SocketConnection extends AbstractConnection {
           new Peer(
               handshake.nodeName(),
               handshake.site(),
-              handshake.nodeName().isEmpty() ? Role.ADMIN : Role.NODE);
+              role);
+if (fromClient) {
+loop.countClientConnections(1);
+tokenTimer = loop.createTimer(() -> checkToken(handshake.token()));
+checkToken(handshake.token());
+}
       if (inbound && acceptor != null) {
         send(loop.createHandshake("", handshake.service()).encode());
         listener = acceptor.accept(this);
@@ -160,7 +188,16 @@ final class SocketConnection extends AbstractConnection {
     }
   }
 
-  private void refuse(String cause) {
+  /** Closes the connection once its token has lost its role. */
+private void checkToken(String token) {
+if (loop.getAdmission().authenticator().findRole(token) != getPeer().role()) {
+rejectInput("the token was revoked");
+} else if (tokenTimer != null && !token.isEmpty()) {
+tokenTimer.scheduleBy(loop.getNowNs() + TOKEN_CHECK_INTERVAL_NS);
+}
+}
+
+private void refuse(String cause) {
     if (inbound && peer == null) {
       send(loop.createHandshake(cause, Service.CONTROL).encode());
     }
@@ -206,7 +243,14 @@ final class SocketConnection extends AbstractConnection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      loop.execute(() -> fail(String.valueOf(cause.getMessage())));
+      String tlsFailure = PeerCertificates.describeTlsFailure(cause);
+loop.execute(() -> {
+if (tlsFailure.isEmpty() || isClosed()) {
+fail(String.valueOf(cause.getMessage()));
+} else {
+rejectInput(tlsFailure);
+}
+});
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.tieline.server.configuration;
 
+import io.tieline.server.security.NodeSecurity;
+import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -18,6 +20,7 @@ import java.util.ServiceLoader;
  *
  * @param self the node as others see it
  * @param dialAddresses the address to dial in place of an advertised address
+ * @param security null for a node without TLS
  */
 public record ServerConfiguration(
     NodeInfo self,
@@ -25,7 +28,7 @@ public record ServerConfiguration(
     Endpoint listenAddress,
     Endpoint httpAddress,
     Application application,
-    Map<Endpoint, Endpoint> dialAddresses) {
+    Map<Endpoint, Endpoint> dialAddresses, @Nullable NodeSecurity security, Limits limits) {
   private static final Endpoint DEFAULT_LISTEN_ADDRESS = new Endpoint("127.0.0.1", 7400);
   private static final Endpoint DEFAULT_HTTP_ADDRESS = new Endpoint("127.0.0.1", 7480);
 
@@ -45,16 +48,17 @@ public record ServerConfiguration(
         "advertised_address",
         "http_address",
         "application",
-        "dial_addresses");
+        "dial_addresses", "security", "limits");
+boolean secure = root.listKeys().contains("security");
     String name = root.getValue("name", ServerConfiguration::parseName);
     String site = root.getValue("site", ServerConfiguration::parseName);
     Path dataDirectory = root.getPath("data_directory");
     Endpoint listenAddress =
         root.getValue(
-            "listen_address", text -> parseListenAddress(text, insecure), DEFAULT_LISTEN_ADDRESS);
+            "listen_address", text -> parseListenAddress(text, secure || insecure), DEFAULT_LISTEN_ADDRESS);
     Endpoint httpAddress =
         root.getValue(
-            "http_address", text -> parseListenAddress(text, insecure), DEFAULT_HTTP_ADDRESS);
+            "http_address", text -> parseListenAddress(text, secure || insecure), DEFAULT_HTTP_ADDRESS);
     if (listenAddress.equals(httpAddress)) {
       throw root.createError("http_address", httpAddress + " is also the listen_address");
     }
@@ -70,14 +74,14 @@ public record ServerConfiguration(
     String httpHost = (isWildcard(httpAddress) ? advertisedAddress : httpAddress).host();
     NodeInfo self =
         new NodeInfo(
-            name, site, advertisedAddress, "http://" + httpHost + ":" + httpAddress.port());
+            name, site, advertisedAddress, (secure ? "https://" : "http://") + httpHost + ":" + httpAddress.port());
     return new ServerConfiguration(
         self,
         dataDirectory,
         listenAddress,
         httpAddress,
         readApplication(root),
-        readDialAddresses(root.getSection("dial_addresses")));
+        readDialAddresses(root.getSection("dial_addresses")), secure ? NodeSecurity.load(root.getSection("security"), name, advertisedAddress.host()) : null, Limits.read(root.getSection("limits")));
   }
 
   private static String parseName(String text) {
@@ -106,7 +110,7 @@ public record ServerConfiguration(
       if (!InetAddress.getByName(address.host()).isLoopbackAddress() && !anyAddressAllowed) {
         throw new IllegalArgumentException(
             address
-                + " is not a loopback address, and without TLS anyone who reaches it can read and write; pass --insecure to accept that");
+                + " is not a loopback address, and without TLS anyone who reaches it can read and write; add a security section, or pass --insecure to accept that");
       }
     } catch (UnknownHostException exception) {
       throw new IllegalArgumentException("unknown host '" + address.host() + "'", exception);

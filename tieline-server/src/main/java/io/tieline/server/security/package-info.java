@@ -1,0 +1,2 @@
+/** Tokens, a node's TLS files, and the checks on each HTTP request. */
+package io.tieline.server.security;
