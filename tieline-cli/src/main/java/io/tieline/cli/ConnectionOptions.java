@@ -12,15 +12,27 @@ import picocli.CommandLine.Option;
 public final class ConnectionOptions {
   private static final String DEFAULT_URL = "http://127.0.0.1:7480";
 
-  @Option(names = "--url", split = ",", paramLabel = "URL",
-      description = "The HTTP URL of a node; several are tried in order. Default: TIELINE_URL, or " + DEFAULT_URL + ".")
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      description =
+          "The HTTP URL of a node; several are tried in order. Default: TIELINE_URL, or "
+              + DEFAULT_URL
+              + ".")
   private List<String> urls = List.of();
 
-  @Option(names = "--token", paramLabel = "TOKEN",
-      description = "The token for a cluster with TLS. Default: TIELINE_TOKEN, which other users cannot see.")
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      description =
+          "The token for a cluster with TLS. Default: TIELINE_TOKEN, which other users cannot see.")
   private @Nullable String token;
 
-  @Option(names = {"--ca-file", "--ca"}, paramLabel = "FILE", description = "The cluster's CA certificate. Default: TIELINE_CA_FILE.")
+  @Option(
+      names = {"--ca-file", "--ca"},
+      paramLabel = "FILE",
+      description = "The cluster's CA certificate. Default: TIELINE_CA_FILE.")
   private @Nullable Path caFile;
 
   /** Returns whether {@code --url} was given. */
@@ -30,7 +42,9 @@ public final class ConnectionOptions {
 
   /** Returns at least one URL, each without a trailing slash. */
   public List<String> getUrls() {
-    return (hasUrl() ? urls : List.of(System.getenv().getOrDefault("TIELINE_URL", DEFAULT_URL).split(",")))
+    return (hasUrl()
+            ? urls
+            : List.of(System.getenv().getOrDefault("TIELINE_URL", DEFAULT_URL).split(",")))
         .stream().map(ConnectionOptions::checkUrl).toList();
   }
 
@@ -44,7 +58,8 @@ public final class ConnectionOptions {
   private static String checkUrl(String text) {
     String url = text.strip().replaceFirst("/+$", "");
     if (!url.matches("https?://[^\\s?#]+") || URI.create(url).getHost() == null) {
-      throw new IllegalArgumentException("--url must have the form http://host:port or https://host:port, got '" + text + "'");
+      throw new IllegalArgumentException(
+          "--url must have the form http://host:port or https://host:port, got '" + text + "'");
     }
     return url;
   }

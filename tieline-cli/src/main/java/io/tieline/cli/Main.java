@@ -1,5 +1,6 @@
 package io.tieline.cli;
 
+import io.tieline.cli.security.SecurityCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -13,6 +14,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       io.tieline.cli.local.LocalCommand.class,
       io.tieline.cli.topology.TopologyCommand.class,
+      SecurityCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

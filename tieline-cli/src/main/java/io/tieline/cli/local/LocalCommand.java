@@ -117,6 +117,11 @@ public final class LocalCommand {
         description = "Default: ${DEFAULT-VALUE}.")
     String applicationName = "grid";
 
+    @Option(
+        names = "--tls",
+        description = "Use TLS and tokens; D/security gets ca.pem and admin.token.")
+    boolean tls;
+
     @Option(names = "--setting", paramLabel = "KEY=VALUE", description = "An application setting.")
     Map<String, String> settings = new LinkedHashMap<>();
 
@@ -132,6 +137,7 @@ public final class LocalCommand {
                   LocalClusterOptions.create(
                           applicationName, graph.listSites().stream().sorted().toList())
                       .withNodesPerSite(nodesPerSite)
+                      .withTls(tls)
                       .withApplicationSettings(settings));
       try {
         cluster.startProcesses();

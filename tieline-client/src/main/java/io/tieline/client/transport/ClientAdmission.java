@@ -12,7 +12,8 @@ public record ClientAdmission(Authenticator authenticator, int maxConnectionCoun
   public static final int DEFAULT_MAX_CONNECTION_COUNT = 20_000;
 
   /** For a node without TLS, where every client is an administrator. */
-  public static final ClientAdmission OPEN = new ClientAdmission(token -> Role.ADMIN, DEFAULT_MAX_CONNECTION_COUNT);
+  public static final ClientAdmission OPEN =
+      new ClientAdmission(token -> Role.ADMIN, DEFAULT_MAX_CONNECTION_COUNT);
 
   /** Checks tokens. Any thread may call it, and it must not block. */
   @FunctionalInterface

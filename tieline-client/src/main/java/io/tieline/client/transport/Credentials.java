@@ -1,10 +1,6 @@
 package io.tieline.client.transport;
 
 import io.netty.buffer.ByteBufAllocator;
-import java.security.cert.X509Certificate;
-import java.nio.ByteBuffer;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -16,30 +12,35 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one end of a connection trusts and presents. A node presents a certificate whose common name is the node's name;
- * a client presents a token, and only over TLS. Immutable.
+ * What one end of a connection trusts and presents. A node presents a certificate whose common name
+ * is the node's name; a client presents a token, and only over TLS. Immutable.
  */
 public final class Credentials {
   /** For a cluster without TLS. */
   public static final Credentials NONE = new Credentials(null, null, "");
 
   private static final String PROTOCOL = "TLSv1.3";
-private static final int HANDSHAKE_BUFFER_BYTES = 1 << 16;
-private static final int HANDSHAKE_STEP_COUNT = 24;
+  private static final int HANDSHAKE_BUFFER_BYTES = 1 << 16;
+  private static final int HANDSHAKE_STEP_COUNT = 24;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
   private final @Nullable JdkSslContext dialContext;
   private final @Nullable SslContext acceptContext;
   private final String token;
 
-  private Credentials(@Nullable JdkSslContext dialContext, @Nullable SslContext acceptContext, String token) {
+  private Credentials(
+      @Nullable JdkSslContext dialContext, @Nullable SslContext acceptContext, String token) {
     this.dialContext = dialContext;
     this.acceptContext = acceptContext;
     this.token = token;
@@ -56,28 +57,49 @@ private static final int HANDSHAKE_STEP_COUNT = 24;
       return NONE;
     }
     if (!token.matches("[!-~]{0,512}")) {
-      throw new IllegalArgumentException("the token must be at most 512 printable ASCII characters without spaces");
+      throw new IllegalArgumentException(
+          "the token must be at most 512 printable ASCII characters without spaces");
     }
     return new Credentials(buildContext(trustAuthority(createDialBuilder(), caFile)), null, token);
   }
 
   /** Returns a node's credentials, from PEM files; the key is in PKCS #8. */
-  public static Credentials forNode(Path caFile, Path certificateFile, Path privateKeyFile) throws IOException {
-    String keyDescription = certificateFile + " and " + privateKeyFile + " are not a PEM certificate and an unencrypted PKCS #8 key";
-    SslContextBuilder dial = loadFiles(keyDescription, () -> createDialBuilder().keyManager(readFile(certificateFile), readFile(privateKeyFile)));
-    SslContextBuilder accept = SslContextBuilder.forServer(readFile(certificateFile), readFile(privateKeyFile)).clientAuth(ClientAuth.OPTIONAL);
-    return new Credentials(buildContext(trustAuthority(dial, caFile)), buildContext(trustAuthority(accept, caFile)), "");
+  public static Credentials forNode(Path caFile, Path certificateFile, Path privateKeyFile)
+      throws IOException {
+    String keyDescription =
+        certificateFile
+            + " and "
+            + privateKeyFile
+            + " are not a PEM certificate and an unencrypted PKCS #8 key";
+    SslContextBuilder dial =
+        loadFiles(
+            keyDescription,
+            () ->
+                createDialBuilder()
+                    .keyManager(readFile(certificateFile), readFile(privateKeyFile)));
+    SslContextBuilder accept =
+        SslContextBuilder.forServer(readFile(certificateFile), readFile(privateKeyFile))
+            .clientAuth(ClientAuth.OPTIONAL);
+    return new Credentials(
+        buildContext(trustAuthority(dial, caFile)),
+        buildContext(trustAuthority(accept, caFile)),
+        "");
   }
 
   private static SslContextBuilder createDialBuilder() {
     return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
   }
 
-  private static SslContextBuilder trustAuthority(SslContextBuilder builder, @Nullable Path caFile) throws IOException {
-    return caFile == null ? builder : loadFiles(caFile + " is not a PEM certificate", () -> builder.trustManager(readFile(caFile)));
+  private static SslContextBuilder trustAuthority(SslContextBuilder builder, @Nullable Path caFile)
+      throws IOException {
+    return caFile == null
+        ? builder
+        : loadFiles(
+            caFile + " is not a PEM certificate", () -> builder.trustManager(readFile(caFile)));
   }
 
-  private static SslContextBuilder loadFiles(String failureDescription, Callable<SslContextBuilder> loader) throws IOException {
+  private static SslContextBuilder loadFiles(
+      String failureDescription, Callable<SslContextBuilder> loader) throws IOException {
     try {
       return loader.call();
     } catch (IOException exception) {
@@ -96,34 +118,36 @@ private static final int HANDSHAKE_STEP_COUNT = 24;
   }
 
   /**
- * Runs a handshake of this node with itself in memory, as if dialled at {@code host}, and returns its certificate.
- * That finds a wrong key, authority, host name or validity at start, and loads the TLS classes before the first dial.
- */
-public X509Certificate verifyOwnCertificate(String host) throws SSLException {
-  if (dialContext == null || acceptContext == null) {
-    throw new IllegalStateException("only a node has a certificate");
+   * Runs a handshake of this node with itself in memory, as if dialled at {@code host}, and returns
+   * its certificate. That finds a wrong key, authority, host name or validity at start, and loads
+   * the TLS classes before the first dial.
+   */
+  public X509Certificate verifyOwnCertificate(String host) throws SSLException {
+    if (dialContext == null || acceptContext == null) {
+      throw new IllegalStateException("only a node has a certificate");
+    }
+    SSLEngine dialler = dialContext.newEngine(ByteBufAllocator.DEFAULT, host, 0);
+    SSLEngine acceptor = acceptContext.newEngine(ByteBufAllocator.DEFAULT);
+    ByteBuffer toAcceptor = ByteBuffer.allocate(HANDSHAKE_BUFFER_BYTES);
+    ByteBuffer toDialler = ByteBuffer.allocate(HANDSHAKE_BUFFER_BYTES);
+    for (int step = 0; step < HANDSHAKE_STEP_COUNT; step++) {
+      advanceHandshake(dialler, toDialler, toAcceptor);
+      advanceHandshake(acceptor, toAcceptor, toDialler);
+    }
+    return (X509Certificate) acceptor.getSession().getPeerCertificates()[0];
   }
-  SSLEngine dialler = dialContext.newEngine(ByteBufAllocator.DEFAULT, host, 0);
-  SSLEngine acceptor = acceptContext.newEngine(ByteBufAllocator.DEFAULT);
-  ByteBuffer toAcceptor = ByteBuffer.allocate(HANDSHAKE_BUFFER_BYTES);
-  ByteBuffer toDialler = ByteBuffer.allocate(HANDSHAKE_BUFFER_BYTES);
-  for (int step = 0; step < HANDSHAKE_STEP_COUNT; step++) {
-    advanceHandshake(dialler, toDialler, toAcceptor);
-    advanceHandshake(acceptor, toAcceptor, toDialler);
-  }
-  return (X509Certificate) acceptor.getSession().getPeerCertificates()[0];
-}
 
-private static void advanceHandshake(SSLEngine engine, ByteBuffer input, ByteBuffer output) throws SSLException {
-  engine.wrap(ByteBuffer.allocate(0), output);
-  engine.unwrap(input.flip(), ByteBuffer.allocate(HANDSHAKE_BUFFER_BYTES));
-  input.compact();
-  for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
-    task.run();
+  private static void advanceHandshake(SSLEngine engine, ByteBuffer input, ByteBuffer output)
+      throws SSLException {
+    engine.wrap(ByteBuffer.allocate(0), output);
+    engine.unwrap(input.flip(), ByteBuffer.allocate(HANDSHAKE_BUFFER_BYTES));
+    input.compact();
+    for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
+      task.run();
+    }
   }
-}
 
-public boolean usesTls() {
+  public boolean usesTls() {
     return dialContext != null;
   }
 
@@ -134,7 +158,10 @@ public boolean usesTls() {
 
   /** Creates an HTTP/1.1 client that trusts these credentials' authority. */
   public HttpClient createHttpClient() {
-    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
     return (dialContext == null ? builder : builder.sslContext(dialContext.context())).build();
   }
 

@@ -12,7 +12,8 @@ import io.tieline.protocol.wire.WireWriter;
  * @param clusterId 0 while the sender does not know its cluster
  * @param token a client's token; otherwise empty
  */
-record Handshake(String refusal, Service service, long clusterId, String nodeName, String site, String token) {
+record Handshake(
+    String refusal, Service service, long clusterId, String nodeName, String site, String token) {
   static final int MAX_BYTES = 4096;
   static final int WIRE_VERSION = 1;
   private static final int MAGIC = 0x4C454954;
@@ -25,7 +26,8 @@ record Handshake(String refusal, Service service, long clusterId, String nodeNam
         .writeVarLong(service.ordinal())
         .writeLong(clusterId)
         .writeString(nodeName)
-        .writeString(site).writeString(token);
+        .writeString(site)
+        .writeString(token);
   }
 
   static Handshake decode(WireReader frame) {
@@ -41,6 +43,8 @@ record Handshake(String refusal, Service service, long clusterId, String nodeNam
         frame.readString(),
         frame.readEnum(Service.values()),
         frame.readLong(),
-        frame.readString(), frame.readString(), frame.readString());
+        frame.readString(),
+        frame.readString(),
+        frame.readString());
   }
 }

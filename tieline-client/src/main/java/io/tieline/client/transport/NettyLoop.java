@@ -62,8 +62,8 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private final Runnable cycleTask = this::runCycle;
   private volatile @Nullable Endpoint ownEndpoint;
   private volatile boolean stopped;
-private volatile ClientAdmission admission = ClientAdmission.OPEN;
-private int clientConnectionCount;
+  private volatile ClientAdmission admission = ClientAdmission.OPEN;
+  private int clientConnectionCount;
   private @Nullable ScheduledFuture<?> wakeUp;
   private long wakeUpNs = Long.MAX_VALUE;
   private boolean cyclePending;
@@ -87,12 +87,15 @@ private int clientConnectionCount;
    * in memory. Must not be called on the loop.
    */
   public void bind(Endpoint address, Endpoint advertised) throws IOException {
-bind(address, advertised, ClientAdmission.OPEN);
-}
+    bind(address, advertised, ClientAdmission.OPEN);
+  }
 
-/** Like {@link #bind(Endpoint, Endpoint)}, for the clients that {@code clientAdmission} accepts. */
-public void bind(Endpoint address, Endpoint advertised, ClientAdmission clientAdmission) throws IOException {
-admission = clientAdmission;
+  /**
+   * Like {@link #bind(Endpoint, Endpoint)}, for the clients that {@code clientAdmission} accepts.
+   */
+  public void bind(Endpoint address, Endpoint advertised, ClientAdmission clientAdmission)
+      throws IOException {
+    admission = clientAdmission;
     ownEndpoint = advertised;
     ChannelFuture binding =
         new ServerBootstrap()
@@ -251,7 +254,13 @@ admission = clientAdmission;
   }
 
   Handshake createHandshake(String refusal, Service service) {
-    return new Handshake(refusal, service, clusterId, options.nodeName(), options.site(), options.credentials().getToken());
+    return new Handshake(
+        refusal,
+        service,
+        clusterId,
+        options.nodeName(),
+        options.site(),
+        options.credentials().getToken());
   }
 
   boolean isOtherCluster(long peerClusterId) {
@@ -259,19 +268,19 @@ admission = clientAdmission;
   }
 
   /** Returns the number of open connections from clients. */
-public int getClientConnectionCount() {
-return clientConnectionCount;
-}
+  public int getClientConnectionCount() {
+    return clientConnectionCount;
+  }
 
-void countClientConnections(int change) {
-clientConnectionCount += change;
-}
+  void countClientConnections(int change) {
+    clientConnectionCount += change;
+  }
 
-ClientAdmission getAdmission() {
-return admission;
-}
+  ClientAdmission getAdmission() {
+    return admission;
+  }
 
-TransportOptions getOptions() {
+  TransportOptions getOptions() {
     return options;
   }
 

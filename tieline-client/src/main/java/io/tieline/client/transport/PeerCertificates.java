@@ -16,14 +16,21 @@ public final class PeerCertificates {
   /** Returns the subject's common name, or the empty string. */
   public static String getCommonName(X509Certificate certificate) {
     try {
-      return new LdapName(certificate.getSubjectX500Principal().getName()).getRdns().stream()
-          .filter(part -> part.getType().equalsIgnoreCase("CN")).map(part -> part.getValue().toString()).findFirst().orElse("");
+      return new LdapName(certificate.getSubjectX500Principal().getName())
+          .getRdns().stream()
+              .filter(part -> part.getType().equalsIgnoreCase("CN"))
+              .map(part -> part.getValue().toString())
+              .findFirst()
+              .orElse("");
     } catch (InvalidNameException exception) {
       return "";
     }
   }
 
-  /** Returns why the peer on {@code channel} is refused, or the empty string. An empty {@code nodeName} is a client. */
+  /**
+   * Returns why the peer on {@code channel} is refused, or the empty string. An empty {@code
+   * nodeName} is a client.
+   */
   static String findRefusal(Channel channel, String nodeName) {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls == null) {
@@ -33,8 +40,11 @@ public final class PeerCertificates {
       return "";
     }
     try {
-      String certifiedName = getCommonName((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
-      return certifiedName.equals(nodeName) ? "" : "node '" + nodeName + "' has the certificate of '" + certifiedName + "'";
+      String certifiedName =
+          getCommonName((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+      return certifiedName.equals(nodeName)
+          ? ""
+          : "node '" + nodeName + "' has the certificate of '" + certifiedName + "'";
     } catch (SSLPeerUnverifiedException exception) {
       return "node '" + nodeName + "' has no certificate from this cluster's CA";
     }

@@ -1,15 +1,15 @@
 package io.tieline.client.transport;
 
-import io.tieline.protocol.runtime.Endpoint;
-import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.tieline.protocol.runtime.ConnectionAcceptor;
 import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.protocol.runtime.Peer;
 import io.tieline.protocol.runtime.Role;
 import io.tieline.protocol.runtime.Service;
@@ -27,19 +27,22 @@ import org.jspecify.annotations.Nullable;
 final class SocketConnection extends AbstractConnection {
   private static final long HANDSHAKE_TIMEOUT_NS = 2_000_000_000L;
   private static final long TOKEN_CHECK_INTERVAL_NS = 5_000_000_000L;
-private static final int WRITE_BUFFER_BYTES = 64 << 10;
+  private static final int WRITE_BUFFER_BYTES = 64 << 10;
 
   private final boolean inbound;
-private final @Nullable Endpoint target;
+  private final @Nullable Endpoint target;
   private final Timer handshakeTimer;
   private @Nullable Channel channel;
   private @Nullable Peer peer;
   private @Nullable ByteBuf output;
   private @Nullable Timer tokenTimer;
-private long queuedBytes;
+  private long queuedBytes;
   private boolean flushRequested;
 
-  private SocketConnection(NettyLoop loop, @Nullable Endpoint target) { super(loop); this.target = target; inbound = target == null;
+  private SocketConnection(NettyLoop loop, @Nullable Endpoint target) {
+    super(loop);
+    this.target = target;
+    inbound = target == null;
     handshakeTimer = loop.createTimer(() -> fail("connect timeout"));
     handshakeTimer.scheduleBy(NettyLoop.readClockNs() + HANDSHAKE_TIMEOUT_NS);
   }
@@ -61,13 +64,18 @@ private long queuedBytes;
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     Credentials credentials = loop.getOptions().credentials();
-if (target != null && credentials.getDialContext() != null) {
-socket.pipeline().addLast(credentials.getDialContext().newHandler(socket.alloc(), target.host(), target.port()));
-} else if (inbound && credentials.getAcceptContext() != null) {
-// Plain text gets as far as the handshake, so that the refusal can name its cause.
-socket.pipeline().addLast(new OptionalSslHandler(credentials.getAcceptContext()));
-}
-socket.pipeline().addLast(new FrameDecoder());
+    if (target != null && credentials.getDialContext() != null) {
+      socket
+          .pipeline()
+          .addLast(
+              credentials
+                  .getDialContext()
+                  .newHandler(socket.alloc(), target.host(), target.port()));
+    } else if (inbound && credentials.getAcceptContext() != null) {
+      // Plain text gets as far as the handshake, so that the refusal can name its cause.
+      socket.pipeline().addLast(new OptionalSslHandler(credentials.getAcceptContext()));
+    }
+    socket.pipeline().addLast(new FrameDecoder());
     if (isClosed()) {
       socket.close();
     }
@@ -110,10 +118,10 @@ socket.pipeline().addLast(new FrameDecoder());
   @Override
   void disconnect() {
     handshakeTimer.cancel();
-if (tokenTimer != null) {
-tokenTimer.cancel();
-loop.countClientConnections(-1);
-}
+    if (tokenTimer != null) {
+      tokenTimer.cancel();
+      loop.countClientConnections(-1);
+    }
     flush();
     if (output != null) {
       output.release();
@@ -152,32 +160,39 @@ loop.countClientConnections(-1);
     }
     ConnectionAcceptor acceptor = loop.findAcceptor(handshake.service());
     boolean fromClient = inbound && handshake.nodeName().isEmpty();
-Role role = fromClient ? loop.getAdmission().authenticator().findRole(handshake.token()) : Role.NODE;
-String tlsRefusal = channel != null && loop.getOptions().credentials().usesTls() ? PeerCertificates.findRefusal(channel, handshake.nodeName()) : "";
-if (!handshake.refusal().isEmpty()) {
+    Role role =
+        fromClient ? loop.getAdmission().authenticator().findRole(handshake.token()) : Role.NODE;
+    String tlsRefusal =
+        channel != null && loop.getOptions().credentials().usesTls()
+            ? PeerCertificates.findRefusal(channel, handshake.nodeName())
+            : "";
+    if (!handshake.refusal().isEmpty()) {
       fail("refused: " + handshake.refusal());
     } else if (!tlsRefusal.isEmpty()) {
-refuse(tlsRefusal);
-} else if (role == null) {
-refuse(handshake.token().isEmpty() ? "the node requires a token" : "the token is unknown or revoked");
-} else if (fromClient && loop.getClientConnectionCount() >= loop.getAdmission().maxConnectionCount()) {
-refuse("the node has reached its limit of " + loop.getAdmission().maxConnectionCount() + " client connections");
-} else if (loop.isOtherCluster(handshake.clusterId())) {
+      refuse(tlsRefusal);
+    } else if (role == null) {
+      refuse(
+          handshake.token().isEmpty()
+              ? "the node requires a token"
+              : "the token is unknown or revoked");
+    } else if (fromClient
+        && loop.getClientConnectionCount() >= loop.getAdmission().maxConnectionCount()) {
+      refuse(
+          "the node has reached its limit of "
+              + loop.getAdmission().maxConnectionCount()
+              + " client connections");
+    } else if (loop.isOtherCluster(handshake.clusterId())) {
       refuse("the two ends belong to different clusters");
     } else if (inbound && acceptor == null) {
       refuse("the node does not serve " + handshake.service() + " yet");
     } else {
       handshakeTimer.cancel();
-      peer =
-          new Peer(
-              handshake.nodeName(),
-              handshake.site(),
-              role);
-if (fromClient) {
-loop.countClientConnections(1);
-tokenTimer = loop.createTimer(() -> checkToken(handshake.token()));
-checkToken(handshake.token());
-}
+      peer = new Peer(handshake.nodeName(), handshake.site(), role);
+      if (fromClient) {
+        loop.countClientConnections(1);
+        tokenTimer = loop.createTimer(() -> checkToken(handshake.token()));
+        checkToken(handshake.token());
+      }
       if (inbound && acceptor != null) {
         send(loop.createHandshake("", handshake.service()).encode());
         listener = acceptor.accept(this);
@@ -189,15 +204,15 @@ checkToken(handshake.token());
   }
 
   /** Closes the connection once its token has lost its role. */
-private void checkToken(String token) {
-if (loop.getAdmission().authenticator().findRole(token) != getPeer().role()) {
-rejectInput("the token was revoked");
-} else if (tokenTimer != null && !token.isEmpty()) {
-tokenTimer.scheduleBy(loop.getNowNs() + TOKEN_CHECK_INTERVAL_NS);
-}
-}
+  private void checkToken(String token) {
+    if (loop.getAdmission().authenticator().findRole(token) != getPeer().role()) {
+      rejectInput("the token was revoked");
+    } else if (tokenTimer != null && !token.isEmpty()) {
+      tokenTimer.scheduleBy(loop.getNowNs() + TOKEN_CHECK_INTERVAL_NS);
+    }
+  }
 
-private void refuse(String cause) {
+  private void refuse(String cause) {
     if (inbound && peer == null) {
       send(loop.createHandshake(cause, Service.CONTROL).encode());
     }
@@ -244,13 +259,13 @@ private void refuse(String cause) {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       String tlsFailure = PeerCertificates.describeTlsFailure(cause);
-loop.execute(() -> {
-if (tlsFailure.isEmpty() || isClosed()) {
-fail(String.valueOf(cause.getMessage()));
-} else {
-rejectInput(tlsFailure);
-}
-});
+      loop.execute(() -> {
+        if (tlsFailure.isEmpty() || isClosed()) {
+          fail(String.valueOf(cause.getMessage()));
+        } else {
+          rejectInput(tlsFailure);
+        }
+      });
     }
   }
 }

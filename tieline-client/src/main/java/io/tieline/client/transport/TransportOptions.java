@@ -17,15 +17,20 @@ public record TransportOptions(
     String nodeName,
     String site,
     Map<Endpoint, Endpoint> dialAddresses,
-    Consumer<Throwable> failureHandler, Credentials credentials) {
-/** Creates options without TLS. */
-public TransportOptions(String nodeName, String site, Map<Endpoint, Endpoint> dialAddresses, Consumer<Throwable> failureHandler) {
-this(nodeName, site, dialAddresses, failureHandler, Credentials.NONE);
-}
+    Consumer<Throwable> failureHandler,
+    Credentials credentials) {
+  /** Creates options without TLS. */
+  public TransportOptions(
+      String nodeName,
+      String site,
+      Map<Endpoint, Endpoint> dialAddresses,
+      Consumer<Throwable> failureHandler) {
+    this(nodeName, site, dialAddresses, failureHandler, Credentials.NONE);
+  }
 
-public TransportOptions withCredentials(Credentials newCredentials) {
-return new TransportOptions(nodeName, site, dialAddresses, failureHandler, newCredentials);
-}
+  public TransportOptions withCredentials(Credentials newCredentials) {
+    return new TransportOptions(nodeName, site, dialAddresses, failureHandler, newCredentials);
+  }
 
   public static TransportOptions forClient(String site, Consumer<Throwable> failureHandler) {
     return new TransportOptions("", site, Map.of(), failureHandler);

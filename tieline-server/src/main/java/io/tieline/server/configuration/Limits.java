@@ -10,6 +10,8 @@ import io.tieline.client.transport.ClientAdmission;
 public record Limits(int maxConnectionCount) {
   static Limits read(YamlSection section) {
     section.checkKeys("max_connection_count");
-    return new Limits(section.getPositiveInteger("max_connection_count", ClientAdmission.DEFAULT_MAX_CONNECTION_COUNT));
+    return new Limits(
+        section.getPositiveInteger(
+            "max_connection_count", ClientAdmission.DEFAULT_MAX_CONNECTION_COUNT));
   }
 }

@@ -1,11 +1,10 @@
 package io.tieline.server.configuration;
 
-import io.tieline.server.security.NodeSecurity;
-import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's settings; see docs/configuration.md.
@@ -28,7 +28,9 @@ public record ServerConfiguration(
     Endpoint listenAddress,
     Endpoint httpAddress,
     Application application,
-    Map<Endpoint, Endpoint> dialAddresses, @Nullable NodeSecurity security, Limits limits) {
+    Map<Endpoint, Endpoint> dialAddresses,
+    @Nullable NodeSecurity security,
+    Limits limits) {
   private static final Endpoint DEFAULT_LISTEN_ADDRESS = new Endpoint("127.0.0.1", 7400);
   private static final Endpoint DEFAULT_HTTP_ADDRESS = new Endpoint("127.0.0.1", 7480);
 
@@ -48,17 +50,23 @@ public record ServerConfiguration(
         "advertised_address",
         "http_address",
         "application",
-        "dial_addresses", "security", "limits");
-boolean secure = root.listKeys().contains("security");
+        "dial_addresses",
+        "security",
+        "limits");
+    boolean secure = root.listKeys().contains("security");
     String name = root.getValue("name", ServerConfiguration::parseName);
     String site = root.getValue("site", ServerConfiguration::parseName);
     Path dataDirectory = root.getPath("data_directory");
     Endpoint listenAddress =
         root.getValue(
-            "listen_address", text -> parseListenAddress(text, secure || insecure), DEFAULT_LISTEN_ADDRESS);
+            "listen_address",
+            text -> parseListenAddress(text, secure || insecure),
+            DEFAULT_LISTEN_ADDRESS);
     Endpoint httpAddress =
         root.getValue(
-            "http_address", text -> parseListenAddress(text, secure || insecure), DEFAULT_HTTP_ADDRESS);
+            "http_address",
+            text -> parseListenAddress(text, secure || insecure),
+            DEFAULT_HTTP_ADDRESS);
     if (listenAddress.equals(httpAddress)) {
       throw root.createError("http_address", httpAddress + " is also the listen_address");
     }
@@ -74,14 +82,21 @@ boolean secure = root.listKeys().contains("security");
     String httpHost = (isWildcard(httpAddress) ? advertisedAddress : httpAddress).host();
     NodeInfo self =
         new NodeInfo(
-            name, site, advertisedAddress, (secure ? "https://" : "http://") + httpHost + ":" + httpAddress.port());
+            name,
+            site,
+            advertisedAddress,
+            (secure ? "https://" : "http://") + httpHost + ":" + httpAddress.port());
     return new ServerConfiguration(
         self,
         dataDirectory,
         listenAddress,
         httpAddress,
         readApplication(root),
-        readDialAddresses(root.getSection("dial_addresses")), secure ? NodeSecurity.load(root.getSection("security"), name, advertisedAddress.host()) : null, Limits.read(root.getSection("limits")));
+        readDialAddresses(root.getSection("dial_addresses")),
+        secure
+            ? NodeSecurity.load(root.getSection("security"), name, advertisedAddress.host())
+            : null,
+        Limits.read(root.getSection("limits")));
   }
 
   private static String parseName(String text) {

@@ -1,41 +1,63 @@
 package io.tieline.server.security;
 
-import javax.net.ssl.SSLException;
-import io.netty.buffer.ByteBufAllocator;
 import io.tieline.client.transport.Credentials;
 import io.tieline.client.transport.PeerCertificates;
 import io.tieline.server.configuration.YamlSection;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import javax.net.ssl.SSLException;
 
 /**
- * The {@code security} section of a node's configuration. TLS and tokens come together: either alone would leave the
- * binary port open to anyone.
+ * The {@code security} section of a node's configuration. TLS and tokens come together: either
+ * alone would leave the binary port open to anyone.
  *
  * @param certificateExpiry when the node's certificate stops being valid
  */
-public record NodeSecurity(Credentials credentials, TokenFile tokens, Path certificateFile, Path privateKeyFile, Instant certificateExpiry) {
-  /** Loads the files, and checks that other nodes will accept the certificate for {@code nodeName} at {@code host}. */
-  public static NodeSecurity load(YamlSection section, String nodeName, String host) throws IOException {
+public record NodeSecurity(
+    Credentials credentials,
+    TokenFile tokens,
+    Path certificateFile,
+    Path privateKeyFile,
+    Instant certificateExpiry) {
+  /**
+   * Loads the files, and checks that other nodes will accept the certificate for {@code nodeName}
+   * at {@code host}.
+   */
+  public static NodeSecurity load(YamlSection section, String nodeName, String host)
+      throws IOException {
     section.checkKeys("ca_file", "certificate_file", "private_key_file", "tokens_file");
     Path certificateFile = getReadableFile(section, "certificate_file");
     Path privateKeyFile = getReadableFile(section, "private_key_file");
-    Credentials credentials = Credentials.forNode(getReadableFile(section, "ca_file"), certificateFile, privateKeyFile);
+    Credentials credentials =
+        Credentials.forNode(getReadableFile(section, "ca_file"), certificateFile, privateKeyFile);
     try {
       X509Certificate certificate = credentials.verifyOwnCertificate(host);
       String certifiedName = PeerCertificates.getCommonName(certificate);
       if (!certifiedName.equals(nodeName)) {
-        throw section.createError("certificate_file", "the certificate is for node '" + certifiedName + "', but this node is '" + nodeName + "'");
+        throw section.createError(
+            "certificate_file",
+            "the certificate is for node '"
+                + certifiedName
+                + "', but this node is '"
+                + nodeName
+                + "'");
       }
-      return new NodeSecurity(credentials, new TokenFile(getReadableFile(section, "tokens_file")), certificateFile, privateKeyFile, certificate.getNotAfter().toInstant());
+      return new NodeSecurity(
+          credentials,
+          new TokenFile(getReadableFile(section, "tokens_file")),
+          certificateFile,
+          privateKeyFile,
+          certificate.getNotAfter().toInstant());
     } catch (SSLException exception) {
-      throw section.createError("certificate_file", "other nodes would refuse this certificate and key at " + host + ": " + exception.getMessage());
+      throw section.createError(
+          "certificate_file",
+          "other nodes would refuse this certificate and key at "
+              + host
+              + ": "
+              + exception.getMessage());
     }
   }
 

@@ -22,10 +22,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The tokens that a node accepts. The file holds only their SHA-256 digests, which suffices because a token has 256
- * random bits; for the same reason the timing of a look-up by digest reveals nothing.
+ * The tokens that a node accepts. The file holds only their SHA-256 digests, which suffices because
+ * a token has 256 random bits; for the same reason the timing of a look-up by digest reveals
+ * nothing.
  */
 public final class TokenFile implements ClientAdmission.Authenticator {
+  public static final String DEFAULT_NAME = "tokens.yaml";
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenFile.class);
   private static final String VERSION = "1";
   private static final String NAME_PATTERN = "[\\w.@-]{1,64}";
@@ -48,7 +50,10 @@ public final class TokenFile implements ClientAdmission.Authenticator {
     return entry == null ? null : entry.role();
   }
 
-  /** Reads the file again. If it is invalid, the previous tokens stay, so that an edit cannot lock every gateway out. */
+  /**
+   * Reads the file again. If it is invalid, the previous tokens stay, so that an edit cannot lock
+   * every gateway out.
+   */
   public synchronized void reloadTokens() {
     try {
       Map<String, Entry> entries = readEntries(file);
@@ -68,11 +73,14 @@ public final class TokenFile implements ClientAdmission.Authenticator {
   /** Adds a new token to {@code file}, which may be absent, and returns it. */
   public static String addToken(Path file, String name, Role role) throws IOException {
     if (!name.matches(NAME_PATTERN)) {
-      throw new IllegalArgumentException("a token's name must match " + NAME_PATTERN + ", got '" + name + "'");
+      throw new IllegalArgumentException(
+          "a token's name must match " + NAME_PATTERN + ", got '" + name + "'");
     }
-    List<Entry> entries = new ArrayList<>(Files.exists(file) ? readEntries(file).values() : List.of());
+    List<Entry> entries =
+        new ArrayList<>(Files.exists(file) ? readEntries(file).values() : List.of());
     if (entries.stream().anyMatch(entry -> entry.name().equals(name))) {
-      throw new IllegalArgumentException(file + " already has a token named '" + name + "'; revoke it or choose another name");
+      throw new IllegalArgumentException(
+          file + " already has a token named '" + name + "'; revoke it or choose another name");
     }
     byte[] secret = new byte[TOKEN_BYTES];
     new SecureRandom().nextBytes(secret);
@@ -85,7 +93,12 @@ public final class TokenFile implements ClientAdmission.Authenticator {
   public static void removeToken(Path file, String name) throws IOException {
     List<Entry> entries = new ArrayList<>(readEntries(file).values());
     if (!entries.removeIf(entry -> entry.name().equals(name))) {
-      throw new IllegalArgumentException(file + " has no token named '" + name + "'; it has " + entries.stream().map(Entry::name).toList());
+      throw new IllegalArgumentException(
+          file
+              + " has no token named '"
+              + name
+              + "'; it has "
+              + entries.stream().map(Entry::name).toList());
     }
     writeEntries(file, entries);
   }
@@ -93,7 +106,8 @@ public final class TokenFile implements ClientAdmission.Authenticator {
   /** Parses the name of a role that a token can have. */
   public static Role parseRole(String text) {
     if (!List.of("ingest", "viewer", "admin").contains(text)) {
-      throw new IllegalArgumentException("the role must be ingest, viewer or admin, got '" + text + "'");
+      throw new IllegalArgumentException(
+          "the role must be ingest, viewer or admin, got '" + text + "'");
     }
     return Role.valueOf(text.toUpperCase(Locale.ROOT));
   }
@@ -107,12 +121,17 @@ public final class TokenFile implements ClientAdmission.Authenticator {
     Map<String, Entry> entries = new LinkedHashMap<>();
     for (YamlSection token : root.getList("tokens", YamlSection.class)) {
       token.checkKeys("name", "role", "sha256");
-      Entry entry = new Entry(token.getText("name"), token.getValue("role", TokenFile::parseRole), token.getText("sha256"));
+      Entry entry =
+          new Entry(
+              token.getText("name"),
+              token.getValue("role", TokenFile::parseRole),
+              token.getText("sha256"));
       if (!entry.name().matches(NAME_PATTERN)) {
         throw token.createError("name", "expected a match of " + NAME_PATTERN);
       }
       if (!entry.digest().matches("[0-9a-f]{64}") || entries.put(entry.digest(), entry) != null) {
-        throw token.createError("sha256", "expected 64 lower-case hexadecimal digits that no other token has");
+        throw token.createError(
+            "sha256", "expected 64 lower-case hexadecimal digits that no other token has");
       }
     }
     return entries;
@@ -121,14 +140,19 @@ public final class TokenFile implements ClientAdmission.Authenticator {
   private static void writeEntries(Path file, List<Entry> entries) throws IOException {
     StringBuilder text = new StringBuilder("version: " + VERSION + "\ntokens:\n");
     for (Entry entry : entries) {
-      text.append("  - {name: \"%s\", role: %s, sha256: \"%s\"}\n".formatted(entry.name(), entry.role().name().toLowerCase(Locale.ROOT), entry.digest()));
+      text.append(
+          "  - {name: \"%s\", role: %s, sha256: \"%s\"}\n"
+              .formatted(
+                  entry.name(), entry.role().name().toLowerCase(Locale.ROOT), entry.digest()));
     }
     PrivateFiles.writeText(file, text.toString());
   }
 
   private static String computeDigest(String token) {
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
+      return HexFormat.of()
+          .formatHex(
+              MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException("the JDK has no SHA-256", exception);
     }

@@ -45,7 +45,7 @@ final class ClusterLayout {
             new LocalNode(
                 name,
                 site,
-                "http://" + HOST + ":" + ports.allocatePort(),
+                (options.tls() ? "https://" : "http://") + HOST + ":" + ports.allocatePort(),
                 0,
                 nodeDirectory.resolve("data").toString(),
                 HOST + ":" + ports.allocatePort(),
@@ -76,7 +76,7 @@ final class ClusterLayout {
           dialAddresses.put(to.address(), HOST + ":" + route.proxyPort());
         }
       }
-      writeConfiguration(from, options, dialAddresses);
+      writeConfiguration(directory, from, options, dialAddresses);
     }
     JsonFiles.write(
         directory.resolve(NetworkEmulator.STATE_FILE),
@@ -91,7 +91,11 @@ final class ClusterLayout {
   }
 
   private static void writeConfiguration(
-      LocalNode node, LocalClusterOptions options, Map<String, String> dialAddresses) {
+      Path directory,
+      LocalNode node,
+      LocalClusterOptions options,
+      Map<String, String> dialAddresses)
+      throws IOException {
     Map<String, Object> configuration = new LinkedHashMap<>();
     configuration.put("name", node.name());
     configuration.put("site", node.site());
@@ -100,6 +104,9 @@ final class ClusterLayout {
     configuration.put("http_address", URI.create(node.httpUrl()).getAuthority());
     configuration.put("application", options.application());
     configuration.put("dial_addresses", dialAddresses);
+    if (options.tls()) {
+      configuration.put("security", new LocalSecurity(directory).addNode(node, HOST));
+    }
     new YAMLMapper().writeValue(node.resolveConfigurationFile(), configuration);
   }
 }

@@ -1,6 +1,7 @@
 package io.tieline.testkit.local;
 
 import io.tieline.api.Graph;
+import io.tieline.client.transport.Credentials;
 import io.tieline.testkit.process.JavaProcess;
 import io.tieline.testkit.process.JsonFiles;
 import io.tieline.testkit.process.Polling;
@@ -113,6 +114,13 @@ public final class LocalCluster implements AutoCloseable {
     return ClusterFile.read(directory).initialized();
   }
 
+  /** Returns an administrator's credentials. */
+  public Credentials getCredentials() throws IOException {
+    return getOptions().tls()
+        ? new LocalSecurity(directory).readAdminCredentials()
+        : Credentials.NONE;
+  }
+
   public Path getDirectory() {
     return directory;
   }
@@ -208,7 +216,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void waitForNodes(String path) throws IOException, InterruptedException {
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    try (HttpClient http = getCredentials().createHttpClient()) {
       for (LocalNode node : getNodes()) {
         HttpRequest request =
             HttpRequest.newBuilder(URI.create(node.httpUrl() + path))

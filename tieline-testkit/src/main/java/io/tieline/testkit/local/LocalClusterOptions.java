@@ -9,6 +9,7 @@ import java.util.Map;
  * @param emulatedInSite whether traffic inside a site also passes the emulator, which blocks
  *     between nodes need. It costs a proxy hop on each commit, so benchmarks turn it off
  * @param jvmOptions added to each node's defaults
+ * @param tls whether nodes use TLS and require tokens
  */
 public record LocalClusterOptions(
     String application,
@@ -16,7 +17,8 @@ public record LocalClusterOptions(
     List<String> sites,
     int nodesPerSite,
     boolean emulatedInSite,
-    List<String> jvmOptions) {
+    List<String> jvmOptions,
+    boolean tls) {
   public LocalClusterOptions {
     if (nodesPerSite < 1 || nodesPerSite > 250) {
       throw new IllegalArgumentException(
@@ -26,26 +28,31 @@ public record LocalClusterOptions(
 
   /** Returns the options of a cluster with three nodes per site. */
   public static LocalClusterOptions create(String application, List<String> sites) {
-    return new LocalClusterOptions(application, Map.of(), sites, 3, true, List.of());
+    return new LocalClusterOptions(application, Map.of(), sites, 3, true, List.of(), false);
   }
 
   public LocalClusterOptions withApplicationSettings(Map<String, String> settings) {
     return new LocalClusterOptions(
-        application, settings, sites, nodesPerSite, emulatedInSite, jvmOptions);
+        application, settings, sites, nodesPerSite, emulatedInSite, jvmOptions, tls);
   }
 
   public LocalClusterOptions withNodesPerSite(int count) {
     return new LocalClusterOptions(
-        application, applicationSettings, sites, count, emulatedInSite, jvmOptions);
+        application, applicationSettings, sites, count, emulatedInSite, jvmOptions, tls);
   }
 
   public LocalClusterOptions withEmulatedInSite(boolean emulated) {
     return new LocalClusterOptions(
-        application, applicationSettings, sites, nodesPerSite, emulated, jvmOptions);
+        application, applicationSettings, sites, nodesPerSite, emulated, jvmOptions, tls);
+  }
+
+  public LocalClusterOptions withTls(boolean enabled) {
+    return new LocalClusterOptions(
+        application, applicationSettings, sites, nodesPerSite, emulatedInSite, jvmOptions, enabled);
   }
 
   public LocalClusterOptions withJvmOptions(List<String> options) {
     return new LocalClusterOptions(
-        application, applicationSettings, sites, nodesPerSite, emulatedInSite, options);
+        application, applicationSettings, sites, nodesPerSite, emulatedInSite, options, tls);
   }
 }

@@ -42,7 +42,10 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
-/** A cluster's own certificate authority: {@code ca.pem} and {@code ca.key} in one directory. Keys are ECDSA P-256. */
+/**
+ * A cluster's own certificate authority: {@code ca.pem} and {@code ca.key} in one directory. Keys
+ * are ECDSA P-256.
+ */
 public final class CertificateAuthority {
   public static final String CERTIFICATE_FILE = "ca.pem";
   public static final Duration DEFAULT_VALIDITY = Duration.ofDays(825);
@@ -59,31 +62,58 @@ public final class CertificateAuthority {
     this.key = key;
   }
 
-  /** Loads the authority in {@code directory}, and creates one only if both of its files are absent. */
+  /**
+   * Loads the authority in {@code directory}, and creates one only if both of its files are absent.
+   */
   public static CertificateAuthority open(Path directory) throws IOException {
     Path certificateFile = Files.createDirectories(directory).resolve(CERTIFICATE_FILE);
     Path keyFile = directory.resolve(KEY_FILE);
     if (!Files.exists(certificateFile) && !Files.exists(keyFile)) {
       KeyPair keys = generateKeys();
       X500Name name = createName("Tieline CA " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
-      X509v3CertificateBuilder builder = createBuilder(name, name, keys, AUTHORITY_VALIDITY)
-          .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-          .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+      X509v3CertificateBuilder builder =
+          createBuilder(name, name, keys, AUTHORITY_VALIDITY)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(
+                  Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
       writeFiles(builder, keys.getPrivate(), keys.getPrivate(), certificateFile, keyFile);
     }
-    return new CertificateAuthority(readPem(certificateFile, X509CertificateHolder.class),
+    return new CertificateAuthority(
+        readPem(certificateFile, X509CertificateHolder.class),
         new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class)));
   }
 
-  /** Writes a new key and a certificate for the node {@code nodeName}, which is dialled as any of {@code hosts}. */
-  public void issueCertificate(String nodeName, List<String> hosts, Duration validity, Path certificateFile, Path keyFile) throws IOException {
+  /**
+   * Writes a new key and a certificate for the node {@code nodeName}, which is dialled as any of
+   * {@code hosts}.
+   */
+  public void issueCertificate(
+      String nodeName, List<String> hosts, Duration validity, Path certificateFile, Path keyFile)
+      throws IOException {
     KeyPair keys = generateKeys();
-    X509v3CertificateBuilder builder = createBuilder(certificate.getSubject(), createName(nodeName), keys, validity)
-        .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-        .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}))
-        .addExtension(Extension.authorityKeyIdentifier, false, createExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()))
-        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts.stream().map(CertificateAuthority::createHostName).toArray(GeneralName[]::new)));
+    X509v3CertificateBuilder builder =
+        createBuilder(certificate.getSubject(), createName(nodeName), keys, validity)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(
+                Extension.extendedKeyUsage,
+                false,
+                new ExtendedKeyUsage(
+                    new KeyPurposeId[] {
+                      KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth
+                    }))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                createExtensionUtils()
+                    .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()))
+            .addExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(
+                    hosts.stream()
+                        .map(CertificateAuthority::createHostName)
+                        .toArray(GeneralName[]::new)));
     writeFiles(builder, key, keys.getPrivate(), certificateFile, keyFile);
   }
 
@@ -92,7 +122,8 @@ public final class CertificateAuthority {
       return new GeneralName(GeneralName.iPAddress, host.replaceAll("[\\[\\]]", ""));
     }
     if (!host.matches("[A-Za-z0-9][A-Za-z0-9.-]*")) {
-      throw new IllegalArgumentException("expected a host name or an IP address without a port, got '" + host + "'");
+      throw new IllegalArgumentException(
+          "expected a host name or an IP address without a port, got '" + host + "'");
     }
     return new GeneralName(GeneralName.dNSName, host);
   }
@@ -101,10 +132,20 @@ public final class CertificateAuthority {
     return new X500NameBuilder().addRDN(BCStyle.CN, new DERUTF8String(commonName)).build();
   }
 
-  private static X509v3CertificateBuilder createBuilder(X500Name issuer, X500Name subject, KeyPair keys, Duration validity) throws IOException {
+  private static X509v3CertificateBuilder createBuilder(
+      X500Name issuer, X500Name subject, KeyPair keys, Duration validity) throws IOException {
     Instant now = Instant.now();
-    return new JcaX509v3CertificateBuilder(issuer, new BigInteger(127, RANDOM), Date.from(now.minus(CLOCK_TOLERANCE)), Date.from(now.plus(validity).minus(CLOCK_TOLERANCE)), subject, keys.getPublic())
-        .addExtension(Extension.subjectKeyIdentifier, false, createExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(127, RANDOM),
+            Date.from(now.minus(CLOCK_TOLERANCE)),
+            Date.from(now.plus(validity).minus(CLOCK_TOLERANCE)),
+            subject,
+            keys.getPublic())
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            createExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
   }
 
   private static JcaX509ExtensionUtils createExtensionUtils() {
@@ -125,9 +166,18 @@ public final class CertificateAuthority {
     }
   }
 
-  private static void writeFiles(X509v3CertificateBuilder builder, PrivateKey issuerKey, PrivateKey subjectKey, Path certificateFile, Path keyFile) throws IOException {
+  private static void writeFiles(
+      X509v3CertificateBuilder builder,
+      PrivateKey issuerKey,
+      PrivateKey subjectKey,
+      Path certificateFile,
+      Path keyFile)
+      throws IOException {
     try {
-      byte[] encoded = builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey)).getEncoded();
+      byte[] encoded =
+          builder
+              .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))
+              .getEncoded();
       PrivateFiles.writeText(keyFile, formatPem("PRIVATE KEY", subjectKey.getEncoded()));
       Files.writeString(certificateFile, formatPem("CERTIFICATE", encoded));
     } catch (OperatorCreationException exception) {
@@ -144,7 +194,8 @@ public final class CertificateAuthority {
   }
 
   private static <T> T readPem(Path file, Class<T> type) throws IOException {
-    try (Reader reader = Files.newBufferedReader(file); PEMParser parser = new PEMParser(reader)) {
+    try (Reader reader = Files.newBufferedReader(file);
+        PEMParser parser = new PEMParser(reader)) {
       Object content = parser.readObject();
       if (!type.isInstance(content)) {
         throw new IOException(file + " is not the PEM file that 'tieline security' wrote");

@@ -48,18 +48,28 @@ class TransportSecurityTest {
     tokens = new TokenFile(directory.resolve("tokens.yaml"));
     endpoint = new Endpoint(HOST, new PortAllocator().allocatePort());
     NettyLoop node = createLoop("node-1", issueCredentials("own", "node-1", Duration.ofDays(9)));
-    node.submit(() -> {
-      node.listen(Service.CONTROL, accepted -> new ConnectionListener() {
-        @Override
-        public void onFrame(Connection connection, WireReader frame) {
-          connection.send(new WireWriter().writeString(connection.getPeer().role() + " sent " + frame.readBytes().length));
-        }
+    node.submit(
+            () -> {
+              node.listen(
+                  Service.CONTROL,
+                  accepted ->
+                      new ConnectionListener() {
+                        @Override
+                        public void onFrame(Connection connection, WireReader frame) {
+                          connection.send(
+                              new WireWriter()
+                                  .writeString(
+                                      connection.getPeer().role()
+                                          + " sent "
+                                          + frame.readBytes().length));
+                        }
 
-        @Override
-        public void onClose(Connection connection, String reason) {}
-      });
-      return true;
-    }).get();
+                        @Override
+                        public void onClose(Connection connection, String reason) {}
+                      });
+              return true;
+            })
+        .get();
     node.bind(endpoint, endpoint, new ClientAdmission(tokens, 1));
   }
 
@@ -68,32 +78,47 @@ class TransportSecurityTest {
     loops.forEach(NettyLoop::close);
   }
 
-  private Credentials issueCredentials(String authority, String nodeName, Duration validity) throws IOException {
+  private Credentials issueCredentials(String authority, String nodeName, Duration validity)
+      throws IOException {
     Path certificate = directory.resolve(nodeName + ".pem");
     Path key = directory.resolve(nodeName + ".key");
-    CertificateAuthority.open(directory.resolve(authority)).issueCertificate(nodeName, List.of(HOST), validity, certificate, key);
+    CertificateAuthority.open(directory.resolve(authority))
+        .issueCertificate(nodeName, List.of(HOST), validity, certificate, key);
     return Credentials.forNode(caFile, certificate, key);
   }
 
   private NettyLoop createLoop(String nodeName, Credentials credentials) {
-    loops.add(new NettyLoop(new TransportOptions(nodeName, "", Map.of(new Endpoint("other-host", 1), endpoint), Throwable::printStackTrace, credentials)));
+    loops.add(
+        new NettyLoop(
+            new TransportOptions(
+                nodeName,
+                "",
+                Map.of(new Endpoint("other-host", 1), endpoint),
+                Throwable::printStackTrace,
+                credentials)));
     return loops.getLast();
   }
 
-  private BlockingQueue<String> dialNode(String nodeName, Credentials credentials, Endpoint target, int byteCount) {
+  private BlockingQueue<String> dialNode(
+      String nodeName, Credentials credentials, Endpoint target, int byteCount) {
     BlockingQueue<String> events = new LinkedBlockingQueue<>();
     NettyLoop loop = createLoop(nodeName, credentials);
-    loop.execute(() -> loop.connect(target, Service.CONTROL, new ConnectionListener() {
-      @Override
-      public void onFrame(Connection connection, WireReader frame) {
-        events.add(frame.readString());
-      }
+    loop.execute(() ->
+        loop.connect(
+                target,
+                Service.CONTROL,
+                new ConnectionListener() {
+                  @Override
+                  public void onFrame(Connection connection, WireReader frame) {
+                    events.add(frame.readString());
+                  }
 
-      @Override
-      public void onClose(Connection connection, String reason) {
-        events.add("closed: " + reason);
-      }
-    }).send(new WireWriter().writeBytes(new byte[byteCount])));
+                  @Override
+                  public void onClose(Connection connection, String reason) {
+                    events.add("closed: " + reason);
+                  }
+                })
+            .send(new WireWriter().writeBytes(new byte[byteCount])));
     return events;
   }
 
@@ -104,19 +129,30 @@ class TransportSecurityTest {
   @Test
   void aNodeNeedsItsOwnCertificate() throws Exception {
     Credentials second = issueCredentials("own", "nœud, 2", Duration.ofDays(9));
-    assertThat(dialNode("nœud, 2", second, endpoint, 3_000_000).poll(10, SECONDS)).isEqualTo("NODE sent 3000000");
+    assertThat(dialNode("nœud, 2", second, endpoint, 3_000_000).poll(10, SECONDS))
+        .isEqualTo("NODE sent 3000000");
     assertThat(getOutcome("node-3", second)).contains("has the certificate of");
-    assertThat(getOutcome("node-4", issueCredentials("foreign", "node-4", Duration.ofDays(9)))).contains("no certificate from this cluster's CA");
-    assertThat(getOutcome("node-5", Credentials.forClient(caFile, viewerToken))).contains("no certificate");
+    assertThat(getOutcome("node-4", issueCredentials("foreign", "node-4", Duration.ofDays(9))))
+        .contains("no certificate from this cluster's CA");
+    assertThat(getOutcome("node-5", Credentials.forClient(caFile, viewerToken)))
+        .contains("no certificate");
     assertThat(getOutcome("node-6", Credentials.NONE)).contains("requires TLS");
   }
 
   @Test
   void aClientChecksTheNodeAndNeedsAToken() throws Exception {
     assertThat(getOutcome("", Credentials.forClient(caFile, ""))).contains("requires a token");
-    assertThat(getOutcome("", Credentials.forClient(caFile, viewerToken + "x"))).contains("unknown or revoked");
+    assertThat(getOutcome("", Credentials.forClient(caFile, viewerToken + "x")))
+        .contains("unknown or revoked");
     assertThat(getOutcome("", Credentials.forClient(null, viewerToken))).contains("TLS failed");
-    assertThat(dialNode("", Credentials.forClient(caFile, viewerToken), new Endpoint("other-host", 1), 1).poll(10, SECONDS)).contains("TLS failed", "other-host");
+    assertThat(
+            dialNode(
+                    "",
+                    Credentials.forClient(caFile, viewerToken),
+                    new Endpoint("other-host", 1),
+                    1)
+                .poll(10, SECONDS))
+        .contains("TLS failed", "other-host");
   }
 
   @Test
@@ -125,7 +161,8 @@ class TransportSecurityTest {
     BlockingQueue<String> events = dialNode("", viewer, endpoint, 1);
     assertThat(events.poll(10, SECONDS)).isEqualTo("VIEWER sent 1");
     assertThat(getOutcome("", viewer)).contains("limit of 1 client connections");
-    assertThat(getOutcome("node-2", issueCredentials("own", "node-2", Duration.ofDays(9)))).isEqualTo("NODE sent 1");
+    assertThat(getOutcome("node-2", issueCredentials("own", "node-2", Duration.ofDays(9))))
+        .isEqualTo("NODE sent 1");
 
     Path file = directory.resolve("tokens.yaml");
     String ingestToken = TokenFile.addToken(file, "gateway", Role.INGEST);
@@ -136,16 +173,26 @@ class TransportSecurityTest {
 
     Files.writeString(file, "tokens: [");
     tokens.reloadTokens();
-    assertThat(getOutcome("", Credentials.forClient(caFile, ingestToken))).isEqualTo("INGEST sent 1");
+    assertThat(getOutcome("", Credentials.forClient(caFile, ingestToken)))
+        .isEqualTo("INGEST sent 1");
   }
 
   @Test
   void aNodeFindsTheFaultsOfItsOwnCertificate() throws Exception {
     Credentials valid = issueCredentials("own", "a", Duration.ofDays(9));
-    assertThat(valid.verifyOwnCertificate(HOST).getSubjectX500Principal().getName()).isEqualTo("CN=a");
-    assertThatThrownBy(() -> valid.verifyOwnCertificate("other-host")).hasMessageContaining("other-host");
-    assertThatThrownBy(() -> issueCredentials("foreign", "b", Duration.ofDays(9)).verifyOwnCertificate(HOST)).hasMessageContaining("PKIX");
-    assertThatThrownBy(() -> issueCredentials("own", "c", Duration.ofHours(1)).verifyOwnCertificate(HOST)).hasMessageContaining("validity");
-    assertThatThrownBy(() -> Credentials.forNode(caFile, directory.resolve("a.pem"), directory.resolve("c.key")).verifyOwnCertificate(HOST)).hasMessageContaining("signature");
+    assertThat(valid.verifyOwnCertificate(HOST).getSubjectX500Principal().getName())
+        .isEqualTo("CN=a");
+    assertThatThrownBy(() -> valid.verifyOwnCertificate("other-host"))
+        .hasMessageContaining("other-host");
+    assertThatThrownBy(
+            () -> issueCredentials("foreign", "b", Duration.ofDays(9)).verifyOwnCertificate(HOST))
+        .hasMessageContaining("PKIX");
+    assertThatThrownBy(
+            () -> issueCredentials("own", "c", Duration.ofHours(1)).verifyOwnCertificate(HOST))
+        .hasMessageContaining("validity");
+    assertThatThrownBy(() ->
+            Credentials.forNode(caFile, directory.resolve("a.pem"), directory.resolve("c.key"))
+                .verifyOwnCertificate(HOST))
+        .hasMessageContaining("signature");
   }
 }

@@ -1,0 +1,2 @@
+/** The {@code security} commands. */
+package io.tieline.cli.security;
