@@ -26,6 +26,9 @@ public interface IngestTarget {
   void submit(
       String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback);
 
+  /** Returns whether {@code feed} was the last to write some source of the partition. */
+  boolean hasFeed(String feed);
+
   /** Returns an opaque token for the present time at this owner. */
   long createFeedToken();
 

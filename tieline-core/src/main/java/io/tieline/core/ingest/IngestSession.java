@@ -1,0 +1,166 @@
+package io.tieline.core.ingest;
+
+import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestMessage;
+import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.ingest.IngestTargets;
+import io.tieline.protocol.runtime.Connection;
+import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ingest connection. Every batch gets exactly one reply, and the replies of a cycle share a
+ * frame. While a batch waits for its commit, keep-alives tell the client that the node is running.
+ */
+final class IngestSession implements ConnectionListener {
+  private static final int MAX_PENDING_BATCHES = 16_384;
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final int FRAME_BYTES = 256 << 10;
+  private static final long KEEP_ALIVE_NS = 400_000_000L;
+
+  private final EventLoop loop;
+  private final IngestTargets targets;
+  private final Connection connection;
+  private final Timer timer;
+  private final WireWriter replies = new WireWriter();
+  private int pendingCount;
+
+  IngestSession(EventLoop loop, IngestTargets targets, Connection connection) {
+    this.loop = loop;
+    this.targets = targets;
+    this.connection = connection;
+    timer = loop.createTimer(this::flushReplies);
+  }
+
+  @Override
+  public void onFrame(Connection source, WireReader frame) {
+    if (!connection.getPeer().role().includes(Role.INGEST)) {
+      throw new MalformedDataException("writing events requires the role ingest");
+    }
+    while (frame.hasRemaining()) {
+      if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+        throw new MalformedDataException(
+            "peer has more than " + MAX_QUEUED_BYTES + " bytes of unread replies");
+      }
+      IngestMessage type = IngestMessage.readType(frame);
+      int partitionId = frame.readVarInt();
+      IngestTarget target = targets.findIngestTarget(partitionId);
+      switch (type) {
+        case BATCH -> submitBatch(partitionId, target, frame);
+        case QUERY -> answerQuery(partitionId, target, readFeed(frame));
+        case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
+        default -> throw new MalformedDataException("a client sent the ingest message " + type);
+      }
+    }
+  }
+
+  private static String readFeed(WireReader frame) {
+    String feed = frame.readString();
+    try {
+      if (!feed.isEmpty()) {
+        FeedToken.checkFeedName(feed);
+      }
+      return feed;
+    } catch (IllegalArgumentException exception) {
+      throw new MalformedDataException(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private void submitBatch(int partitionId, @Nullable IngestTarget target, WireReader frame) {
+    long number = frame.readVarLong();
+    String feed = readFeed(frame);
+    boolean backfill = frame.readBoolean();
+    int length = frame.readVarInt();
+    int offset = frame.skipBytes(length);
+    EventBatchCodec.validate(frame.getArray(), offset, length);
+    BatchReply reply = new BatchReply(partitionId, number);
+    pendingCount++;
+    if (target == null) {
+      answerQuery(partitionId, null, feed);
+      reply.onRefused(EventResult.OWNER_UNREACHABLE);
+    } else if (pendingCount > MAX_PENDING_BATCHES) {
+      reply.onRefused(EventResult.OVERLOADED);
+    } else {
+      timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
+      target.submit(feed, backfill, frame.getArray(), offset, length, reply);
+    }
+  }
+
+  private void answerQuery(int partitionId, @Nullable IngestTarget target, String feed) {
+    if (target == null) {
+      startReply(IngestMessage.NOT_OWNER, partitionId)
+          .writeString(targets.getOwnerHint(partitionId));
+    } else {
+      startReply(IngestMessage.OWNER, partitionId)
+          .writeString(feed)
+          .writeBoolean(!feed.isEmpty() && target.hasFeed(feed))
+          .writeLong(target.createFeedToken());
+    }
+  }
+
+  private static void confirmFeed(@Nullable IngestTarget target, String feed, long token) {
+    if (target != null && !feed.isEmpty()) {
+      target.confirmFeed(feed, token);
+    }
+  }
+
+  private WireWriter startReply(IngestMessage type, int partitionId) {
+    if (replies.getLength() >= FRAME_BYTES) {
+      flushReplies();
+    }
+    timer.scheduleBy(loop.getNowNs());
+    return type.writeHeader(replies, partitionId);
+  }
+
+  private void flushReplies() {
+    if (replies.getLength() > 0 || pendingCount > 0) {
+      connection.send(replies);
+      replies.reset();
+    }
+    if (pendingCount > 0) {
+      timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
+    }
+  }
+
+  @Override
+  public void onClose(Connection source, String reason) {
+    timer.cancel();
+  }
+
+  private final class BatchReply implements IngestTarget.Callback {
+    private final int partitionId;
+    private final long number;
+
+    BatchReply(int partitionId, long number) {
+      this.partitionId = partitionId;
+      this.number = number;
+    }
+
+    @Override
+    public void onApplied(byte @Nullable [] results, int eventCount) {
+      pendingCount--;
+      WireWriter output = startReply(IngestMessage.APPLIED, partitionId).writeVarLong(number);
+      if (results == null) {
+        output.writeVarLong(0);
+      } else {
+        output.writeVarLong(eventCount).writeRaw(results, 0, eventCount);
+      }
+    }
+
+    @Override
+    public void onRefused(EventResult reason) {
+      pendingCount--;
+      startReply(IngestMessage.REFUSED, partitionId)
+          .writeVarLong(number)
+          .writeByte(reason.ordinal());
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confirms a named feed to the owners of its partitions, on behalf of a router's current streams.
+ *
+ * <p>Each owner is asked for a token every 100 ms. A token that arrived at time {@code r} is echoed
+ * after two steps. First every stream's watermark passes {@code r}, so all that the gateway had by
+ * then is in the router; that moment is the token's barrier. Then every event for the partition
+ * from before the barrier gets its result. A gateway that is cut off or behind cannot finish these
+ * steps.
+ *
+ * <p>A restarted gateway does not know what it wrote before, so the feed starts by asking every
+ * partition, and drops those that have none of its sources until it writes to them or the map
+ * changes.
+ */
+final class Feed implements PartitionQueue.TokenListener {
+  private static final long TOKEN_INTERVAL_NS = 100_000_000L;
+  private static final long RECENT_WRITE_NS = 2_000_000_000L;
+  private static final long DISCOVERY_INTERVAL_NS = 2_000_000_000L;
+  private static final int MAX_TOKEN_COUNT = 32;
+
+  private static final class Token {
+    final long value;
+    final long receivedNs;
+    long barrierNs = Long.MAX_VALUE;
+
+    Token(long value, long receivedNs) {
+      this.value = value;
+      this.receivedNs = receivedNs;
+    }
+  }
+
+  final List<IngestStream> streams = new ArrayList<>();
+  private final IngestRouter router;
+  private final String name;
+  private final Map<PartitionQueue, ArrayDeque<Token>> tokens = new LinkedHashMap<>();
+  private @Nullable ClusterMap discoveredMap;
+  private long nextDiscoveryNs;
+  private long nextRequestNs;
+
+  Feed(IngestRouter router, String name) {
+    this.router = router;
+    this.name = name;
+  }
+
+  /** Requests and echoes the tokens that are due. */
+  void advanceTokens() {
+    long nowNs = router.loop.getNowNs();
+    if (nowNs >= nextRequestNs) {
+      nextRequestNs = nowNs + TOKEN_INTERVAL_NS - nowNs % TOKEN_INTERVAL_NS;
+      updatePartitions(nowNs);
+      tokens.keySet().forEach(queue -> queue.requestToken(name, this));
+    }
+    long watermarkNs = Long.MAX_VALUE;
+    for (IngestStream stream : streams) {
+      watermarkNs = Math.min(watermarkNs, stream.getWatermarkNs());
+    }
+    for (Map.Entry<PartitionQueue, ArrayDeque<Token>> entry : tokens.entrySet()) {
+      for (Token token : entry.getValue()) {
+        if (token.barrierNs == Long.MAX_VALUE && watermarkNs > token.receivedNs) {
+          token.barrierNs = nowNs;
+        }
+      }
+      confirmTokens(entry.getKey(), entry.getValue());
+    }
+  }
+
+  private void updatePartitions(long nowNs) {
+    ClusterMap map = router.directory.getMap();
+    if (map != null && map != discoveredMap && nowNs >= nextDiscoveryNs) {
+      discoveredMap = map;
+      nextDiscoveryNs = nowNs + DISCOVERY_INTERVAL_NS;
+      tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
+      router
+          .listQueues(map)
+          .forEach(queue -> tokens.computeIfAbsent(queue, key -> new ArrayDeque<>()));
+    }
+    for (IngestStream stream : streams) {
+      for (Lane lane : stream.getLanes()) {
+        if (lane.appliedNs > nowNs - RECENT_WRITE_NS) {
+          tokens.computeIfAbsent(lane.queue, key -> new ArrayDeque<>());
+        }
+      }
+    }
+  }
+
+  private void confirmTokens(PartitionQueue queue, ArrayDeque<Token> pending) {
+    while (!pending.isEmpty() && pending.element().barrierNs != Long.MAX_VALUE) {
+      boolean refused = false;
+      for (IngestStream stream : streams) {
+        if (!stream.isAcknowledged(queue, pending.element().barrierNs)) {
+          return;
+        }
+        Lane lane = stream.findLane(queue.queueIndex);
+        refused |= lane != null && lane.refusalNs >= pending.element().receivedNs;
+      }
+      Token token = pending.remove();
+      if (!refused) {
+        queue.confirmFeed(name, token.value);
+      }
+    }
+  }
+
+  @Override
+  public void onToken(PartitionQueue queue, boolean hasFeed, long value) {
+    ArrayDeque<Token> pending = tokens.get(queue);
+    if (!hasFeed) {
+      tokens.remove(queue);
+    } else if (pending != null) {
+      if (pending.size() == MAX_TOKEN_COUNT) {
+        pending.removeLast();
+      }
+      pending.add(new Token(value, router.loop.getNowNs()));
+    }
+  }
+
+  /** Forgets the tokens, because events that preceded them were dropped. */
+  void discardTokens() {
+    tokens.values().forEach(ArrayDeque::clear);
+  }
+
+  void close() {
+    tokens.keySet().forEach(queue -> queue.removeTokenListener(name, this));
+  }
+}

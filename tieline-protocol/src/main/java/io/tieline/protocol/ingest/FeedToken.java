@@ -1,0 +1,65 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * All the state of an HTTP gateway's feed, so that any node can take its next request.
+ *
+ * @param ownerTokens by partition id, the token of each owner that may have sources of the feed;
+ *     {@link #NO_TOKEN} for one that did not answer
+ * @param mapVersion the sum of the sites' map versions when all partitions were last asked
+ */
+public record FeedToken(SortedMap<Integer, Long> ownerTokens, long mapVersion) {
+  public static final long NO_TOKEN = Long.MIN_VALUE;
+
+  private static final int VERSION = 1;
+
+  public FeedToken {
+    ownerTokens = Collections.unmodifiableSortedMap(new TreeMap<>(ownerTokens));
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code name} can name a feed. */
+  public static void checkFeedName(String name) {
+    if (!ActorAddress.isValidId(name)) {
+      throw new IllegalArgumentException(
+          "feed name must have 1 to " + ActorAddress.MAX_ID_BYTES + " bytes");
+    }
+  }
+
+  /** Parses what {@link #toString} returned, or throws {@link IllegalArgumentException}. */
+  public static FeedToken parse(String text) {
+    try {
+      WireReader input = new WireReader(Base64.getUrlDecoder().decode(text));
+      int version = input.readByte();
+      if (version != VERSION) {
+        throw new MalformedDataException("format version " + version + "; expected " + VERSION);
+      }
+      long mapVersion = input.readVarLong();
+      SortedMap<Integer, Long> ownerTokens = new TreeMap<>();
+      for (int remaining = input.readCount(); remaining > 0; remaining--) {
+        ownerTokens.put(input.readVarInt(), input.readLong());
+      }
+      return new FeedToken(ownerTokens, mapVersion);
+    } catch (IllegalArgumentException | MalformedDataException exception) {
+      throw new IllegalArgumentException(
+          "feed_token is not a token from an earlier reply: " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Returns URL-safe text. */
+  @Override
+  public String toString() {
+    WireWriter output = new WireWriter().writeByte(VERSION).writeVarLong(mapVersion);
+    output.writeList(
+        ownerTokens.entrySet(),
+        (writer, entry) -> writer.writeVarLong(entry.getKey()).writeLong(entry.getValue()));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
+  }
+}

@@ -1,0 +1,36 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+
+/**
+ * The messages of the ingest service. A frame is any number of messages, and an empty frame from a
+ * node is a keep-alive. Each message starts with its ordinal and a partition id. See
+ * docs/formats/ingest.md.
+ */
+public enum IngestMessage {
+  /** To a node: batch number, feed, backfill flag, length, batch. */
+  BATCH,
+  /** To a node: feed, which may be empty. The reply is {@link #OWNER} or {@link #NOT_OWNER}. */
+  QUERY,
+  /** To a node: feed, token. There is no reply. */
+  CONFIRM_FEED,
+  /** To a client: batch number, then no results if all were saved, or one per event. */
+  APPLIED,
+  /** To a client: batch number, the retryable result of the whole batch. */
+  REFUSED,
+  /** To a client: feed, whether the partition has sources of that feed, token. */
+  OWNER,
+  /** To a client: owner hint. It also precedes the refusal of a misrouted batch. */
+  NOT_OWNER;
+
+  private static final IngestMessage[] VALUES = values();
+
+  public static IngestMessage readType(WireReader input) {
+    return input.readEnum(VALUES);
+  }
+
+  public WireWriter writeHeader(WireWriter output, int partitionId) {
+    return output.writeByte(ordinal()).writeVarLong(partitionId);
+  }
+}

@@ -1,0 +1,275 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventSchema;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Delivers events to the owners of their sources. It serves the Java client, a node's HTTP layer
+ * and the simulator, and belongs to one event loop.
+ *
+ * <p>An event passes through an {@link IngestStream}, which looks its source up in the {@link
+ * SourceTable} or asks the {@link SourceLocator}; a {@link Lane}, which encodes it into a {@link
+ * Batch}; its partition's {@link PartitionQueue}, which follows the {@link OwnerRoute}; and a
+ * {@link NodeChannel}. Sending happens in rounds that are one linger apart, with one frame per
+ * node. Resending is always safe, because owners detect duplicates.
+ */
+public final class IngestRouter {
+  private static final long MAX_LINGER_NS = 50_000_000L;
+  private static final long ACTIVE_TICK_NS = 25_000_000L;
+  private static final long IDLE_TICK_NS = 1_000_000_000L;
+
+  /** A larger table is replaced, which bounds a node that sees every source of a large fleet. */
+  private static final int MAX_CACHED_SOURCES = 4_000_000;
+
+  final EventLoop loop;
+  final Directory directory;
+  private final RouterOptions options;
+  private final Timer flushTimer;
+  private final Timer tickTimer;
+  private final WireWriter scratchWriter = new WireWriter();
+  private final Map<Integer, SourceTable> sourceTables = new HashMap<>();
+  private final List<PartitionQueue> queues = new ArrayList<>();
+  private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
+  private final Map<NodeInfo, NodeChannel> channels = new LinkedHashMap<>();
+  private final Map<String, Feed> feeds = new LinkedHashMap<>();
+  private final ArrayDeque<Runnable> roundTasks = new ArrayDeque<>();
+  private final ArrayDeque<PartitionQueue> unflushedQueues = new ArrayDeque<>();
+  private final List<NodeChannel> unflushedChannels = new ArrayList<>();
+  private int bufferedCount;
+  private long nextFlushNs;
+
+  public IngestRouter(EventLoop loop, Directory directory) {
+    this(loop, directory, RouterOptions.DEFAULT);
+  }
+
+  public IngestRouter(EventLoop loop, Directory directory, RouterOptions options) {
+    this.loop = loop;
+    this.directory = directory;
+    this.options = options;
+    flushTimer = loop.createTimer(this::flushRound);
+    tickTimer = loop.createTimer(this::runTick);
+  }
+
+  /**
+   * Opens a stream that retries without a deadline. The directory must have a map. While a current
+   * stream of a feed is open, the router confirms that feed.
+   *
+   * @param feed empty for none
+   * @param backfill whether the events yield to current ones and do not hold back the feed
+   */
+  public IngestStream openStream(
+      int typeIndex, String feed, boolean backfill, ResultListener listener) {
+    checkFeed(feed);
+    IngestStream stream = new IngestStream(this, typeIndex, feed, backfill, listener);
+    if (!feed.isEmpty() && !backfill) {
+      feeds.computeIfAbsent(feed, name -> new Feed(this, name)).streams.add(stream);
+      scheduleTick(ACTIVE_TICK_NS);
+    }
+    return stream;
+  }
+
+  /**
+   * Sends a request's events and calls {@code callback} later, within the request's timeout. The
+   * directory must have a map.
+   */
+  public void submit(IngestRequest request, Consumer<IngestReply> callback) {
+    checkFeed(request.feed());
+    new PendingRequest(this, getMap(), request, callback).scheduleStep();
+  }
+
+  /** Runs {@code task} just before the next round of frames; the events that it offers join it. */
+  public void runBeforeRound(Runnable task) {
+    roundTasks.add(task);
+    flushTimer.scheduleBy(nextFlushNs);
+  }
+
+  /** Returns the number of events that have no result yet. */
+  public int getBufferedCount() {
+    return bufferedCount;
+  }
+
+  private static void checkFeed(String feed) {
+    if (!feed.isEmpty()) {
+      FeedToken.checkFeedName(feed);
+    }
+  }
+
+  private ClusterMap getMap() {
+    ClusterMap map = directory.getMap();
+    if (map == null) {
+      throw new IllegalStateException("the cluster map has not arrived yet");
+    }
+    return map;
+  }
+
+  private void flushRound() {
+    nextFlushNs = loop.getNowNs() + options.minLingerNs();
+    for (int remaining = roundTasks.size(); remaining > 0; remaining--) {
+      roundTasks.remove().run();
+    }
+    for (int remaining = unflushedQueues.size(); remaining > 0; remaining--) {
+      PartitionQueue queue = unflushedQueues.remove();
+      queue.listed = false;
+      queue.sendMessages();
+    }
+    long budgetNs = unflushedChannels.size() * 1_000_000_000L / options.framesPerSecond();
+    long lingerNs = Math.max(options.minLingerNs(), Math.min(MAX_LINGER_NS, budgetNs));
+    nextFlushNs =
+        unflushedChannels.isEmpty() && roundTasks.isEmpty() && unflushedQueues.isEmpty()
+            ? 0
+            : loop.getNowNs() + lingerNs;
+    unflushedChannels.forEach(NodeChannel::flushFrame);
+    unflushedChannels.clear();
+    flushTimer.cancel();
+    if (!roundTasks.isEmpty() || !unflushedQueues.isEmpty()) {
+      flushTimer.scheduleBy(nextFlushNs);
+    }
+    scheduleTick(ACTIVE_TICK_NS);
+  }
+
+  private void runTick() {
+    List.copyOf(feeds.values()).forEach(Feed::advanceTokens);
+    channels.values().removeIf(this::releaseIfUnused);
+    boolean active = !feeds.isEmpty();
+    for (PartitionQueue queue : queues) {
+      if (queue.isActive()) {
+        scheduleFlush(queue);
+        active = true;
+      }
+    }
+    if (active || !channels.isEmpty()) {
+      scheduleTick(active ? ACTIVE_TICK_NS : IDLE_TICK_NS);
+    }
+  }
+
+  private boolean releaseIfUnused(NodeChannel channel) {
+    if (!channel.checkTimeouts()) {
+      return false;
+    }
+    channel.close();
+    return queues.stream().noneMatch(queue -> queue.route.usesChannel(channel));
+  }
+
+  private void scheduleTick(long periodNs) {
+    tickTimer.scheduleBy(loop.getNowNs() + periodNs - loop.getNowNs() % periodNs);
+  }
+
+  void scheduleFlush(PartitionQueue queue) {
+    if (!queue.listed) {
+      queue.listed = true;
+      unflushedQueues.add(queue);
+      flushTimer.scheduleBy(nextFlushNs);
+    }
+  }
+
+  void addUnflushedChannel(NodeChannel channel) {
+    if (unflushedChannels.lastIndexOf(channel) < 0) {
+      unflushedChannels.add(channel);
+    }
+  }
+
+  void onChannelOpened() {
+    for (PartitionQueue queue : queues) {
+      if (queue.isActive()) {
+        queue.route.hastenSearch();
+        scheduleFlush(queue);
+      }
+    }
+  }
+
+  void onChannelClosed(NodeChannel channel) {
+    queues.forEach(queue -> queue.onChannelClosed(channel));
+  }
+
+  void onStreamClosed(IngestStream stream) {
+    Feed feed = feeds.get(stream.feed);
+    if (feed != null && feed.streams.remove(stream)) {
+      feed.discardTokens();
+      if (feed.streams.isEmpty()) {
+        feed.close();
+        feeds.remove(stream.feed);
+      }
+    }
+  }
+
+  int getFreeCount() {
+    return options.maxBufferedEvents() - bufferedCount;
+  }
+
+  void addBufferedEvents(int count) {
+    bufferedCount += count;
+  }
+
+  WireWriter getScratchWriter() {
+    return scratchWriter.reset();
+  }
+
+  int countFields(int typeIndex) {
+    ActorSchema schema = getMap().getSettings().schemas().get(typeIndex);
+    EventSchema events = schema.events();
+    if (events == null) {
+      throw new IllegalArgumentException("type " + schema.name() + " accepts no events");
+    }
+    return events.fields().size();
+  }
+
+  SourceTable getSourceTable(int typeIndex) {
+    SourceTable table = sourceTables.get(typeIndex);
+    if (table == null || (table.getCount() > MAX_CACHED_SOURCES && !table.isPinned())) {
+      table = new SourceTable(loop.getRandom().nextLong());
+      sourceTables.put(typeIndex, table);
+    }
+    return table;
+  }
+
+  NodeChannel getChannel(NodeInfo node) {
+    return channels.computeIfAbsent(node, key -> new NodeChannel(this, key));
+  }
+
+  PartitionQueue getQueue(int partitionId) {
+    PartitionQueue queue = queuesByPartition.get(partitionId);
+    if (queue == null) {
+      queue = new PartitionQueue(this, partitionId, queues.size());
+      queues.add(queue);
+      queuesByPartition.put(partitionId, queue);
+    }
+    return queue;
+  }
+
+  PartitionQueue getRepliedQueue(int partitionId) {
+    PartitionQueue queue = queuesByPartition.get(partitionId);
+    if (queue == null) {
+      throw new MalformedDataException("reply for partition " + partitionId + " without a request");
+    }
+    return queue;
+  }
+
+  PartitionQueue getQueueByIndex(int queueIndex) {
+    return queues.get(queueIndex);
+  }
+
+  int getQueueCount() {
+    return queues.size();
+  }
+
+  List<PartitionQueue> listQueues(ClusterMap map) {
+    return map.getSites().stream()
+        .flatMap(site -> site.partitions().stream())
+        .map(partition -> getQueue(partition.id()))
+        .toList();
+  }
+}

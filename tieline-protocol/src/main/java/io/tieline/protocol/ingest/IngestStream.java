@@ -1,0 +1,215 @@
+package io.tieline.protocol.ingest;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Events of one type, feed and priority, which the router resends until each has a result: it is
+ * acknowledged, rejected, or {@link EventResult#OVERLOADED} because its partition is unreachable
+ * and has used up its share of the buffer. Belongs to the router's event loop.
+ */
+public final class IngestStream {
+  enum Admission {
+    ACCEPTED,
+    /** No space now, but a reachable owner is making some. */
+    BUSY,
+    REFUSED
+  }
+
+  final IngestRouter router;
+  final int typeIndex;
+  final int fieldCount;
+  final String feed;
+  final SourceTable sources;
+  final SourceLocator locator;
+  private final boolean backfill;
+  private final ResultListener listener;
+  private final List<Lane> lanes = new ArrayList<>();
+  private Lane[] lanesByQueueIndex = new Lane[0];
+  private LongSupplier watermark = () -> Long.MAX_VALUE;
+  private long pendingCount;
+  private boolean closed;
+
+  IngestStream(
+      IngestRouter router, int typeIndex, String feed, boolean backfill, ResultListener listener) {
+    this.router = router;
+    this.typeIndex = typeIndex;
+    this.feed = feed;
+    this.backfill = backfill;
+    this.listener = listener;
+    fieldCount = router.countFields(typeIndex);
+    sources = router.getSourceTable(typeIndex);
+    locator = new SourceLocator(this);
+  }
+
+  /**
+   * Returns a number for each id, for {@link EventBuffer#addEvent(int, long, long, long, long[],
+   * long)}, and starts to locate the sources. The numbers hold for this stream and for every stream
+   * of the type that the router opens while it has fewer than four million cached ids.
+   */
+  public int[] registerSources(List<String> ids) {
+    sources.pinSources();
+    int[] numbers = new int[ids.size()];
+    for (int index = 0; index < numbers.length; index++) {
+      numbers[index] = sources.addSource(ids.get(index));
+      if (sources.getRoute(numbers[index]) == SourceTable.NO_ROUTE) {
+        locator.prefetchSource(ids.get(index));
+      }
+    }
+    return numbers;
+  }
+
+  /** Returns whether sources are being located for the first time. */
+  public boolean isLocating() {
+    return locator.hasFirstAttempts();
+  }
+
+  /**
+   * Copies events from {@code fromIndex} on, and returns the index of the first that was not taken.
+   * That is below the count while reachable owners are behind: offer the rest a few milliseconds
+   * later. The listener may get {@code OVERLOADED} results during the call.
+   */
+  public int offer(EventBuffer events, int fromIndex) {
+    return offerRange(events, fromIndex, events.getCount(), false);
+  }
+
+  int offerRange(EventBuffer events, int fromIndex, int toIndex, boolean tagWithIndex) {
+    if (events.getFieldCount() != fieldCount) {
+      throw new IllegalArgumentException(
+          "events have " + events.getFieldCount() + " fields; the type has " + fieldCount);
+    }
+    long[] rows = events.getRows();
+    long nowNs = router.loop.getNowNs();
+    for (int index = fromIndex; index < toIndex; index++) {
+      int offset = index * (EventBuffer.FIRST_FIELD + fieldCount);
+      long tag = tagWithIndex ? index : rows[offset + EventBuffer.TAG];
+      Admission admission = closed ? Admission.BUSY : offerEvent(events, offset, tag, nowNs);
+      if (admission == Admission.BUSY) {
+        return index;
+      }
+      pendingCount++;
+      if (admission == Admission.REFUSED) {
+        reportResult(tag, EventResult.OVERLOADED);
+      }
+    }
+    return toIndex;
+  }
+
+  private Admission offerEvent(EventBuffer events, int offset, long tag, long nowNs) {
+    long[] rows = events.getRows();
+    long reference = rows[offset + EventBuffer.SOURCE];
+    int idOffset = (int) (~reference >>> 32);
+    int idLength = (int) ~reference;
+    int source =
+        reference >= 0
+            ? (int) reference
+            : sources.findSource(events.getIdBytes(), idOffset, idLength);
+    if (source >= sources.getCount()) {
+      throw new IllegalArgumentException("source " + source + " is not registered");
+    }
+    long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
+    if (route == SourceTable.NO_ROUTE) {
+      String id =
+          source >= 0
+              ? sources.getId(source)
+              : new String(events.getIdBytes(), idOffset, idLength, StandardCharsets.UTF_8);
+      return locator.offerEvent(id, rows, offset, tag);
+    }
+    Lane lane = getLane((int) (route >>> 32));
+    if (lane.queue.hasSpace(backfill)) {
+      lane.addEvent(source, (int) route, rows, offset, tag, nowNs);
+      return Admission.ACCEPTED;
+    }
+    if (!lane.queue.route.isStalled()) {
+      return Admission.BUSY;
+    }
+    lane.refusalNs = nowNs;
+    return Admission.REFUSED;
+  }
+
+  /**
+   * Sets the source of this stream's watermark: a time on the loop's clock such that every current
+   * event which the gateway had before it has been offered. The feed confirms nothing later. The
+   * default suits a gateway that offers each event at once.
+   */
+  public void setWatermark(LongSupplier watermark) {
+    this.watermark = watermark;
+  }
+
+  /** Returns the number of events that were taken and have no result. */
+  public long getPendingCount() {
+    return pendingCount;
+  }
+
+  /** Returns whether every event that was taken up to {@code timeNs} has its result. */
+public boolean hasResultsUpTo(long timeNs) {
+return locator.findOldestNs(Long.MAX_VALUE) > timeNs && lanes.stream().allMatch(lane -> lane.findOldestNs() > timeNs);
+}
+
+public boolean isBackfill() {
+    return backfill;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Drops the pending events without reporting them. Some of them may still be saved. */
+  public void close() {
+close(tag -> {});
+}
+
+/** Like {@link #close()}, and passes the tag of each pending event to {@code tagConsumer}. */
+public void close(LongConsumer tagConsumer) { if (!closed) {
+      closed = true;
+      router.onStreamClosed(this);
+      locator.discardEvents(tagConsumer);
+lanes.forEach(lane -> lane.discardEvents(tagConsumer));
+    }
+  }
+
+  long getWatermarkNs() {
+    return watermark.getAsLong();
+  }
+
+  /**
+   * Returns whether every event for {@code queue} that was accepted up to {@code barrierNs} has a
+   * result.
+   */
+  boolean isAcknowledged(PartitionQueue queue, long barrierNs) {
+    Lane lane = findLane(queue.queueIndex);
+    return (lane == null || lane.findOldestNs() > barrierNs)
+        && locator.findOldestNs(queue.route.getReachableSinceNs()) > barrierNs;
+  }
+
+  List<Lane> getLanes() {
+    return lanes;
+  }
+
+  @Nullable Lane findLane(int queueIndex) {
+    return queueIndex < lanesByQueueIndex.length ? lanesByQueueIndex[queueIndex] : null;
+  }
+
+  Lane getLane(int queueIndex) {
+    Lane lane = findLane(queueIndex);
+    if (lane == null) {
+      if (queueIndex >= lanesByQueueIndex.length) {
+        lanesByQueueIndex = Arrays.copyOf(lanesByQueueIndex, router.getQueueCount());
+      }
+      lane = new Lane(this, router.getQueueByIndex(queueIndex));
+      lanesByQueueIndex[queueIndex] = lane;
+      lanes.add(lane);
+    }
+    return lane;
+  }
+
+  void reportResult(long tag, EventResult result) {
+    pendingCount--;
+    listener.onResult(tag, result);
+  }
+}

@@ -1,0 +1,135 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** The events of one stream for one partition: the batch being filled, and the unanswered ones. */
+final class Lane {
+  private static final EventResult[] RESULTS = EventResult.values();
+
+  final IngestStream stream;
+  final PartitionQueue queue;
+  private final EventColumns columns = new EventColumns();
+  private final Map<Long, Batch> batches = new LinkedHashMap<>();
+  private int[] sources = new int[16];
+  private long[] tags = new long[16];
+  private long oldestNs = Long.MAX_VALUE;
+
+  /** Whether {@link #queue} has this lane in its list of lanes to seal. */
+  boolean listed;
+
+  /** When an event was last refused for lack of buffer space. */
+  long refusalNs = Long.MIN_VALUE;
+
+  /** When a batch was last applied. */
+  long appliedNs = Long.MIN_VALUE;
+
+  Lane(IngestStream stream, PartitionQueue queue) {
+    this.stream = stream;
+    this.queue = queue;
+    columns.reset(stream.typeIndex, stream.fieldCount, 0);
+  }
+
+  /** Adds the event at {@code rows[offset]}, which is in the layout of {@link EventBuffer}. */
+  void addEvent(int source, int handle, long[] rows, int offset, long tag, long acceptedNs) {
+    int index = columns.getCount();
+    if (index == tags.length) {
+      sources = Arrays.copyOf(sources, 2 * index);
+      tags = Arrays.copyOf(tags, 2 * index);
+    }
+    sources[index] = source;
+    tags[index] = tag;
+    oldestNs = Math.min(oldestNs, acceptedNs);
+    columns.addEvent(
+        handle,
+        rows[offset + EventBuffer.GENERATION],
+        rows[offset + EventBuffer.SEQUENCE],
+        rows[offset + EventBuffer.TIMESTAMP],
+        rows,
+        offset + EventBuffer.FIRST_FIELD);
+    queue.addBufferedEvents(1, stream.isBackfill());
+    if (!listed) {
+      queue.addOpenLane(this);
+    }
+    if (index + 1 == EventBatchCodec.MAX_EVENT_COUNT) {
+      sealBatch();
+    }
+  }
+
+  /** Encodes the batch being filled, if there is one, and queues it. */
+  void sealBatch() {
+    int count = columns.getCount();
+    if (count > 0) {
+      WireWriter encoded = stream.router.getScratchWriter();
+      EventBatchCodec.encode(columns, encoded);
+      Batch batch =
+          new Batch(
+              this,
+              queue.createBatchNumber(),
+              oldestNs,
+              encoded.toByteArray(),
+              Arrays.copyOf(sources, count),
+              Arrays.copyOf(tags, count));
+      columns.reset(stream.typeIndex, stream.fieldCount, 0);
+      oldestNs = Long.MAX_VALUE;
+      batches.put(batch.number(), batch);
+      queue.addBatch(batch);
+    }
+  }
+
+  /** Returns when the oldest event without a result was accepted, or {@link Long#MAX_VALUE}. */
+  long findOldestNs() {
+    long resultNs = oldestNs;
+    for (Batch batch : batches.values()) {
+      resultNs = Math.min(resultNs, batch.oldestNs());
+    }
+    return resultNs;
+  }
+
+  /** Reports a batch's results: {@code results[offset + index * stride]} for each event. */
+  void completeBatch(Batch batch, byte[] results, int offset, int stride) {
+    batches.remove(batch.number());
+    queue.addBufferedEvents(-batch.getCount(), stream.isBackfill());
+    EventColumns decoded = null;
+    for (int index = 0; index < batch.getCount() && !stream.isClosed(); index++) {
+      EventResult result = RESULTS[results[offset + index * stride]];
+      if (result.isRetryable()) {
+        if (decoded == null) {
+          decoded = new EventColumns();
+          EventBatchCodec.decode(batch.bytes(), 0, batch.bytes().length, decoded);
+        }
+        relocateEvent(batch, decoded, index);
+      } else {
+        stream.reportResult(batch.tags()[index], result);
+      }
+    }
+  }
+
+  private void relocateEvent(Batch batch, EventColumns decoded, int index) {
+    long[] row = new long[EventBuffer.FIRST_FIELD + stream.fieldCount];
+    row[EventBuffer.TAG] = batch.tags()[index];
+    row[EventBuffer.GENERATION] = decoded.getGenerations()[index];
+    row[EventBuffer.SEQUENCE] = decoded.getSequences()[index];
+    row[EventBuffer.TIMESTAMP] = decoded.getTimestampsMs()[index];
+    for (int field = 0; field < stream.fieldCount; field++) {
+      row[EventBuffer.FIRST_FIELD + field] = decoded.getField(field)[index];
+    }
+    stream.locator.relocateEvent(batch.sources()[index], row, batch.oldestNs());
+  }
+
+  /** Drops every event without a result, and passes its tag to {@code tagConsumer}. */
+  void discardEvents(LongConsumer tagConsumer) {
+    Arrays.stream(tags, 0, columns.getCount()).forEach(tagConsumer);
+    queue.addBufferedEvents(-columns.getCount(), stream.isBackfill());
+    columns.reset(stream.typeIndex, stream.fieldCount, 0);
+    for (Batch batch : batches.values()) {
+      queue.addBufferedEvents(-batch.getCount(), stream.isBackfill());
+Arrays.stream(batch.tags()).forEach(tagConsumer);
+}
+queue.removeLane(this, !batches.isEmpty());
+    batches.clear();
+  }
+}

@@ -1,0 +1,128 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.runtime.Connection;
+import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Service;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A router's connection to one node. It dials on demand, with overlapping attempts, and replaces a
+ * connection that stays silent, so that TCP's retransmission backoff never outlasts a cut.
+ */
+final class NodeChannel implements ConnectionListener {
+  private static final long DIAL_INTERVAL_NS = 200_000_000L;
+  private static final long SILENCE_TIMEOUT_NS = 1_500_000_000L;
+  private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
+  private static final long MAX_QUEUED_BYTES = 2 << 20;
+
+  /** Longer frames are split, so that a slow link still delivers one within the silence timeout. */
+  private static final int FRAME_BYTES = 64 << 10;
+
+  final NodeInfo node;
+  private final IngestRouter router;
+  private final EventLoop loop;
+  private final WireWriter frame = new WireWriter();
+  private final List<Connection> attempts = new ArrayList<>();
+  private @Nullable Connection connection;
+  private long nextDialNs;
+  private long lastUseNs;
+
+  /** Since when a frame from the node is due; 0 if none is. */
+  private long silentSinceNs;
+
+  /** The number of batches that the node has not answered. */
+  private int unansweredCount;
+
+  NodeChannel(IngestRouter router, NodeInfo node) {
+    this.router = router;
+    this.node = node;
+    loop = router.loop;
+  }
+
+  /** Returns whether a message can be sent now, and dials if there is no connection. */
+  boolean prepareSend() {
+    lastUseNs = loop.getNowNs();
+    if (connection == null && lastUseNs >= nextDialNs) {
+      nextDialNs = lastUseNs + DIAL_INTERVAL_NS;
+      attempts.add(loop.connect(node.endpoint(), Service.INGEST, this));
+    }
+    return connection != null && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  /** Starts a message, which the caller completes and the router flushes. */
+  WireWriter startMessage(IngestMessage type, int partitionId) {
+    if (frame.getLength() >= FRAME_BYTES) {
+      flushFrame();
+    }
+    if (type != IngestMessage.CONFIRM_FEED && silentSinceNs == 0) {
+      silentSinceNs = loop.getNowNs();
+    }
+    if (frame.getLength() == 0) {
+      router.addUnflushedChannel(this);
+    }
+    unansweredCount += type == IngestMessage.BATCH ? 1 : 0;
+    return type.writeHeader(frame, partitionId);
+  }
+
+  void flushFrame() {
+    if (connection != null && frame.getLength() > 0) {
+      connection.send(frame);
+    }
+    frame.reset();
+  }
+
+  /** Closes a silent connection, and returns whether the channel is unused. */
+  boolean checkTimeouts() {
+    long nowNs = loop.getNowNs();
+    if (connection != null && silentSinceNs != 0 && nowNs - silentSinceNs > SILENCE_TIMEOUT_NS) {
+      close();
+    }
+    return nowNs - lastUseNs > IDLE_TIMEOUT_NS;
+  }
+
+  void close() {
+    attempts.forEach(Connection::close);
+    attempts.clear();
+    if (connection != null) {
+      connection.close();
+      connection = null;
+      silentSinceNs = 0;
+      unansweredCount = 0;
+      frame.reset();
+      router.onChannelClosed(this);
+    }
+  }
+
+  @Override
+  public void onOpen(Connection opened) {
+    attempts.remove(opened);
+    close();
+    connection = opened;
+    router.onChannelOpened();
+  }
+
+  @Override
+  public void onFrame(Connection source, WireReader input) {
+    while (input.hasRemaining() && source == connection) {
+      IngestMessage type = IngestMessage.readType(input);
+      unansweredCount -= type == IngestMessage.APPLIED || type == IngestMessage.REFUSED ? 1 : 0;
+      router.getRepliedQueue(input.readVarInt()).onMessage(this, type, input);
+    }
+    silentSinceNs = unansweredCount > 0 ? loop.getNowNs() : 0;
+  }
+
+  @Override
+  public void onClose(Connection source, String reason) {
+    if (source == connection) {
+      close();
+    } else {
+      attempts.remove(source);
+    }
+  }
+}

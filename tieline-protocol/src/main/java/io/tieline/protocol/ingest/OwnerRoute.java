@@ -1,0 +1,138 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds and follows the owner of one partition.
+ *
+ * <p>The route starts at the directory's guess. When that node refuses, closes the connection or
+ * makes no progress for 150 ms, every replica is queried every 50 ms, and the route moves to the
+ * one that claims the partition. Batches stay with a slow owner until then, so a search resends
+ * nothing.
+ */
+final class OwnerRoute {
+  private static final long SEARCH_DELAY_NS = 150_000_000L;
+  private static final long QUERY_INTERVAL_NS = 50_000_000L;
+  private static final long STALL_DELAY_NS = 600_000_000L;
+
+  private final IngestRouter router;
+  private final int partitionId;
+  private @Nullable NodeChannel channel;
+  private boolean usable = true;
+  private String ownerHint = "";
+  private long nextQueryNs;
+
+  /** Since when an answer from the owner is due; 0 if none is. */
+  private long waitingSinceNs;
+
+  private long reachableSinceNs = Long.MAX_VALUE;
+
+  OwnerRoute(IngestRouter router, int partitionId) {
+    this.router = router;
+    this.partitionId = partitionId;
+    NodeInfo guess = router.directory.findOwner(partitionId);
+    channel = guess == null ? null : router.getChannel(guess);
+  }
+
+  /** Returns the channel to the presumed owner if it can take a message now. */
+  @Nullable NodeChannel findOpenChannel() {
+    return usable && channel != null && channel.prepareSend() ? channel : null;
+  }
+
+  boolean usesChannel(NodeChannel candidate) {
+    return channel == candidate;
+  }
+
+  /** Returns whether the owner has made no progress for longer than a failover takes. */
+  boolean isStalled() {
+    return hasWaited(STALL_DELAY_NS);
+  }
+
+  /** Returns since when an owner has answered without a stall, or {@link Long#MAX_VALUE}. */
+  long getReachableSinceNs() {
+    return reachableSinceNs;
+  }
+
+  private boolean hasWaited(long durationNs) {
+    return waitingSinceNs != 0 && router.loop.getNowNs() - waitingSinceNs >= durationNs;
+  }
+
+  void expectAnswer() {
+    if (waitingSinceNs == 0) {
+      waitingSinceNs = router.loop.getNowNs();
+    }
+  }
+
+  void recordProgress(boolean moreExpected) {
+    long nowNs = router.loop.getNowNs();
+    reachableSinceNs = isStalled() ? nowNs : Math.min(nowNs, reachableSinceNs);
+    waitingSinceNs = moreExpected ? nowNs : 0;
+  }
+
+  /** Stops sending until a node claims the partition. */
+  void suspendRoute() {
+    usable = false;
+  }
+
+  void onNotOwner(NodeChannel source, String hint) {
+    if (source == channel) {
+      usable = false;
+      router.directory.reportNotOwner(partitionId, source.node.name(), hint);
+    }
+    if (!hint.isEmpty()) {
+      ownerHint = hint;
+    }
+  }
+
+  /** Handles a node's claim, and returns whether the route moved to it. */
+  boolean onOwner(NodeChannel source) {
+    boolean moved = source != channel && isSearching();
+    if (moved) {
+      if (channel != null) {
+        router.directory.reportNotOwner(partitionId, channel.node.name(), source.node.name());
+      }
+      channel = source;
+      recordProgress(true);
+    }
+    usable |= source == channel;
+    return moved;
+  }
+
+  private boolean isSearching() {
+    return !usable || channel == null || hasWaited(SEARCH_DELAY_NS);
+  }
+
+  /** Queries the replicas if a search needs it. Returns false if the map lacks the partition. */
+  boolean searchOwner() {
+    long nowNs = router.loop.getNowNs();
+    if (!isSearching() || nowNs < nextQueryNs) {
+      return true;
+    }
+    ClusterMap map = router.directory.getMap();
+    PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
+    if (map == null || partition == null) {
+      return false;
+    }
+    nextQueryNs = nowNs + QUERY_INTERVAL_NS - nowNs % QUERY_INTERVAL_NS;
+    Set<String> candidates = new LinkedHashSet<>(partition.replicas());
+    candidates.add(ownerHint);
+    for (String name : candidates) {
+      NodeInfo node = map.findNode(name);
+      NodeChannel candidate = node == null ? null : router.getChannel(node);
+      if (candidate != null && candidate.prepareSend()) {
+        candidate.startMessage(IngestMessage.QUERY, partitionId).writeString("");
+      }
+    }
+    return true;
+  }
+
+  /** Lets the next {@link #searchOwner} query at once. */
+  void hastenSearch() {
+    nextQueryNs = 0;
+  }
+}

@@ -1,0 +1,320 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+
+/**
+ * Everything that a router has for one partition. Batches go to one node at a time, current ones
+ * first and otherwise in the order of their creation, also when they are resent.
+ */
+final class PartitionQueue {
+  /** Receives the owner's answers about a feed. */
+  interface TokenListener {
+    void onToken(PartitionQueue queue, boolean hasFeed, long token);
+  }
+
+  private static final int MAX_IN_FLIGHT_EVENTS = 65_536;
+  private static final int MAX_IN_FLIGHT_BATCHES = 1024;
+
+  /** Backfill is sent only below this, which bounds how long it delays a current batch. */
+  private static final int MAX_IN_FLIGHT_BACKFILL_EVENTS = 8192;
+
+  private static final int MAX_HEALTHY_BUFFERED_EVENTS = 4 * MAX_IN_FLIGHT_EVENTS;
+  private static final int MAX_HEALTHY_BUFFERED_BACKFILL_EVENTS = 4 * MAX_IN_FLIGHT_BACKFILL_EVENTS;
+  private static final long REFUSAL_PAUSE_NS = 20_000_000L;
+
+  /** How long the search for an owner continues after the last use. */
+  private static final long ACTIVE_NS = 2_000_000_000L;
+
+  private static final EventResult[] RESULTS = EventResult.values();
+  private static final byte[] ALL_SAVED = {(byte) EventResult.SAVED.ordinal()};
+  private static final byte[] ALL_MOVED = {(byte) EventResult.MOVED.ordinal()};
+
+  final int partitionId;
+  final int queueIndex;
+  final OwnerRoute route;
+  private final IngestRouter router;
+  private final List<Lane> openLanes = new ArrayList<>();
+  private final PriorityQueue<Batch> waitingBatches = new PriorityQueue<>();
+  private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
+  private final Map<String, Long> unsentConfirmations = new LinkedHashMap<>();
+  private final Set<String> unsentQueries = new LinkedHashSet<>();
+  private final Map<String, Set<TokenListener>> tokenListeners = new HashMap<>();
+  private int bufferedCount;
+  private int bufferedBackfillCount;
+  private long nextBatchNumber;
+  private long currentResumeNs;
+  private long backfillResumeNs;
+  private long activeUntilNs;
+
+  /** Whether the router has this queue in its list of queues to flush. */
+  boolean listed;
+
+  PartitionQueue(IngestRouter router, int partitionId, int queueIndex) {
+    this.router = router;
+    this.partitionId = partitionId;
+    this.queueIndex = queueIndex;
+    route = new OwnerRoute(router, partitionId);
+  }
+
+  /**
+   * Returns whether one more event fits. A queue may hold as many events as the router has free, so
+   * any number of unreachable partitions leaves space for the others (a dynamic threshold).
+   */
+  boolean hasSpace(boolean backfill) {
+    int freeCount = router.getFreeCount();
+    if (backfill) {
+      return bufferedCount < freeCount / 2
+          && (bufferedBackfillCount < MAX_HEALTHY_BUFFERED_BACKFILL_EVENTS || route.isStalled());
+    }
+    return bufferedCount < freeCount
+        && (bufferedCount < MAX_HEALTHY_BUFFERED_EVENTS || route.isStalled());
+  }
+
+  void addBufferedEvents(int count, boolean backfill) {
+    bufferedCount += count;
+    bufferedBackfillCount += backfill ? count : 0;
+    router.addBufferedEvents(count);
+  }
+
+  long createBatchNumber() {
+    return nextBatchNumber++;
+  }
+
+  void addOpenLane(Lane lane) {
+    lane.listed = true;
+    openLanes.add(lane);
+    activateQueue();
+  }
+
+  void addBatch(Batch batch) {
+    waitingBatches.add(batch);
+  }
+
+  void removeLane(Lane lane, boolean hasBatches) {
+    if (lane.listed) {
+      openLanes.remove(lane);
+    }
+    if (hasBatches) {
+      waitingBatches.removeIf(batch -> batch.lane() == lane);
+      sentBatches.values().removeIf(batch -> batch.lane() == lane);
+    }
+  }
+
+  /** Asks the owner for a token. The query is not repeated if it is lost. */
+  void requestToken(String feed, TokenListener listener) {
+    tokenListeners.computeIfAbsent(feed, key -> new LinkedHashSet<>()).add(listener);
+    unsentQueries.add(feed);
+    activateQueue();
+  }
+
+  void removeTokenListener(String feed, TokenListener listener) {
+    Set<TokenListener> listeners = tokenListeners.get(feed);
+    if (listeners != null && listeners.remove(listener) && listeners.isEmpty()) {
+      tokenListeners.remove(feed);
+      unsentQueries.remove(feed);
+    }
+  }
+
+  void confirmFeed(String feed, long token) {
+    unsentConfirmations.put(feed, token);
+    activeUntilNs = router.loop.getNowNs() + ACTIVE_NS;
+    router.scheduleFlush(this);
+  }
+
+  private void activateQueue() {
+    route.expectAnswer();
+    activeUntilNs = router.loop.getNowNs() + ACTIVE_NS;
+    router.scheduleFlush(this);
+  }
+
+  boolean isActive() {
+    return bufferedCount > 0 || router.loop.getNowNs() < activeUntilNs;
+  }
+
+  /** Sends what the route and the limits allow. */
+  void sendMessages() {
+    if (!route.searchOwner() && route.isStalled()) {
+      sealBatches();
+      while (!waitingBatches.isEmpty()) {
+        Batch batch = waitingBatches.remove();
+        batch.lane().completeBatch(batch, ALL_MOVED, 0, 0);
+      }
+    }
+    NodeChannel channel = route.findOpenChannel();
+    if (channel == null) {
+      unsentConfirmations.keySet().removeIf(feed -> route.isStalled());
+      return;
+    }
+    unsentConfirmations.forEach((feed, token) ->
+        channel
+            .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
+            .writeString(feed)
+            .writeLong(token));
+    unsentConfirmations.clear();
+    for (String feed : unsentQueries) {
+      channel.startMessage(IngestMessage.QUERY, partitionId).writeString(feed);
+    }
+    unsentQueries.clear();
+    sendBatches(channel);
+  }
+
+  private void sendBatches(NodeChannel channel) {
+    int sentCount = 0;
+    int sentBackfillCount = 0;
+    for (Batch batch : sentBatches.values()) {
+      sentCount += batch.getCount();
+      sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
+    }
+    long nowNs = router.loop.getNowNs();
+    boolean sealed = false;
+    while (sentCount < MAX_IN_FLIGHT_EVENTS
+        && sentBatches.size() < MAX_IN_FLIGHT_BATCHES
+        && nowNs >= currentResumeNs
+        && channel.prepareSend()) {
+      if (!sealed) {
+        sealBatches();
+        sealed = true;
+      }
+      Batch batch = waitingBatches.peek();
+      if (batch == null
+          || (batch.isBackfill()
+              && (sentBackfillCount >= MAX_IN_FLIGHT_BACKFILL_EVENTS
+                  || nowNs < backfillResumeNs))) {
+        return;
+      }
+      sentBatches.put(batch.number(), waitingBatches.remove());
+      sentCount += batch.getCount();
+      sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
+      channel
+          .startMessage(IngestMessage.BATCH, partitionId)
+          .writeVarLong(batch.number())
+          .writeString(batch.lane().stream.feed)
+          .writeBoolean(batch.isBackfill())
+          .writeBytes(batch.bytes());
+    }
+  }
+
+  private void sealBatches() {
+    for (Lane lane : openLanes) {
+      lane.listed = false;
+      lane.sealBatch();
+    }
+    openLanes.clear();
+  }
+
+  void onMessage(NodeChannel source, IngestMessage type, WireReader input) {
+    switch (type) {
+      case APPLIED -> onApplied(source, input);
+      case REFUSED -> onRefused(source, input.readVarLong(), input.readEnum(RESULTS));
+      case OWNER -> onOwner(source, input.readString(), input.readBoolean(), input.readLong());
+      case NOT_OWNER -> {
+        route.onNotOwner(source, input.readString());
+        if (route.usesChannel(source)) {
+          router.scheduleFlush(this);
+        }
+      }
+      default -> throw new MalformedDataException("a node sent the ingest message " + type);
+    }
+  }
+
+  private void onApplied(NodeChannel source, WireReader input) {
+    long number = input.readVarLong();
+    int resultCount = input.readVarInt();
+    int offset = input.skipBytes(resultCount);
+    Batch batch = sentBatches.get(number);
+    for (int index = 0; index < resultCount; index++) {
+      if ((input.getArray()[offset + index] & 0xFF) >= RESULTS.length) {
+        throw new MalformedDataException("batch " + number + " has an unknown result");
+      }
+    }
+    if (batch != null && resultCount != 0 && resultCount != batch.getCount()) {
+      throw new MalformedDataException(
+          "batch "
+              + number
+              + " has "
+              + resultCount
+              + " results for "
+              + batch.getCount()
+              + " events");
+    }
+    if (route.usesChannel(source)) {
+      route.recordProgress(bufferedCount > (batch == null ? 0 : batch.getCount()));
+    }
+    if (batch != null) {
+      sentBatches.remove(number);
+      if (!waitingBatches.isEmpty() || !openLanes.isEmpty()) {
+        router.scheduleFlush(this);
+      }
+      batch.lane().appliedNs = router.loop.getNowNs();
+      if (resultCount == 0) {
+        batch.lane().completeBatch(batch, ALL_SAVED, 0, 0);
+      } else {
+        batch.lane().completeBatch(batch, input.getArray(), offset, 1);
+      }
+    }
+  }
+
+  private void onRefused(NodeChannel source, long number, EventResult reason) {
+    Batch batch = route.usesChannel(source) ? sentBatches.remove(number) : null;
+    if (batch == null) {
+      return;
+    }
+    if (reason == EventResult.MOVED) {
+      batch.lane().completeBatch(batch, ALL_MOVED, 0, 0);
+      return;
+    }
+    waitingBatches.add(batch);
+    if (reason != EventResult.OVERLOADED) {
+      route.suspendRoute();
+      router.scheduleFlush(this);
+    } else if (batch.isBackfill()) {
+      backfillResumeNs = router.loop.getNowNs() + REFUSAL_PAUSE_NS;
+    } else {
+      currentResumeNs = router.loop.getNowNs() + REFUSAL_PAUSE_NS;
+    }
+  }
+
+  private void onOwner(NodeChannel source, String feed, boolean hasFeed, long token) {
+    if (route.onOwner(source)) {
+      requeueBatches();
+    }
+    if (!route.usesChannel(source)) {
+      return;
+    }
+    if (bufferedCount == 0) {
+      route.recordProgress(false);
+    }
+    if (feed.isEmpty()) {
+      unsentQueries.addAll(tokenListeners.keySet().stream().sorted().toList());
+      router.scheduleFlush(this);
+    }
+    Set<TokenListener> listeners = tokenListeners.remove(feed);
+    if (listeners != null) {
+      listeners.forEach(listener -> listener.onToken(this, hasFeed, token));
+    }
+  }
+
+  void onChannelClosed(NodeChannel channel) {
+    if (route.usesChannel(channel)) {
+      route.suspendRoute();
+      requeueBatches();
+      if (isActive()) {
+        router.scheduleFlush(this);
+      }
+    }
+  }
+
+  private void requeueBatches() {
+    waitingBatches.addAll(sentBatches.values());
+    sentBatches.clear();
+  }
+}

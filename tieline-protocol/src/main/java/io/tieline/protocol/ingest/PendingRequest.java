@@ -1,0 +1,94 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an {@link IngestRequest} on a stream of its own, which it closes at the deadline. */
+final class PendingRequest {
+  /** Bounds the work of one callback, so that a large request does not delay heartbeats. */
+  private static final int MAX_EVENTS_PER_STEP = 8192;
+
+  private static final long BUSY_DELAY_NS = 5_000_000L;
+  private static final long FEED_STEP_NS = 20_000_000L;
+
+  /** The end of the timeout that is left for collecting tokens. */
+  private static final long TOKEN_TIMEOUT_NS = 400_000_000L;
+
+  private final EventLoop loop;
+  private final IngestRequest request;
+  private final Consumer<IngestReply> callback;
+  private final IngestStream stream;
+  private final @Nullable RequestFeed feed;
+  private final Timer timer;
+  private final byte[] results;
+  private long deadlineNs;
+  private int offeredCount;
+  private int resultCount;
+  private boolean tokensRequested;
+
+  PendingRequest(
+      IngestRouter router, ClusterMap map, IngestRequest request, Consumer<IngestReply> callback) {
+    this.request = request;
+    this.callback = callback;
+    loop = router.loop;
+    timer = loop.createTimer(this::advanceRequest);
+    deadlineNs = loop.getNowNs() + request.timeoutNs();
+    results = new byte[request.events().getCount()];
+    Arrays.fill(results, (byte) EventResult.OWNER_UNREACHABLE.ordinal());
+    stream =
+        new IngestStream(
+            router, request.typeIndex(), request.feed(), request.backfill(), this::onResult);
+    feed =
+        request.feed().isEmpty() || request.backfill()
+            ? null
+            : new RequestFeed(stream, request, map, this::scheduleStep);
+  }
+
+  void scheduleStep() {
+    timer.scheduleBy(loop.getNowNs());
+  }
+
+  private void onResult(long index, EventResult result) {
+    results[(int) index] = (byte) result.ordinal();
+    if (++resultCount == results.length) {
+      scheduleStep();
+    }
+  }
+
+  private void advanceRequest() {
+    long nowNs = loop.getNowNs();
+    if (offeredCount < results.length && nowNs < deadlineNs) {
+      int toIndex = Math.min(results.length, offeredCount + MAX_EVENTS_PER_STEP);
+      offeredCount = stream.offerRange(request.events(), offeredCount, toIndex, true);
+      if (offeredCount < results.length) {
+        timer.scheduleBy(offeredCount < toIndex ? nowNs + BUSY_DELAY_NS : nowNs);
+      }
+    }
+    boolean complete = resultCount == results.length;
+    if (feed != null) {
+      if (offeredCount == results.length) {
+        feed.confirmTokens();
+      }
+      if (!tokensRequested && (complete || nowNs >= deadlineNs - TOKEN_TIMEOUT_NS)) {
+        tokensRequested = true;
+        deadlineNs = Math.min(deadlineNs, nowNs + TOKEN_TIMEOUT_NS);
+        feed.requestTokens();
+      }
+      complete &= feed.hasTokens();
+      timer.scheduleBy(nowNs + FEED_STEP_NS);
+    }
+    if (!complete && nowNs < deadlineNs) {
+      timer.scheduleBy(deadlineNs);
+      return;
+    }
+    timer.cancel();
+    Arrays.fill(results, offeredCount, results.length, (byte) EventResult.OVERLOADED.ordinal());
+    FeedToken token = feed == null ? null : feed.createToken();
+    stream.close();
+    callback.accept(new IngestReply(results, token));
+  }
+}

@@ -1,0 +1,103 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The feed's part of one request: echoes each owner's token as soon as that partition's events are
+ * acknowledged, and collects new tokens just before the reply, so that they are young.
+ */
+final class RequestFeed implements PartitionQueue.TokenListener {
+  private final IngestStream stream;
+  private final Runnable completionTask;
+  private final Map<PartitionQueue, Long> unconfirmedTokens = new LinkedHashMap<>();
+  private final Set<PartitionQueue> queues = new LinkedHashSet<>();
+  private final Set<PartitionQueue> unansweredQueues = new LinkedHashSet<>();
+  private final SortedMap<Integer, Long> newTokens = new TreeMap<>();
+  private long mapVersion;
+
+  RequestFeed(IngestStream stream, IngestRequest request, ClusterMap map, Runnable completionTask) {
+    this.stream = stream;
+    this.completionTask = completionTask;
+    FeedToken previous = request.confirmedToken();
+    mapVersion = map.getSites().stream().mapToLong(SiteMap::version).sum();
+    if (previous == null || previous.mapVersion() < mapVersion) {
+      queues.addAll(stream.router.listQueues(map));
+    }
+    if (previous != null) {
+      mapVersion = Math.max(mapVersion, previous.mapVersion());
+      previous
+          .ownerTokens()
+          .forEach((partitionId, token) -> addPreviousToken(map, partitionId, token));
+    }
+  }
+
+  private void addPreviousToken(ClusterMap map, int partitionId, long token) {
+    if (map.findPartition(partitionId) == null) {
+      // This node's map may be the older one. A later request asks all partitions again.
+      mapVersion = 0;
+      return;
+    }
+    PartitionQueue queue = stream.router.getQueue(partitionId);
+    queues.add(queue);
+    if (token != FeedToken.NO_TOKEN) {
+      unconfirmedTokens.put(queue, token);
+    }
+  }
+
+  /** Echoes the tokens that can be. Every event of the request must have been offered. */
+  void confirmTokens() {
+    for (var entries = unconfirmedTokens.entrySet().iterator(); entries.hasNext(); ) {
+ Map.Entry<PartitionQueue, Long> entry = entries.next();
+ PartitionQueue queue = entry.getKey();
+      Lane lane = stream.findLane(queue.queueIndex);
+      if ((lane == null || lane.refusalNs == Long.MIN_VALUE)
+          && stream.isAcknowledged(queue, Long.MAX_VALUE - 1)) {
+        queue.confirmFeed(stream.feed, entry.getValue());
+ entries.remove();
+      }
+    }
+  }
+
+  void requestTokens() {
+    stream.getLanes().forEach(lane -> queues.add(lane.queue));
+    for (PartitionQueue queue : queues) {
+      newTokens.put(queue.partitionId, FeedToken.NO_TOKEN);
+      unansweredQueues.add(queue);
+      queue.requestToken(stream.feed, this);
+    }
+  }
+
+  /** Returns whether every owner has answered, except those that are known to be unreachable. */
+  boolean hasTokens() {
+    return unansweredQueues.stream().allMatch(queue -> queue.route.isStalled());
+  }
+
+  @Override
+  public void onToken(PartitionQueue queue, boolean hasFeed, long token) {
+    unansweredQueues.remove(queue);
+    if (hasFeed) {
+      newTokens.put(queue.partitionId, token);
+    } else {
+      newTokens.remove(queue.partitionId);
+    }
+    completionTask.run();
+  }
+
+  FeedToken createToken() {
+    unansweredQueues
+        .forEach(queue -> queue.removeTokenListener(stream.feed, this));
+    stream
+        .getLanes()
+        .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));
+    return new FeedToken(newTokens, stream.locator.isBusy() ? 0 : mapVersion);
+  }
+}

@@ -1,0 +1,246 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
+/**
+ * Holds a stream's events while their sources are being located, in order per source. An id enters
+ * the {@link SourceTable} only once it is found, so unknown ids leave nothing behind.
+ */
+final class SourceLocator {
+  private static final int MAX_IDS_PER_CALL = 4096;
+  private static final int MAX_UNANSWERED_IDS = 65_536;
+  private static final int MAX_WAITING_EVENTS = 131_072;
+
+  /** Ids that take longer than this wait for a silent site, and no longer hold back other ids. */
+  private static final long ANSWER_WINDOW_NS = 200_000_000L;
+
+  private static final long RETRY_DELAY_NS = 50_000_000L;
+
+  /** One id and the events that wait for it. */
+  private static final class Lookup {
+    final String id;
+    long[] rows = new long[0];
+    int eventCount;
+    long oldestNs = Long.MAX_VALUE;
+
+    /** When the latest attempt started that found no reachable site with the id; 0 if none did. */
+    long unreachableNs;
+
+    long retryNs;
+
+    Lookup(String id) {
+      this.id = id;
+    }
+  }
+
+  private final IngestStream stream;
+  private final IngestRouter router;
+  private final int rowLength;
+  private final Timer timer;
+  private final Map<String, Lookup> lookups = new HashMap<>();
+  private final ArrayDeque<Lookup> newLookups = new ArrayDeque<>();
+  private final ArrayDeque<Lookup> delayedLookups = new ArrayDeque<>();
+
+  /**
+   * Multisets over the lookups that have events: {@code oldestNs}, or else {@code unreachableNs}.
+   */
+  private final TreeMap<Long, Integer> oldestTimes = new TreeMap<>();
+
+  private final TreeMap<Long, Integer> unreachableTimes = new TreeMap<>();
+  private int waitingCount;
+  private int unreachableCount;
+  private int unansweredIdCount;
+  private long windowStartNs;
+
+  SourceLocator(IngestStream stream) {
+    this.stream = stream;
+    router = stream.router;
+    rowLength = EventBuffer.FIRST_FIELD + stream.fieldCount;
+    timer = router.loop.createTimer(this::startLookups);
+  }
+
+  /** Returns whether any lookup is in progress. */
+  boolean isBusy() {
+    return !lookups.isEmpty();
+  }
+
+  /** Returns whether a lookup is in progress that has not yet failed to reach a site. */
+  boolean hasFirstAttempts() {
+    return !newLookups.isEmpty() || unansweredIdCount > 0;
+  }
+
+  /** Starts to locate a source before it has events. */
+  void prefetchSource(String id) {
+    getLookup(id, false);
+  }
+
+  IngestStream.Admission offerEvent(String id, long[] rows, int offset, long tag) {
+    Lookup lookup = lookups.get(id);
+    if (lookup != null && lookup.unreachableNs != 0) {
+      if (unreachableCount >= router.getFreeCount() / 2) {
+        return IngestStream.Admission.REFUSED;
+      }
+    } else if (waitingCount >= Math.min(MAX_WAITING_EVENTS, router.getFreeCount())) {
+      return IngestStream.Admission.BUSY;
+    }
+    addEvent(getLookup(id, false), rows, offset, tag, router.loop.getNowNs());
+    return IngestStream.Admission.ACCEPTED;
+  }
+
+  /** Takes back an event whose owner no longer has the source. */
+  void relocateEvent(int source, long[] row, long acceptedNs) {
+    stream.sources.setRoute(source, SourceTable.NO_ROUTE);
+    addEvent(
+        getLookup(stream.sources.getId(source), true), row, 0, row[EventBuffer.TAG], acceptedNs);
+  }
+
+  /**
+   * Returns when the oldest event was accepted that may belong to a partition which has been
+   * reachable since {@code reachableSinceNs}. An id that no reachable site had is not such an
+   * event.
+   */
+  long findOldestNs(long reachableSinceNs) {
+    if (!unreachableTimes.isEmpty() && unreachableTimes.firstKey() < reachableSinceNs) {
+      return Long.MIN_VALUE;
+    }
+    return oldestTimes.isEmpty() ? Long.MAX_VALUE : oldestTimes.firstKey();
+  }
+
+  void discardEvents(LongConsumer tagConsumer) {
+for (Lookup lookup : lookups.values()) {
+for (int index = 0; index < lookup.eventCount; index++) {
+tagConsumer.accept(lookup.rows[index * rowLength + EventBuffer.TAG]);
+}}
+    timer.cancel();
+    router.addBufferedEvents(-waitingCount - unreachableCount);
+    lookups.clear();
+    newLookups.clear();
+    delayedLookups.clear();
+  }
+
+  private Lookup getLookup(String id, boolean delayed) {
+    Lookup lookup = lookups.get(id);
+    if (lookup == null) {
+      lookup = new Lookup(id);
+      lookups.put(id, lookup);
+      if (delayed) {
+        delayLookup(lookup);
+      } else {
+        newLookups.add(lookup);
+        timer.scheduleBy(router.loop.getNowNs());
+      }
+    }
+    return lookup;
+  }
+
+  private void delayLookup(Lookup lookup) {
+    lookup.retryNs = router.loop.getNowNs() + RETRY_DELAY_NS;
+    delayedLookups.add(lookup);
+    timer.scheduleBy(lookup.retryNs);
+  }
+
+  private void addEvent(Lookup lookup, long[] rows, int offset, long tag, long acceptedNs) {
+    countLookup(lookup, -1);
+    int end = lookup.eventCount++ * rowLength;
+    if (end == lookup.rows.length) {
+      lookup.rows = Arrays.copyOf(lookup.rows, Math.max(rowLength, 2 * end));
+    }
+    System.arraycopy(rows, offset, lookup.rows, end, rowLength);
+    lookup.rows[end + EventBuffer.TAG] = tag;
+    lookup.oldestNs = Math.min(lookup.oldestNs, acceptedNs);
+    countLookup(lookup, 1);
+  }
+
+  /** Adds the lookup to the counts and multisets ({@code sign} 1), or removes it (-1). */
+  private void countLookup(Lookup lookup, int sign) {
+    if (lookup.eventCount == 0) {
+      return;
+    }
+    boolean unreachable = lookup.unreachableNs != 0;
+    (unreachable ? unreachableTimes : oldestTimes)
+        .merge(
+            unreachable ? lookup.unreachableNs : lookup.oldestNs,
+            sign,
+            (first, second) -> first + second == 0 ? null : first + second);
+    unreachableCount += unreachable ? sign * lookup.eventCount : 0;
+    waitingCount += unreachable ? 0 : sign * lookup.eventCount;
+    router.addBufferedEvents(sign * lookup.eventCount);
+  }
+
+  private void startLookups() {
+    long nowNs = router.loop.getNowNs();
+    if (nowNs - windowStartNs >= ANSWER_WINDOW_NS) {
+      windowStartNs = nowNs;
+      unansweredIdCount = 0;
+    }
+    if (unansweredIdCount >= MAX_UNANSWERED_IDS) {
+      timer.scheduleBy(nowNs + ANSWER_WINDOW_NS / 40);
+      return;
+    }
+    List<Lookup> started = new ArrayList<>();
+    while (started.size() < MAX_IDS_PER_CALL && !newLookups.isEmpty()) {
+      started.add(newLookups.remove());
+    }
+    while (started.size() < MAX_IDS_PER_CALL
+        && !delayedLookups.isEmpty()
+        && delayedLookups.element().retryNs <= nowNs + RETRY_DELAY_NS / 2) {
+      started.add(delayedLookups.remove());
+    }
+    if (!newLookups.isEmpty()) {
+      timer.scheduleBy(nowNs);
+    } else if (!delayedLookups.isEmpty()) {
+      timer.scheduleBy(delayedLookups.element().retryNs);
+    }
+    if (!started.isEmpty()) {
+      unansweredIdCount += started.size();
+      router.directory.locate(
+          stream.typeIndex,
+          started.stream().map(lookup -> lookup.id).toList(),
+          (index, location) -> onLocation(started.get(index), location, nowNs));
+    }
+  }
+
+  private void onLocation(Lookup lookup, long location, long startNs) {
+    if (stream.isClosed()) {
+      return;
+    }
+    unansweredIdCount -= startNs >= windowStartNs ? 1 : 0;
+    countLookup(lookup, -1);
+    if (location == Directory.UNREACHABLE
+        && lookup.eventCount > 0
+        && unreachableCount < router.getFreeCount() / 2) {
+      lookup.unreachableNs = startNs;
+      countLookup(lookup, 1);
+      delayLookup(lookup);
+      return;
+    }
+    lookups.remove(lookup.id);
+    if (location < 0) {
+      EventResult result =
+          location == Directory.UNKNOWN ? EventResult.UNKNOWN_SOURCE : EventResult.OVERLOADED;
+      for (int index = 0; index < lookup.eventCount && !stream.isClosed(); index++) {
+        stream.reportResult(lookup.rows[index * rowLength + EventBuffer.TAG], result);
+      }
+      return;
+    }
+    int source = stream.sources.addSource(lookup.id);
+    int handle = Directory.getHandle(location);
+    int queueIndex = router.getQueue(Directory.getPartitionId(location)).queueIndex;
+    stream.sources.setRoute(source, (long) queueIndex << 32 | handle);
+    for (int offset = 0; offset < lookup.eventCount * rowLength; offset += rowLength) {
+      long tag = lookup.rows[offset + EventBuffer.TAG];
+      stream
+          .getLane(queueIndex)
+          .addEvent(source, handle, lookup.rows, offset, tag, lookup.oldestNs);
+    }
+  }
+}

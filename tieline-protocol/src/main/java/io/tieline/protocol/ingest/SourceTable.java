@@ -1,0 +1,121 @@
+package io.tieline.protocol.ingest;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Numbers the source ids of one type and caches their routes, in flat arrays: about 30 bytes per
+ * source plus its id. Entries are never removed.
+ */
+final class SourceTable {
+  /** The route of a source that must be located. Others are {@code queueIndex << 32 | handle}. */
+  static final long NO_ROUTE = -1;
+
+  private final long hashSeed;
+
+  /** Open addressing; a slot is {@code hash << 32 | source + 1}, or 0. */
+  private long[] slots = new long[64];
+
+  private int[] idOffsets = new int[33];
+  private byte[] idBytes = new byte[256];
+  private long[] routes = new long[32];
+  private int count;
+  private boolean pinned;
+
+  SourceTable(long hashSeed) {
+    this.hashSeed = hashSeed;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  /** Returns whether callers hold source numbers, so that the table must not be replaced. */
+  boolean isPinned() {
+    return pinned;
+  }
+
+  void pinSources() {
+    pinned = true;
+  }
+
+  long getRoute(int source) {
+    return routes[source];
+  }
+
+  void setRoute(int source, long route) {
+    routes[source] = route;
+  }
+
+  String getId(int source) {
+    int offset = idOffsets[source];
+    return new String(idBytes, offset, idOffsets[source + 1] - offset, StandardCharsets.UTF_8);
+  }
+
+  /** Returns the source's number, or -1. */
+  int findSource(byte[] id, int offset, int length) {
+    int hash = computeHash(id, offset, length);
+    int mask = slots.length - 1;
+    for (int index = hash & mask; slots[index] != 0; index = (index + 1) & mask) {
+      int source = (int) slots[index] - 1;
+      if ((int) (slots[index] >>> 32) == hash
+          && Arrays.equals(
+              idBytes, idOffsets[source], idOffsets[source + 1], id, offset, offset + length)) {
+        return source;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the source's number, and adds it without a route if it is new. */
+  int addSource(String id) {
+    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    int source = findSource(bytes, 0, bytes.length);
+    if (source >= 0) {
+      return source;
+    }
+    ensureCapacity(bytes.length);
+    System.arraycopy(bytes, 0, idBytes, idOffsets[count], bytes.length);
+    idOffsets[count + 1] = idOffsets[count] + bytes.length;
+    routes[count] = NO_ROUTE;
+    insertSlot((long) computeHash(bytes, 0, bytes.length) << 32 | (count + 1));
+    return count++;
+  }
+
+  private void ensureCapacity(int idLength) {
+    if (count == routes.length) {
+      routes = Arrays.copyOf(routes, count + count / 2);
+      idOffsets = Arrays.copyOf(idOffsets, routes.length + 1);
+    }
+    int byteCount = Math.addExact(idOffsets[count], idLength);
+    if (byteCount > idBytes.length) {
+      idBytes = Arrays.copyOf(idBytes, (int) Math.min(Integer.MAX_VALUE - 8, byteCount * 3L / 2));
+    }
+    if (count > slots.length / 4 * 3) {
+      long[] previousSlots = slots;
+      slots = new long[2 * slots.length];
+      for (long slot : previousSlots) {
+        if (slot != 0) {
+          insertSlot(slot);
+        }
+      }
+    }
+  }
+
+  private void insertSlot(long slot) {
+    int mask = slots.length - 1;
+    int index = (int) (slot >>> 32) & mask;
+    while (slots[index] != 0) {
+      index = (index + 1) & mask;
+    }
+    slots[index] = slot;
+  }
+
+  private int computeHash(byte[] id, int offset, int length) {
+    long hash = hashSeed;
+    for (int index = offset; index < offset + length; index++) {
+      hash = (hash ^ id[index]) * 0x9E3779B97F4A7C15L;
+    }
+    return (int) ((hash ^ hash >>> 29) * 0xBF58476D1CE4E5B9L >>> 32);
+  }
+}
