@@ -147,11 +147,12 @@ public final class IngestStream {
   }
 
   /** Returns whether every event that was taken up to {@code timeNs} has its result. */
-public boolean hasResultsUpTo(long timeNs) {
-return locator.findOldestNs(Long.MAX_VALUE) > timeNs && lanes.stream().allMatch(lane -> lane.findOldestNs() > timeNs);
-}
+  public boolean hasResultsUpTo(long timeNs) {
+    return locator.findOldestNs(Long.MAX_VALUE) > timeNs
+        && lanes.stream().allMatch(lane -> lane.findOldestNs() > timeNs);
+  }
 
-public boolean isBackfill() {
+  public boolean isBackfill() {
     return backfill;
   }
 
@@ -161,15 +162,16 @@ public boolean isBackfill() {
 
   /** Drops the pending events without reporting them. Some of them may still be saved. */
   public void close() {
-close(tag -> {});
-}
+    close(tag -> {});
+  }
 
-/** Like {@link #close()}, and passes the tag of each pending event to {@code tagConsumer}. */
-public void close(LongConsumer tagConsumer) { if (!closed) {
+  /** Like {@link #close()}, and passes the tag of each pending event to {@code tagConsumer}. */
+  public void close(LongConsumer tagConsumer) {
+    if (!closed) {
       closed = true;
       router.onStreamClosed(this);
       locator.discardEvents(tagConsumer);
-lanes.forEach(lane -> lane.discardEvents(tagConsumer));
+      lanes.forEach(lane -> lane.discardEvents(tagConsumer));
     }
   }
 

@@ -127,9 +127,9 @@ final class Lane {
     columns.reset(stream.typeIndex, stream.fieldCount, 0);
     for (Batch batch : batches.values()) {
       queue.addBufferedEvents(-batch.getCount(), stream.isBackfill());
-Arrays.stream(batch.tags()).forEach(tagConsumer);
-}
-queue.removeLane(this, !batches.isEmpty());
+      Arrays.stream(batch.tags()).forEach(tagConsumer);
+    }
+    queue.removeLane(this, !batches.isEmpty());
     batches.clear();
   }
 }

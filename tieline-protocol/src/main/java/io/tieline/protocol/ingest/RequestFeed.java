@@ -2,10 +2,8 @@ package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -56,13 +54,13 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   /** Echoes the tokens that can be. Every event of the request must have been offered. */
   void confirmTokens() {
     for (var entries = unconfirmedTokens.entrySet().iterator(); entries.hasNext(); ) {
- Map.Entry<PartitionQueue, Long> entry = entries.next();
- PartitionQueue queue = entry.getKey();
+      Map.Entry<PartitionQueue, Long> entry = entries.next();
+      PartitionQueue queue = entry.getKey();
       Lane lane = stream.findLane(queue.queueIndex);
       if ((lane == null || lane.refusalNs == Long.MIN_VALUE)
           && stream.isAcknowledged(queue, Long.MAX_VALUE - 1)) {
         queue.confirmFeed(stream.feed, entry.getValue());
- entries.remove();
+        entries.remove();
       }
     }
   }
@@ -93,8 +91,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   }
 
   FeedToken createToken() {
-    unansweredQueues
-        .forEach(queue -> queue.removeTokenListener(stream.feed, this));
+    unansweredQueues.forEach(queue -> queue.removeTokenListener(stream.feed, this));
     stream
         .getLanes()
         .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));

@@ -116,10 +116,11 @@ final class SourceLocator {
   }
 
   void discardEvents(LongConsumer tagConsumer) {
-for (Lookup lookup : lookups.values()) {
-for (int index = 0; index < lookup.eventCount; index++) {
-tagConsumer.accept(lookup.rows[index * rowLength + EventBuffer.TAG]);
-}}
+    for (Lookup lookup : lookups.values()) {
+      for (int index = 0; index < lookup.eventCount; index++) {
+        tagConsumer.accept(lookup.rows[index * rowLength + EventBuffer.TAG]);
+      }
+    }
     timer.cancel();
     router.addBufferedEvents(-waitingCount - unreachableCount);
     lookups.clear();
