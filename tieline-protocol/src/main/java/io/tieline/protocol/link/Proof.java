@@ -15,4 +15,8 @@ public record Proof(long timeNs, long estimatedWallClockMs, StaleReason reason) 
   public boolean hasTime() {
     return timeNs != NO_TIME;
   }
+
+  Proof shiftTime(long offsetNs) {
+    return hasTime() && offsetNs != 0 ? new Proof(timeNs + offsetNs, 0, reason) : this;
+  }
 }

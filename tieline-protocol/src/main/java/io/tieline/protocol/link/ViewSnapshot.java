@@ -11,7 +11,23 @@ public final class ViewSnapshot {
   private static final long NS_PER_MS = 1_000_000;
 
   /** A proof, and one simultaneous reading of both clocks from which its age is counted. */
-  record TimedProof(Proof proof, long observedNs, long observedWallClockMs, long staleAfterMs) {}
+  record TimedProof(Proof proof, long observedNs, long observedWallClockMs, long staleAfterMs) {
+    long getAgeMs(long nowNs, long wallClockMs) {
+      if (!proof.hasTime()) {
+        return Long.MAX_VALUE;
+      }
+      long elapsedNs =
+          Math.max(nowNs - observedNs, (wallClockMs - observedWallClockMs) * NS_PER_MS);
+      long ageNs = ClockDrift.getUpperBound(observedNs - proof.timeNs() + elapsedNs);
+      return Math.max(0, (ageNs + NS_PER_MS - 1) / NS_PER_MS);
+    }
+
+    /** Returns whether {@code earlier} had expired when this proof, which had not, arrived. */
+    boolean endsStaleness(TimedProof earlier) {
+      return getAgeMs(observedNs, observedWallClockMs) <= staleAfterMs
+          && earlier.getAgeMs(observedNs, observedWallClockMs) > staleAfterMs;
+    }
+  }
 
   private final ActorAddress address;
   private final ActorSchema schema;
@@ -77,21 +93,21 @@ public final class ViewSnapshot {
               : Math.max(0, wallClockMs - proof.estimatedWallClockMs());
       return new Freshness(ViewStatus.STALE, proof.reason(), Freshness.UNKNOWN, estimatedAgeMs);
     }
-    long elapsedNs =
-        Math.max(
-            nowNs - timedProof.observedNs(),
-            (wallClockMs - timedProof.observedWallClockMs()) * NS_PER_MS);
-    long ageNs = ClockDrift.getUpperBound(timedProof.observedNs() - proof.timeNs() + elapsedNs);
-    long ageMs = Math.max(0, (ageNs + NS_PER_MS - 1) / NS_PER_MS);
+    long ageMs = timedProof.getAgeMs(nowNs, wallClockMs);
     if (ageMs > timedProof.staleAfterMs()) {
-      // A proof that was still valid when it arrived expired because its renewals stopped.
-      boolean renewalsStopped = elapsedNs > timedProof.staleAfterMs() * NS_PER_MS / 2;
-      StaleReason reason = renewalsStopped ? StaleReason.OWNER_UNREACHABLE : proof.reason();
-      return new Freshness(ViewStatus.STALE, reason, ageMs, Freshness.UNKNOWN);
+      return new Freshness(ViewStatus.STALE, proof.reason(), ageMs, Freshness.UNKNOWN);
     }
     boolean degraded = (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
     return new Freshness(
         degraded ? ViewStatus.DEGRADED : ViewStatus.FRESH, null, ageMs, Freshness.UNKNOWN);
+  }
+
+  TimedProof getTimedProof() {
+    return timedProof;
+  }
+
+  ViewSnapshot withProof(TimedProof newProof) {
+    return new ViewSnapshot(address, schema, version, row, newProof);
   }
 
   @Override

@@ -1,0 +1,78 @@
+package io.tieline.core.relay;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.link.RelayLayout;
+import io.tieline.protocol.link.Route;
+import io.tieline.protocol.link.RouteList;
+import io.tieline.protocol.link.RoutePolicy;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a node subscribes. In the home site it goes to the owner. Elsewhere it goes to the
+ * partition's first relay; a relay crosses to the home site only if no earlier relay can.
+ *
+ * <p>The nodes of a large site form a square grid, and a node reaches any other through the one in
+ * its own row and the target's column. That makes a two-level tree for every wide fan-in and
+ * fan-out, and limits a node's peers in a site of 250 to the 30 in its row and column.
+ */
+final class NodeRoutes implements RoutePolicy {
+  private final NodeInfo self;
+
+  NodeRoutes(NodeInfo self) {
+    this.self = self;
+  }
+
+  @Nullable SiteMap findOwnSite(ClusterMap map) {
+    return map.getSites().stream()
+        .filter(site -> site.name().equals(self.site()))
+        .findAny()
+        .orElse(null);
+  }
+
+  @Override
+  public List<Route> listRoutes(ClusterMap map, PartitionInfo partition) {
+    SiteMap site = findOwnSite(map);
+    if (site == null || site.nodes().isEmpty()) {
+      return List.of();
+    }
+    RouteList routes = new RouteList(self.name());
+    List<String> relays = RelayLayout.listRelays(map, partition, site);
+    int relayIndex = relays.indexOf(self.name());
+    boolean home = map.getHomeSite(partition.id()).name().equals(site.name());
+    if (relayIndex < 0 && !partition.replicas().contains(self.name())) {
+      routes.addRelays(listIntermediates(site, relays.getFirst()));
+    }
+    if (home) {
+      routes.addReplicas(partition.replicas());
+    } else if (relayIndex >= 0) {
+      routes.addRelays(relays.subList(0, relayIndex)).addReplicas(partition.replicas());
+    }
+    return routes.addRelays(relays).toList();
+  }
+
+  /** Returns the grid's corners between this node and {@code target}; none for a neighbor. */
+  private List<String> listIntermediates(SiteMap site, String target) {
+    List<NodeInfo> nodes = site.nodes();
+    int width = (int) Math.ceil(Math.sqrt(nodes.size()));
+    int selfIndex = RelayLayout.findNodeIndex(site, self.name());
+    int targetIndex = RelayLayout.findNodeIndex(site, target);
+    int columnDistance = targetIndex % width - selfIndex % width;
+    List<String> corners = new ArrayList<>();
+    if (nodes.size() > RelayLayout.MAX_FULL_MESH_NODES
+        && selfIndex >= 0
+        && columnDistance != 0
+        && selfIndex / width != targetIndex / width) {
+      for (int index : new int[] {selfIndex + columnDistance, targetIndex - columnDistance}) {
+        if (index < nodes.size()) {
+          corners.add(nodes.get(index).name());
+        }
+      }
+    }
+    return corners;
+  }
+}

@@ -1,0 +1,153 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.protocol.link.ViewSnapshot.TimedProof;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one actor from partition to partition, for all of its subscribers in this process. */
+final class ActorTracker {
+  /** A subscriber. */
+  interface Observer {
+    /** The tracker got another copy, or learned that the actor does not exist. */
+    default void onLocationChanged() {}
+
+    /** See {@link ViewSubscription.Listener#onUpdate}. */
+    default void onSnapshotChanged() {}
+  }
+
+  /**
+   * What other threads read.
+   *
+   * @param group the source of later proofs; null once the snapshot no longer follows a copy
+   * @param earlierProof the group's shared proof before the snapshot, which may not cover it
+   */
+  private record Publication(
+      ViewSnapshot snapshot, @Nullable ProofGroup group, @Nullable TimedProof earlierProof) {}
+
+  final ActorAddress address;
+  final Set<Observer> observers = new LinkedHashSet<>();
+
+  /** The number of observers that read snapshots. */
+  int readerCount;
+
+  @Nullable ActorSchema schema;
+  @Nullable Copy copy;
+
+  /** Whether {@link SharedSnapshots} has the tracker in its list of changes. */
+  boolean changed;
+
+  private final ActorTrackers trackers;
+  private volatile @Nullable Publication publication;
+  private volatile boolean notFound;
+
+  ActorTracker(ActorTrackers trackers, ActorAddress address) {
+    this.trackers = trackers;
+    this.address = address;
+  }
+
+  boolean needsLocation() {
+    return !observers.isEmpty() && (copy == null || copy.state == RowTable.State.GONE);
+  }
+
+  boolean isNotFound() {
+    return notFound;
+  }
+
+  /** Links the actor in {@code table}; with null, releases the link. */
+  void moveToTable(@Nullable CopyTable table) {
+    freezeSnapshot();
+    if (copy != null) {
+      copy.tracker = null;
+      copy.table.snapshots.trackers.remove(this);
+      copy.table.releaseCopy(copy);
+      copy = null;
+    }
+    if (table != null) {
+      copy = table.acquireCopy(address);
+      copy.tracker = this;
+      table.snapshots.trackers.add(this);
+      trackers.scheduleRefresh(this);
+      List.copyOf(observers).forEach(Observer::onLocationChanged);
+    }
+  }
+
+  void markNotFound() {
+    if (!notFound) {
+      notFound = true;
+      publication = null;
+      List.copyOf(observers).forEach(Observer::onLocationChanged);
+      notifyReaders();
+    }
+  }
+
+  /** Publishes the state of the copy, and returns whether readers must be told. */
+  boolean refreshSnapshot() {
+    Copy source = copy;
+    ProofGroup group = source == null ? null : source.group;
+    if (source == null || group == null || schema == null) {
+      freezeSnapshot();
+      if (needsLocation()) {
+        trackers.requestLocation(this);
+      }
+      return false;
+    }
+    Publication previous = publication;
+    boolean updated = false;
+    if (readerCount > 0
+        && (previous == null || previous.snapshot().getVersion() <= source.version)) {
+      TimedProof proof = source.table.snapshots.createTimedProof(group.proof);
+      ViewSnapshot earlier = getSnapshot();
+      updated =
+          earlier == null
+              || earlier.getVersion() < source.version
+              || proof.endsStaleness(earlier.getTimedProof());
+      ViewSnapshot snapshot =
+          new ViewSnapshot(address, schema, source.version, source.row.clone(), proof);
+      publication = new Publication(snapshot, group, group.sharedProof);
+    } else {
+      freezeSnapshot();
+    }
+    notFound = false;
+    return updated;
+  }
+
+  private void freezeSnapshot() {
+    ViewSnapshot snapshot = getSnapshot();
+    if (snapshot != null) {
+      publication = new Publication(snapshot, null, null);
+    }
+  }
+
+  /** Drops the snapshot, which is not updated while there is no reader. */
+  void clearSnapshot() {
+    publication = null;
+  }
+
+  void notifyReaders() {
+    if (readerCount > 0) {
+      List.copyOf(observers).forEach(Observer::onSnapshotChanged);
+    }
+  }
+
+  /** Any thread may call this. */
+  @Nullable ViewSnapshot getSnapshot() {
+    while (true) {
+      Publication current = publication;
+      if (current == null) {
+        return null;
+      }
+      TimedProof proof = current.group() == null ? null : current.group().sharedProof;
+      if (proof == null || proof == current.earlierProof()) {
+        return current.snapshot();
+      }
+      // The event loop shares a proof after the rows that it covers.
+      if (current == publication) {
+        return current.snapshot().withProof(proof);
+      }
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The actors that this process follows by address. Locates them in batches, until they are found.
+ */
+final class ActorTrackers {
+  private static final long RETRY_INTERVAL_NS = 250_000_000L;
+  private static final int MAX_LOCATE_BATCH = 4_096;
+
+  private final LinkCache cache;
+  private final Timer workTimer;
+  private final Timer retryTimer;
+  private final Map<ActorAddress, ActorTracker> trackers = new HashMap<>();
+  private final Set<ActorTracker> trackersToRefresh = new LinkedHashSet<>();
+  private final Set<ActorTracker> trackersToLocate = new LinkedHashSet<>();
+  private final Set<ActorTracker> trackersToRetry = new LinkedHashSet<>();
+  private final Set<ActorTracker> trackersInLookup = new LinkedHashSet<>();
+  private final Set<Subscription> newSubscriptions = new LinkedHashSet<>();
+
+  ActorTrackers(LinkCache cache) {
+    this.cache = cache;
+    workTimer = cache.loop.createTimer(this::runWork);
+    retryTimer = cache.loop.createTimer(this::retryLookups);
+    cache.directory.addMapListener(this::retryLookups);
+  }
+
+  ActorTracker addObserver(ActorAddress address, ActorTracker.Observer observer) {
+    ActorTracker tracker = trackers.computeIfAbsent(address, key -> new ActorTracker(this, key));
+    tracker.observers.add(observer);
+    if (tracker.needsLocation()) {
+      requestLocation(tracker);
+    }
+    return tracker;
+  }
+
+  void removeObserver(ActorTracker tracker, ActorTracker.Observer observer) {
+    if (tracker.observers.remove(observer) && tracker.observers.isEmpty()) {
+      trackers.remove(tracker.address);
+      trackersToRetry.remove(tracker);
+      tracker.moveToTable(null);
+    }
+  }
+
+  ViewSubscription subscribe(ActorAddress address, ViewSubscription.Listener listener) {
+    Subscription subscription = new Subscription(address, listener);
+    newSubscriptions.add(subscription);
+    scheduleRefresh(subscription.tracker);
+    return subscription;
+  }
+
+  void scheduleRefresh(ActorTracker tracker) {
+    trackersToRefresh.add(tracker);
+    workTimer.scheduleBy(0);
+  }
+
+  void requestLocation(ActorTracker tracker) {
+    if (!trackersInLookup.contains(tracker) && !trackersToRetry.contains(tracker)) {
+      trackersToLocate.add(tracker);
+      workTimer.scheduleBy(0);
+    }
+  }
+
+  private void retryLookups() {
+    removeAll(trackersToRetry).forEach(this::requestLocation);
+  }
+
+  private static <T> List<T> removeAll(Set<T> elements) {
+    List<T> result = List.copyOf(elements);
+    elements.clear();
+    return result;
+  }
+
+  private void runWork() {
+    if (cache.isClosed()) {
+      return;
+    }
+    cache.detectSleep();
+    locateActors();
+    for (ActorTracker tracker : removeAll(trackersToRefresh)) {
+      if (tracker.refreshSnapshot()) {
+        tracker.notifyReaders();
+      }
+    }
+    for (Subscription subscription : removeAll(newSubscriptions)) {
+      if (!subscription.notified && subscription.getState() != ViewSubscription.State.PENDING) {
+        subscription.onSnapshotChanged();
+      }
+    }
+  }
+
+  private void locateActors() {
+    ClusterMap map = cache.directory.getMap();
+    Map<Integer, List<ActorTracker>> batches = new TreeMap<>();
+    for (ActorTracker tracker : removeAll(trackersToLocate)) {
+      if (!tracker.needsLocation()) {
+        continue;
+      }
+      if (map == null) {
+        scheduleRetry(tracker);
+        continue;
+      }
+      int typeIndex = map.getSettings().findTypeIndex(tracker.address.type());
+      if (typeIndex < 0 || tracker.address.id().length() > LinkFormat.MAX_ID_LENGTH) {
+        trackersToRetry.add(tracker);
+        tracker.markNotFound();
+        continue;
+      }
+      tracker.schema = map.getSettings().schemas().get(typeIndex);
+      // The map locates pinned views, also while their home site is unreachable.
+      PinnedView pinnedView = map.findPinnedView(tracker.address);
+      if (pinnedView != null && tracker.copy == null) {
+        tracker.moveToTable(cache.openTable(pinnedView.partitionId()));
+      } else {
+        trackersInLookup.add(tracker);
+        batches.computeIfAbsent(typeIndex, key -> new ArrayList<>()).add(tracker);
+      }
+    }
+    batches.forEach(this::sendLookups);
+  }
+
+  private void sendLookups(int typeIndex, List<ActorTracker> all) {
+    for (int start = 0; start < all.size(); start += MAX_LOCATE_BATCH) {
+      List<ActorTracker> batch = all.subList(start, Math.min(all.size(), start + MAX_LOCATE_BATCH));
+      List<String> ids = batch.stream().map(tracker -> tracker.address.id()).toList();
+      cache.directory.locate(
+          typeIndex, ids, (index, location) -> onLocation(batch.get(index), location));
+    }
+  }
+
+  private void onLocation(ActorTracker tracker, long location) {
+    trackersInLookup.remove(tracker);
+    if (!tracker.needsLocation()) {
+      return;
+    }
+    int partitionId = Directory.getPartitionId(location);
+    if (location >= 0 && (tracker.copy == null || tracker.copy.table.partitionId != partitionId)) {
+      tracker.moveToTable(cache.openTable(partitionId));
+      return;
+    }
+    scheduleRetry(tracker);
+    if (location == Directory.UNKNOWN) {
+      tracker.markNotFound();
+    }
+  }
+
+  private void scheduleRetry(ActorTracker tracker) {
+    trackersToRetry.add(tracker);
+    retryTimer.scheduleBy(cache.loop.getNowNs() + RETRY_INTERVAL_NS);
+  }
+
+  private final class Subscription implements ViewSubscription, ActorTracker.Observer {
+    private final Listener listener;
+    private final ActorTracker tracker;
+    private boolean notified;
+    private boolean closed;
+
+    Subscription(ActorAddress address, Listener listener) {
+      this.listener = listener;
+      tracker = addObserver(address, this);
+      tracker.readerCount++;
+    }
+
+    @Override
+    public void onSnapshotChanged() {
+      if (!closed) {
+        notified = true;
+        listener.onUpdate(this);
+      }
+    }
+
+    @Override
+    public ActorAddress getAddress() {
+      return tracker.address;
+    }
+
+    @Override
+    public State getState() {
+      if (tracker.getSnapshot() != null) {
+        return State.PRESENT;
+      }
+      return tracker.isNotFound() ? State.NOT_FOUND : State.PENDING;
+    }
+
+    @Override
+    public @Nullable ViewSnapshot getSnapshot() {
+      return tracker.getSnapshot();
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        if (--tracker.readerCount == 0) {
+          tracker.clearSnapshot();
+        }
+        removeObserver(tracker, this);
+      }
+    }
+  }
+}

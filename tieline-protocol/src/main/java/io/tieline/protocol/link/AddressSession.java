@@ -1,0 +1,142 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.ActorAddress;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a subscriber that names actors by address and knows nothing of partitions, such as a
+ * WebSocket client. It has the credit, sweeps and proofs of any other link. Use it on the event
+ * loop.
+ */
+public final class AddressSession {
+  /** The limit on the subscriptions of one session. */
+  public static final int MAX_SUBSCRIPTION_COUNT = 50_000;
+
+  /** The session's transport. Link ids are unique in the session, and serials are not used. */
+  public interface Transport extends FrameEncoder {
+    /** States that the actor does not exist. A row follows if it is created. */
+    void writeNotFound(int linkId);
+
+    /** The subscriber has returned no credit for too long, and the session is closed. */
+    void onTimeout();
+  }
+
+  private final ActorTrackers trackers;
+  private final Transport transport;
+  private final Publisher publisher;
+  private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+  private final Map<Integer, PublisherChannel> channelsByPartition = new HashMap<>();
+  private boolean closed;
+
+  AddressSession(ActorTrackers trackers, PublisherPool pool, Transport transport) {
+    this.trackers = trackers;
+    this.transport = transport;
+    publisher =
+        new Publisher(
+            pool,
+            transport,
+            () -> {
+              close();
+              transport.onTimeout();
+            });
+  }
+
+  /** Handles the answer to a credit request, or 0, and the subscriber's clock when it sent that. */
+  public void addCredit(long requestId, long tokenNs) {
+    publisher.onCredit(requestId, tokenNs);
+  }
+
+  /**
+   * Opens a link. Only versions above {@code heldVersion} are sent.
+   *
+   * @throws IllegalArgumentException if {@code linkId} is in use or the session is at its limit
+   */
+  public void subscribe(int linkId, ActorAddress address, long heldVersion) {
+    if (subscriptions.containsKey(linkId)) {
+      throw new IllegalArgumentException("subscription id " + linkId + " is in use");
+    }
+    if (subscriptions.size() == MAX_SUBSCRIPTION_COUNT) {
+      throw new IllegalArgumentException(
+          "a connection may have at most " + MAX_SUBSCRIPTION_COUNT + " subscriptions");
+    }
+    if (!closed) {
+      subscriptions.put(linkId, new Subscription(linkId, address, heldVersion));
+    }
+  }
+
+  public void unsubscribe(int linkId) {
+    Subscription subscription = subscriptions.remove(linkId);
+    if (subscription != null) {
+      subscription.close();
+    }
+  }
+
+  public void close() {
+    closed = true;
+    publisher.close();
+    subscriptions.values().forEach(Subscription::close);
+    subscriptions.clear();
+    channelsByPartition.values().forEach(PublisherChannel::close);
+    channelsByPartition.clear();
+  }
+
+  private final class Subscription implements ActorTracker.Observer {
+    private final Runnable notice = this::writeNotice;
+    private final int linkId;
+    private final ActorTracker tracker;
+    private long heldVersion;
+    private @Nullable PublishedLink link;
+    private boolean notFoundDue;
+
+    Subscription(int linkId, ActorAddress address, long heldVersion) {
+      this.linkId = linkId;
+      this.heldVersion = heldVersion;
+      tracker = trackers.addObserver(address, this);
+      onLocationChanged();
+    }
+
+    @Override
+    public void onLocationChanged() {
+      if (link != null) {
+        heldVersion = link.heldVersion;
+        link.close();
+        link = null;
+        // The subscriber must stop applying the proofs of the link's former group.
+        publisher.addNotice(notice);
+      }
+      if (tracker.isNotFound()) {
+        heldVersion = Copy.NO_VERSION;
+        notFoundDue = true;
+        publisher.addNotice(notice);
+      }
+      Copy copy = tracker.copy;
+      if (copy != null && tracker.schema != null) {
+        PublisherChannel channel =
+            channelsByPartition.computeIfAbsent(
+                copy.table.partitionId,
+                id -> new PublisherChannel(publisher, id, copy.table, () -> {}));
+        link = channel.openLink(tracker.address, tracker.schema.priority(), linkId, 0, heldVersion);
+      }
+    }
+
+    private void writeNotice() {
+      if (notFoundDue) {
+        transport.writeNotFound(linkId);
+      } else {
+        transport.writeLeave(linkId, 0);
+      }
+      notFoundDue = false;
+    }
+
+    void close() {
+      if (link != null) {
+        link.close();
+      }
+      publisher.removeNotice(notice);
+      trackers.removeObserver(tracker, this);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.LinkPriority;
+import io.tieline.protocol.runtime.Connection;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.List;
+
+/** Writes a publisher's records in {@link LinkFormat}. */
+final class BinaryEncoder implements FrameEncoder {
+  /** The bytes of the subscriber's frames that were read, which every frame reports. */
+  long readBytes;
+
+  private final Connection connection;
+  private final WireWriter output;
+
+  /** Creates an encoder; {@code output} is empty between frames, so connections can share it. */
+  BinaryEncoder(Connection connection, WireWriter output) {
+    this.connection = connection;
+    this.output = output;
+  }
+
+  void writeStatus(int channelId, List<String> path, int pinnedCopyCount) {
+    LinkFormat.writeTag(output, LinkFormat.STATUS, channelId)
+        .writeList(path, WireWriter::writeString)
+        .writeVarLong(pinnedCopyCount);
+  }
+
+  @Override
+  public int getLength() {
+    return output.getLength();
+  }
+
+  @Override
+  public void selectStream(int channelId, LinkPriority priority) {
+    LinkFormat.writeTag(output, LinkFormat.SELECT_STREAM, channelId)
+        .writeVarLong(priority.ordinal());
+  }
+
+  @Override
+  public void writeProof(int group, Proof proof) {
+    LinkFormat.writeProof(LinkFormat.writeTag(output, LinkFormat.PROOF, group), proof);
+  }
+
+  @Override
+  public void writeJoin(int linkId, int serial, int group) {
+    LinkFormat.writeTag(output, LinkFormat.JOIN, linkId).writeVarLong(serial).writeVarLong(group);
+  }
+
+  @Override
+  public void writeLeave(int linkId, int serial) {
+    LinkFormat.writeTag(output, LinkFormat.GONE, linkId).writeVarLong(serial);
+  }
+
+  @Override
+  public void writeRow(int linkId, Copy copy, long heldVersion) {
+    copy.published = true;
+    if (heldVersion == copy.baseVersion && copy.baseRow.length == copy.row.length) {
+      LinkFormat.writeTag(output, LinkFormat.DELTA_ROW, linkId)
+          .writeVarLong(copy.version - heldVersion);
+      LinkFormat.writeDifferences(output, copy.row, copy.baseRow);
+    } else {
+      LinkFormat.writeTag(output, LinkFormat.FULL_ROW, linkId)
+          .writeVarLong(copy.version)
+          .writeVarLong(copy.row.length);
+      LinkFormat.writeFields(output, copy.row);
+    }
+  }
+
+  @Override
+  public void sendFrame(long creditRequestId) {
+    LinkFormat.writeTag(output, LinkFormat.END, 0)
+        .writeVarLong(readBytes)
+        .writeVarLong(creditRequestId);
+    connection.send(output);
+    output.reset();
+  }
+}

@@ -1,0 +1,284 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cached rows of one partition. One {@link Upstream} at a time changes copies and proofs, then
+ * calls {@link #commitChanges}. Versions never decrease, whichever upstream follows.
+ *
+ * <p>Consumers share the table, so a listener also hears of slots that others acquired.
+ */
+final class CopyTable implements RowTable {
+  /** A released copy stays this long, so that a subscriber that reconnects finds it. */
+  private static final long LINGER_NS = 3_000_000_000L;
+
+  private static final long MAINTENANCE_INTERVAL_NS = 500_000_000L;
+
+  final int partitionId;
+  final RouteSelector routeSelector;
+  final ProofGroups groups = new ProofGroups();
+  final Set<PublisherChannel> channels = new LinkedHashSet<>();
+  final SharedSnapshots snapshots;
+
+  /** Whether a caller of {@link RowTables#getTable} may hold this object. */
+  boolean permanent;
+
+  private final EventLoop loop;
+  private final Map<ActorAddress, Copy> copiesByAddress = new HashMap<>();
+  private final ArrayDeque<Integer> freeSlots = new ArrayDeque<>();
+  private @Nullable Copy[] copies = new Copy[8];
+  private int slotLimit;
+  private int lingeringCount;
+  private Listener[] listeners = {};
+  private List<String> path = List.of();
+  private boolean proofsChanged;
+  private long nextMaintenanceNs;
+
+  /** The slot after the last confirmed one. A new connection subscribes from here. */
+  int resumeSlot;
+
+  CopyTable(LinkCache cache, int partitionId) {
+    this.partitionId = partitionId;
+    loop = cache.loop;
+    snapshots = new SharedSnapshots(cache, groups);
+    routeSelector = new RouteSelector(cache, this);
+  }
+
+  Copy acquireCopy(ActorAddress address) {
+    Copy copy = copiesByAddress.get(address);
+    if (copy == null) {
+      if (slotLimit == copies.length) {
+        copies = Arrays.copyOf(copies, 2 * slotLimit);
+      }
+      copy = new Copy(this, address, freeSlots.isEmpty() ? slotLimit++ : freeSlots.remove());
+      copies[copy.slot] = copy;
+      copiesByAddress.put(address, copy);
+      routeSelector.addCopy(copy);
+    } else if (copy.referenceCount == 0) {
+      lingeringCount--;
+    }
+    copy.referenceCount++;
+    return copy;
+  }
+
+  void releaseCopy(Copy copy) {
+    if (--copy.referenceCount > 0) {
+      return;
+    }
+    if (copy.state == State.PRESENT) {
+      copy.releasedNs = loop.getNowNs();
+      lingeringCount++;
+    } else {
+      evictCopy(copy);
+    }
+  }
+
+  private void evictCopy(Copy copy) {
+    routeSelector.removeCopy(copy);
+    groups.leaveGroup(copy);
+    copiesByAddress.remove(copy.address);
+    copies[copy.slot] = null;
+    freeSlots.add(copy.slot);
+  }
+
+  @Nullable Copy findCopy(int slot) {
+    return slot < slotLimit ? copies[slot] : null;
+  }
+
+  /** Returns every copy, starting at {@link #resumeSlot}. */
+  List<Copy> listCopies() {
+    List<Copy> result = new ArrayList<>(copiesByAddress.size());
+    for (int index = 0; index < slotLimit; index++) {
+      Copy copy = copies[(resumeSlot + index) % slotLimit];
+      if (copy != null) {
+        result.add(copy);
+      }
+    }
+    return result;
+  }
+
+  /** Returns the state of the actor's copy, or null if the table has none. */
+  @Nullable State findState(ActorAddress address) {
+    Copy copy = copiesByAddress.get(address);
+    return copy == null ? null : copy.state;
+  }
+
+  int getCopyCount() {
+    return copiesByAddress.size();
+  }
+
+  boolean isInUse() {
+    return !copiesByAddress.isEmpty() || !channels.isEmpty();
+  }
+
+  /** Returns the nodes from this process to the owner; empty while the owner is unreachable. */
+  List<String> getPath() {
+    return path;
+  }
+
+  void setPath(List<String> newPath) {
+    if (!path.equals(newPath)) {
+      path = newPath;
+      proofsChanged = true;
+      channels.forEach(PublisherChannel::onStatusChanged);
+      commitChanges();
+    }
+  }
+
+  /** Makes a copy present, under a proof that covers the row that it has at the next commit. */
+  void joinSource(Copy copy, ProofSource source) {
+    if (groups.joinSource(copy, source)) {
+      if (copy.state != State.PRESENT && path.isEmpty()) {
+        channels.forEach(PublisherChannel::onStatusChanged);
+      }
+      copy.state = State.PRESENT;
+      proofsChanged = true;
+      markChanged(copy);
+    }
+  }
+
+  void markGone(Copy copy) {
+    if (copy.state != State.GONE) {
+      copy.state = State.GONE;
+      groups.leaveGroup(copy);
+      markChanged(copy);
+    }
+  }
+
+  void markChanged(Copy copy) {
+    for (PublishedLink link = copy.firstLink; link != null; link = link.nextOfCopy) {
+      link.stream.markChanged(link);
+    }
+    for (Listener listener : listeners) {
+      listener.onSlotChanged(copy.slot);
+    }
+    if (copy.tracker != null) {
+      snapshots.markChanged(copy.tracker);
+    }
+  }
+
+  void setProof(ProofSource source, Proof proof) {
+    if (!source.proof.equals(proof)) {
+      source.proof = proof;
+      proofsChanged = true;
+    }
+  }
+
+  /** Ends a batch of changes and tells every consumer. */
+  void commitChanges() {
+    boolean notifyOfProofs = proofsChanged;
+    proofsChanged = false;
+    if (notifyOfProofs) {
+      for (int number = 0; number < groups.getNumberLimit(); number++) {
+        ProofGroup group = groups.findGroup(number);
+        if (group != null) {
+          group.refreshProof(!path.isEmpty());
+        }
+      }
+      channels.forEach(PublisherChannel::onProofsChanged);
+    }
+    snapshots.publishChanges(notifyOfProofs);
+    for (Listener listener : listeners) {
+      listener.onUpdate();
+    }
+  }
+
+  /** Adds {@code durationNs}, which the monotonic clock missed, to the age of every copy. */
+  void ageProofs(long durationNs) {
+    Set<ProofSource> sources = new LinkedHashSet<>();
+    for (int number = 0; number < groups.getNumberLimit(); number++) {
+      ProofGroup group = groups.findGroup(number);
+      if (group != null) {
+        sources.add(group.source);
+        if (group.retainedProof != null) {
+          group.retainedProof = group.retainedProof.shiftTime(-durationNs);
+        }
+      }
+    }
+    sources.forEach(source -> source.proof = source.proof.shiftTime(-durationNs));
+    proofsChanged = true;
+    commitChanges();
+  }
+
+  /** Evicts released copies, and merges groups whose retained proof is superseded. */
+  void runMaintenance(long nowNs) {
+    if (nowNs < nextMaintenanceNs || (lingeringCount == 0 && !groups.hasRetainedProofs())) {
+      return;
+    }
+    nextMaintenanceNs = nowNs + MAINTENANCE_INTERVAL_NS;
+    for (Copy copy : listCopies()) {
+      if (copy.referenceCount == 0 && nowNs - copy.releasedNs >= LINGER_NS) {
+        lingeringCount--;
+        evictCopy(copy);
+      } else if (copy.group != null && copy.group.retainedProof != null) {
+        joinSource(copy, copy.group.source);
+      }
+    }
+    commitChanges();
+  }
+
+  private Copy getCopy(int slot) {
+    return Objects.requireNonNull(copies[slot], "slot is not acquired");
+  }
+
+  @Override
+  public int acquire(ActorAddress address) {
+    return acquireCopy(address).slot;
+  }
+
+  @Override
+  public void release(int slot) {
+    releaseCopy(getCopy(slot));
+  }
+
+  @Override
+  public State getState(int slot) {
+    return getCopy(slot).state;
+  }
+
+  @Override
+  public long getVersion(int slot) {
+    return Math.max(0, getCopy(slot).version);
+  }
+
+  @Override
+  public int readRow(int slot, long[] destination) {
+    long[] row = getCopy(slot).row;
+    System.arraycopy(row, 0, destination, 0, row.length);
+    return row.length;
+  }
+
+  @Override
+  public int getProofGroup(int slot) {
+    return Objects.requireNonNull(getCopy(slot).group, "slot is not present").number;
+  }
+
+  @Override
+  public Proof getProof(int proofGroup) {
+    ProofGroup group = groups.findGroup(proofGroup);
+    return group == null ? Proof.NONE : group.proof;
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners = Arrays.copyOf(listeners, listeners.length + 1);
+    listeners[listeners.length - 1] = listener;
+  }
+
+  @Override
+  public void removeListener(Listener listener) {
+    listeners =
+        Arrays.stream(listeners).filter(other -> other != listener).toArray(Listener[]::new);
+  }
+}

@@ -1,0 +1,220 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subscribing end of one process: its tables of copies, its connections to publishers, and its
+ * subscriptions by address. Use it on its event loop, except where a method says otherwise.
+ */
+public abstract class LinkCache implements RowTables, ViewSource {
+  /** The period of heartbeats and timeout checks. Ticks fall on its multiples. */
+  static final long TICK_NS = 50_000_000L;
+
+  private static final long NODE_SILENCE_TIMEOUT_NS = 200_000_000L;
+  private static final long CLIENT_SILENCE_TIMEOUT_NS = 300_000_000L;
+
+  /** Above the rounding of the wall clock. */
+  private static final long MIN_SLEEP_NS = 3_000_000L;
+
+  final EventLoop loop;
+  final Directory directory;
+  final RoutePolicy policy;
+  final OwnedTables ownedTables;
+  final String nodeName;
+  final long silenceTimeoutNs;
+  final ActorTrackers trackers;
+
+  private final CachedReads reads;
+  private final Timer tickTimer;
+  private final Map<Integer, CopyTable> tables = new LinkedHashMap<>();
+  private final Map<String, SubscriberConnection> connections = new LinkedHashMap<>();
+  private final Map<Integer, List<ActorAddress>> pinnedViews = new HashMap<>();
+  private @Nullable ClusterMap pinnedViewsMap;
+  private long lastTickNs;
+  private long wallClockOffsetNs = Long.MAX_VALUE;
+  private long sleptNs;
+  private boolean closed;
+
+  /** Creates the cache of the node {@code nodeName}, or of a client if the name is empty. */
+  protected LinkCache(
+      EventLoop loop,
+      Directory directory,
+      String nodeName,
+      RoutePolicy policy,
+      OwnedTables ownedTables) {
+    this.loop = loop;
+    this.directory = directory;
+    this.nodeName = nodeName;
+    this.policy = policy;
+    this.ownedTables = ownedTables;
+    silenceTimeoutNs = nodeName.isEmpty() ? CLIENT_SILENCE_TIMEOUT_NS : NODE_SILENCE_TIMEOUT_NS;
+    trackers = new ActorTrackers(this);
+    reads = new CachedReads(loop, trackers);
+    tickTimer = loop.createTimer(this::runTick);
+    ownedTables.addOwnershipListener(partitionId -> {
+      CopyTable table = tables.get(partitionId);
+      if (table != null) {
+        table.routeSelector.onOwnershipChanged();
+      }
+    });
+  }
+
+  @Override
+  public RowTable getTable(int partitionId) {
+    CopyTable table = openTable(partitionId);
+    table.permanent = true;
+    return table;
+  }
+
+  @Override
+  public ViewSubscription subscribe(ActorAddress address, ViewSubscription.Listener listener) {
+    return trackers.subscribe(address, listener);
+  }
+
+  @Override
+  public void read(ActorAddress address, long minVersion, Consumer<ReadResult> callback) {
+    reads.read(address, minVersion, callback);
+  }
+
+  @Override
+  public @Nullable ViewSnapshot findCached(ActorAddress address) {
+    return reads.findCached(address);
+  }
+
+  /** Returns the nodes from this process to the partition's owner; empty if it is unreachable. */
+  public List<String> getPath(int partitionId) {
+    CopyTable table = tables.get(partitionId);
+    return table == null ? List.of() : List.copyOf(table.getPath());
+  }
+
+  /** Returns the number of actors that have a link to this process. */
+  public int getCopyCount() {
+    return tables.values().stream().mapToInt(CopyTable::getCopyCount).sum();
+  }
+
+  /** Returns the addresses of the partition's pinned views in the newest map. */
+  public List<ActorAddress> listPinnedViews(int partitionId) {
+    ClusterMap map = directory.getMap();
+    if (map != null && map != pinnedViewsMap) {
+      pinnedViewsMap = map;
+      pinnedViews.clear();
+      for (SiteMap site : map.getSites()) {
+        for (PinnedView view : site.pinnedViews()) {
+          pinnedViews
+              .computeIfAbsent(view.partitionId(), id -> new ArrayList<>())
+              .add(view.address());
+        }
+      }
+    }
+    return pinnedViews.getOrDefault(partitionId, List.of());
+  }
+
+  /** Closes every connection. Existing snapshots stay readable and turn stale. */
+  public void close() {
+    closed = true;
+    tickTimer.cancel();
+    tables.values().forEach(table -> table.routeSelector.close());
+    connections.values().forEach(SubscriberConnection::close);
+    connections.clear();
+  }
+
+  /** Returns the map. A connection exists only after one has arrived. */
+  ClusterMap getMap() {
+    return Objects.requireNonNull(directory.getMap());
+  }
+
+  /** Returns the partition's table. It is dropped at the next tick unless it is then in use. */
+  CopyTable openTable(int partitionId) {
+    scheduleTick();
+    return tables.computeIfAbsent(partitionId, id -> new CopyTable(this, id));
+  }
+
+  SubscriberChannel openChannel(String publisherName, CopyTable table) {
+    return connections
+        .computeIfAbsent(publisherName, name -> new SubscriberConnection(this, name))
+        .openChannel(table);
+  }
+
+  String getPresumedOwner(int partitionId) {
+    String hint = ownedTables.getOwnerHint(partitionId);
+    NodeInfo guess = directory.findOwner(partitionId);
+    return hint.isEmpty() && guess != null ? guess.name() : hint;
+  }
+
+  /** Returns how far the clock of tokens is ahead of the monotonic clock. */
+  long getSleptNs() {
+    return sleptNs;
+  }
+
+  /**
+   * On a client, treats a gain of the wall clock over the monotonic clock as sleep. Publishers
+   * extrapolate tokens, so a frame that was buffered during sleep would otherwise look new.
+   */
+  void detectSleep() {
+    if (!nodeName.isEmpty()) {
+      return;
+    }
+    long offsetNs = loop.getWallClockMs() * 1_000_000 - loop.getNowNs();
+    if (offsetNs <= wallClockOffsetNs) {
+      wallClockOffsetNs = offsetNs;
+    } else if (offsetNs - wallClockOffsetNs >= MIN_SLEEP_NS) {
+      long durationNs = offsetNs - wallClockOffsetNs;
+      wallClockOffsetNs = offsetNs;
+      sleptNs += durationNs;
+      List.copyOf(tables.values()).forEach(table -> table.ageProofs(durationNs));
+      connections.values().forEach(connection -> connection.sendCredit(0));
+    }
+  }
+
+  void scheduleTick() {
+    if (!closed) {
+      tickTimer.scheduleBy((loop.getNowNs() / TICK_NS + 1) * TICK_NS);
+    }
+  }
+
+  private void runTick() {
+    long nowNs = loop.getNowNs();
+    long pauseNs = nowNs - lastTickNs - 2 * TICK_NS;
+    lastTickNs = nowNs;
+    detectSleep();
+    for (SubscriberConnection connection : List.copyOf(connections.values())) {
+      if (connection.isExpired(nowNs)) {
+        connections.remove(connection.nodeName);
+        connection.close();
+      } else {
+        connection.dialer.extendTimeout(Math.max(0, pauseNs));
+        connection.checkConnection();
+      }
+    }
+    for (CopyTable table : List.copyOf(tables.values())) {
+      table.runMaintenance(nowNs);
+      table.routeSelector.updateUpstream();
+      if (!table.isInUse() && !table.permanent) {
+        table.routeSelector.close();
+        tables.remove(table.partitionId);
+      }
+    }
+    if (!tables.isEmpty() || !connections.isEmpty()) {
+      scheduleTick();
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+}

@@ -1,0 +1,69 @@
+package io.tieline.protocol.link;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The links of a client. */
+public final class LinkClient extends LinkCache {
+  private static final OwnedTables NO_OWNED_TABLES =
+      new OwnedTables() {
+        @Override
+        public @Nullable RowTable findOwnedTable(int partitionId) {
+          return null;
+        }
+
+        @Override
+        public String getOwnerHint(int partitionId) {
+          return "";
+        }
+
+        @Override
+        public void addOwnershipListener(IntConsumer listener) {}
+      };
+
+  /** Creates a client that subscribes at owners, and at any site's relays while it cannot. */
+  public LinkClient(EventLoop loop, Directory directory) {
+    this(loop, directory, "");
+  }
+
+  /**
+   * Creates a client that subscribes only at the nodes of {@code site}, so that a row from another
+   * site crosses once for all of them. A name that is not a site selects owners.
+   */
+  public LinkClient(EventLoop loop, Directory directory, String site) {
+    super(loop, directory, "", createPolicy(site, loop.getRandom().nextInt()), NO_OWNED_TABLES);
+  }
+
+  private static RoutePolicy createPolicy(String siteName, int entryNodeHash) {
+    return (map, partition) -> {
+      for (SiteMap site : map.getSites()) {
+        if (site.name().equals(siteName)) {
+          return listSiteRoutes(map, partition, site, entryNodeHash);
+        }
+      }
+      RouteList routes = new RouteList("").addReplicas(partition.replicas());
+      map.getSites()
+          .forEach(site -> routes.addRelays(RelayLayout.listRelays(map, partition, site)));
+      return routes.toList();
+    };
+  }
+
+  private static List<Route> listSiteRoutes(
+      ClusterMap map, PartitionInfo partition, SiteMap site, int entryNodeHash) {
+    RouteList routes = new RouteList("");
+    int nodeCount = site.nodes().size();
+    if (nodeCount > RelayLayout.MAX_FULL_MESH_NODES) {
+      routes.addRelays(List.of(site.nodes().get(Math.floorMod(entryNodeHash, nodeCount)).name()));
+    }
+    if (map.getHomeSite(partition.id()).name().equals(site.name())) {
+      routes.addReplicas(partition.replicas());
+    }
+    return routes.addRelays(RelayLayout.listRelays(map, partition, site)).toList();
+  }
+}

@@ -1,0 +1,117 @@
+package io.tieline.protocol.link;
+
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+
+/**
+ * The binary records of a link connection; see docs/formats/links.md. A record starts with a varint
+ * that holds an id and, in its low three bits, the kind.
+ */
+final class LinkFormat {
+  // Subscriber to publisher.
+  static final int CREDIT = 0;
+  static final int OPEN_CHANNEL = 1;
+  static final int CLOSE_CHANNEL = 2;
+  static final int SELECT_CHANNEL = 3;
+  static final int SUBSCRIBE = 4;
+  static final int UNSUBSCRIBE = 5;
+
+  // Publisher to subscriber.
+  static final int DELTA_ROW = 0;
+  static final int FULL_ROW = 1;
+  static final int JOIN = 2;
+  static final int GONE = 3;
+  static final int PROOF = 4;
+  static final int SELECT_STREAM = 5;
+  static final int STATUS = 6;
+  static final int END = 7;
+
+  static final int MAX_PATH_LENGTH = 8;
+
+  /** Derived ids join several ids from users, so this exceeds their limit. */
+  static final int MAX_ID_LENGTH = 512;
+
+  private static final int KIND_BITS = 3;
+  private static final long NS_PER_US = 1_000;
+  private static final StaleReason[] REASONS = StaleReason.values();
+  private static final long[] ZERO_ROW = new long[RowLayout.MAX_LENGTH];
+
+  private LinkFormat() {}
+
+  static WireWriter writeTag(WireWriter output, int kind, int id) {
+    return output.writeVarLong((long) id << KIND_BITS | kind);
+  }
+
+  static long readTag(WireReader input) {
+    long tag = input.readVarLong();
+    if (tag >>> KIND_BITS > Integer.MAX_VALUE) {
+      throw new MalformedDataException("link record id " + (tag >>> KIND_BITS) + " is too large");
+    }
+    return tag;
+  }
+
+  static int getKind(long tag) {
+    return (int) tag & ((1 << KIND_BITS) - 1);
+  }
+
+  static int getId(long tag) {
+    return (int) (tag >>> KIND_BITS);
+  }
+
+  /** Writes a time in microseconds, rounded down so that no age is understated. */
+  static void writeTime(WireWriter output, long timeNs) {
+    output.writeSignedVarLong(Math.floorDiv(timeNs, NS_PER_US));
+  }
+
+  static long readTime(WireReader input) {
+    return input.readSignedVarLong() * NS_PER_US;
+  }
+
+  static void writeProof(WireWriter output, Proof proof) {
+    output.writeVarLong(proof.reason().ordinal()).writeBoolean(proof.hasTime());
+    if (proof.hasTime()) {
+      writeTime(output, proof.timeNs());
+    } else {
+      output.writeVarLong(proof.estimatedWallClockMs());
+    }
+  }
+
+  static Proof readProof(WireReader input) {
+    StaleReason reason = input.readEnum(REASONS);
+    return input.readBoolean()
+        ? new Proof(readTime(input), 0, reason)
+        : new Proof(Proof.NO_TIME, input.readVarLong(), reason);
+  }
+
+  static void writeFields(WireWriter output, long[] row) {
+    writeDifferences(output, row, ZERO_ROW);
+  }
+
+  /** Writes a bit mask of the fields that differ from {@code base}, then the differences. */
+  static void writeDifferences(WireWriter output, long[] row, long[] base) {
+    long mask = 0;
+    for (int index = 0; index < row.length; index++) {
+      long difference = row[index] - base[index];
+      mask |= ((difference | -difference) >>> 63) << index;
+    }
+    output.writeVarLong(mask);
+    for (; mask != 0; mask &= mask - 1) {
+      int index = Long.numberOfTrailingZeros(mask);
+      output.writeSignedVarLong(row[index] - base[index]);
+    }
+  }
+
+  /**
+   * Adds what {@link #writeDifferences} wrote to the first {@code length} fields of {@code row}.
+   */
+  static void addDifferences(WireReader input, long[] row, int length) {
+    long mask = input.readVarLong();
+    if (mask >>> length != 0) {
+      throw new MalformedDataException("field mask " + mask + " exceeds row length " + length);
+    }
+    for (; mask != 0; mask &= mask - 1) {
+      row[Long.numberOfTrailingZeros(mask)] += input.readSignedVarLong();
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.tieline.protocol.link;
+
+import io.tieline.protocol.runtime.Connection;
+import io.tieline.protocol.runtime.ConnectionAcceptor;
+import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a node's cache to other nodes and to clients, which have separate frame budgets. */
+public final class LinkServer implements ConnectionAcceptor {
+  private final LinkCache cache;
+  private final PublisherPool nodePool;
+  private final PublisherPool clientPool;
+  private final WireWriter output = new WireWriter(64 << 10);
+
+  public LinkServer(LinkCache cache) {
+    this.cache = cache;
+    nodePool = new PublisherPool(cache.loop, PublisherLimits.NODES);
+    clientPool = new PublisherPool(cache.loop, PublisherLimits.CLIENTS);
+  }
+
+  public AddressSession openSession(AddressSession.Transport transport) {
+    return new AddressSession(cache.trackers, clientPool, transport);
+  }
+
+  /** Returns the number of connected subscribers, nodes included. */
+  public int getSubscriberCount() {
+    return nodePool.getPublisherCount() + clientPool.getPublisherCount();
+  }
+
+  public long getSentRowCount() {
+    return nodePool.getSentRowCount() + clientPool.getSentRowCount();
+  }
+
+  @Override
+  public ConnectionListener accept(Connection inbound) {
+    return new ConnectionListener() {
+      private @Nullable BinarySession session;
+
+      @Override
+      public void onOpen(Connection connection) {
+        Role role = connection.getPeer().role();
+        if (role.includes(Role.VIEWER) && cache.directory.getMap() != null) {
+          PublisherPool pool = role == Role.NODE ? nodePool : clientPool;
+          session = new BinarySession(cache, pool, connection, output);
+        } else {
+          connection.close();
+        }
+      }
+
+      @Override
+      public void onFrame(Connection connection, WireReader frame) {
+        if (session != null) {
+          session.onFrame(connection, frame);
+        }
+      }
+
+      @Override
+      public void onClose(Connection connection, String reason) {
+        if (session != null) {
+          session.onClose(connection, reason);
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,87 @@
+package io.tieline.protocol.link;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the proof groups of one table and moves copies between them. */
+final class ProofGroups {
+  private final List<@Nullable ProofGroup> groups = new ArrayList<>();
+  private final ArrayDeque<Integer> freeNumbers = new ArrayDeque<>();
+  private int retainingGroupCount;
+
+  /** Returns one more than the highest group number. */
+  int getNumberLimit() {
+    return groups.size();
+  }
+
+  @Nullable ProofGroup findGroup(int number) {
+    return groups.get(number);
+  }
+
+  boolean hasRetainedProofs() {
+    return retainingGroupCount > 0;
+  }
+
+  /** Makes {@code copy} follow {@code source}, and returns whether its group changed. */
+  boolean joinSource(Copy copy, ProofSource source) {
+    ProofGroup previous = copy.group;
+    ProofGroup next = selectGroup(previous, source);
+    if (next == previous) {
+      return false;
+    }
+    next.memberCount++;
+    leaveGroup(copy);
+    copy.group = next;
+    return true;
+  }
+
+  private ProofGroup selectGroup(@Nullable ProofGroup previous, ProofSource source) {
+    if (previous == null || !ProofGroup.isBetter(previous.selectProof(), source.proof)) {
+      if (source.plainGroup == null) {
+        source.plainGroup = createGroup(source, null);
+      }
+      return source.plainGroup;
+    }
+    if (previous.source == source) {
+      return previous;
+    }
+    Proof retained = previous.selectProof();
+    ProofGroup next = previous.successor;
+    if (next == null
+        || next.memberCount == 0
+        || next.source != source
+        || !Objects.equals(next.retainedProof, retained)) {
+      next = createGroup(source, retained);
+      previous.successor = next;
+    }
+    return next;
+  }
+
+  private ProofGroup createGroup(ProofSource source, @Nullable Proof retainedProof) {
+    if (freeNumbers.isEmpty()) {
+      freeNumbers.add(groups.size());
+      groups.add(null);
+    }
+    ProofGroup group = new ProofGroup(freeNumbers.remove(), source, retainedProof);
+    groups.set(group.number, group);
+    retainingGroupCount += retainedProof == null ? 0 : 1;
+    return group;
+  }
+
+  void leaveGroup(Copy copy) {
+    ProofGroup group = copy.group;
+    copy.group = null;
+    if (group != null && --group.memberCount == 0) {
+      groups.set(group.number, null);
+      freeNumbers.add(group.number);
+      if (group.retainedProof == null) {
+        group.source.plainGroup = null;
+      } else {
+        retainingGroupCount--;
+      }
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.LinkPriority;
+import io.tieline.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * The publishing end of one connection, for any encoding. It fills frames from its streams as
+ * credit allows, shares them between priorities by weight, and converts proofs to the subscriber's
+ * clock.
+ */
+final class Publisher {
+  /** The inverse weights of the priorities: under congestion they get 16/21, 4/21 and 1/21. */
+  private static final int[] COST_PER_BYTE = {1, 4, 16};
+
+  private static final int MAX_CHUNK_BYTES = 8 << 10;
+  private static final int MAX_FLUSH_BYTES = 256 << 10;
+
+  /** Credit is also charged for what a frame costs on the network beyond its records. */
+  private static final int FRAME_OVERHEAD_BYTES = 64;
+
+  private static final long HEARTBEAT_AFTER_NS = LinkCache.TICK_NS * 4 / 5;
+
+  /** The streams of one priority that have work, served in turn. */
+  private static final class PriorityClass {
+    final ArrayDeque<PublisherStream> streams = new ArrayDeque<>(0);
+    long virtualTime;
+  }
+
+  final EventLoop loop;
+  final PublisherLimits limits;
+  final Set<PublisherChannel> channels = new LinkedHashSet<>();
+
+  /** Whether the pool has the publisher in its queue. */
+  boolean flushRequested;
+
+  long sentRowCount;
+
+  private final PublisherPool pool;
+  private final FrameEncoder encoder;
+  private final Runnable timeoutListener;
+  private final CreditWindow window;
+  private final PriorityClass[] classes = new PriorityClass[LinkPriority.values().length];
+
+  /** Each writes one record about a channel or link; they precede every stream's records. */
+  private final Set<Runnable> notices = new LinkedHashSet<>();
+
+  private long virtualTime;
+  private boolean hasToken;
+  private long tokenNs;
+  private long tokenArrivalNs;
+  private long lastFrameNs;
+  private boolean frameRequired;
+  private boolean closed;
+
+  Publisher(PublisherPool pool, FrameEncoder encoder, Runnable timeoutListener) {
+    this.pool = pool;
+    this.encoder = encoder;
+    this.timeoutListener = timeoutListener;
+    loop = pool.loop;
+    limits = pool.limits;
+    window = new CreditWindow(limits);
+    lastFrameNs = loop.getNowNs();
+    for (int index = 0; index < classes.length; index++) {
+      classes[index] = new PriorityClass();
+    }
+    pool.addPublisher(this);
+  }
+
+  /**
+   * Handles credit with {@code newTokenNs}, the subscriber's clock when it sent it. Each token
+   * gives a lower bound on that clock; the best is kept, so one that was delayed adds no age.
+   */
+  void onCredit(long requestId, long newTokenNs) {
+    long nowNs = loop.getNowNs();
+    if (!hasToken || newTokenNs >= convertTime(nowNs)) {
+      hasToken = true;
+      tokenNs = newTokenNs;
+      tokenArrivalNs = nowNs;
+    }
+    window.onCredit(requestId, nowNs);
+    if (hasWork()) {
+      requestFlush();
+    }
+  }
+
+  private long convertTime(long timeNs) {
+    return tokenNs + ClockDrift.getLowerBound(timeNs - tokenArrivalNs);
+  }
+
+  Proof convertProof(Proof proof) {
+    return proof.hasTime() ? new Proof(convertTime(proof.timeNs()), 0, proof.reason()) : proof;
+  }
+
+  void scheduleStream(PublisherStream stream) {
+    PriorityClass priorityClass = classes[stream.priority.ordinal()];
+    if (priorityClass.streams.isEmpty()) {
+      priorityClass.virtualTime = Math.max(priorityClass.virtualTime, virtualTime);
+    }
+    stream.scheduled = true;
+    priorityClass.streams.add(stream);
+    requestFlush();
+  }
+
+  void unscheduleStream(PublisherStream stream) {
+    if (stream.scheduled) {
+      classes[stream.priority.ordinal()].streams.remove(stream);
+    }
+  }
+
+  void addNotice(Runnable notice) {
+    notices.add(notice);
+    requestFlush();
+  }
+
+  void removeNotice(Runnable notice) {
+    notices.remove(notice);
+  }
+
+  /** Makes the next flush send a frame even if it has no records. */
+  void requireFrame() {
+    frameRequired = true;
+    requestFlush();
+  }
+
+  private void requestFlush() {
+    if (!flushRequested && hasToken && window.hasCredit(loop.getNowNs())) {
+      pool.requestFlush(this);
+    }
+  }
+
+  /** Sends heartbeats and delayed proofs, and detects a subscriber that has stopped. */
+  void runTick(long nowNs) {
+    if ((hasToken ? window.getUnansweredNs(nowNs) : nowNs - lastFrameNs) > limits.timeoutNs()) {
+      timeoutListener.run();
+    } else if (!channels.isEmpty() && window.hasCredit(nowNs)) {
+      channels.forEach(PublisherChannel::scheduleDueStreams);
+      if (nowNs - lastFrameNs >= HEARTBEAT_AFTER_NS) {
+        requireFrame();
+      }
+    }
+  }
+
+  private boolean hasWork() {
+    return frameRequired || !notices.isEmpty() || selectClassIndex() >= 0;
+  }
+
+  private int selectClassIndex() {
+    int selected = -1;
+    for (int index = 0; index < classes.length; index++) {
+      if (!classes[index].streams.isEmpty()
+          && (selected < 0 || classes[index].virtualTime < classes[selected].virtualTime)) {
+        selected = index;
+      }
+    }
+    return selected;
+  }
+
+  /** Sends what credit allows, and returns whether that was anything. */
+  boolean flush() {
+    long nowNs = loop.getNowNs();
+    int flushedBytes = 0;
+    while (!closed && hasWork() && window.hasCredit(nowNs)) {
+      if (flushedBytes >= MAX_FLUSH_BYTES) {
+        requestFlush();
+        break;
+      }
+      fillFrame(window.getFrameLimitBytes());
+      if (encoder.getLength() > 0 || frameRequired) {
+        int frameBytes = encoder.getLength() + FRAME_OVERHEAD_BYTES;
+        encoder.sendFrame(window.addFrame(frameBytes, nowNs));
+        flushedBytes += frameBytes;
+        frameRequired = false;
+        lastFrameNs = nowNs;
+      }
+    }
+    return flushedBytes > 0;
+  }
+
+  private void fillFrame(int limitBytes) {
+    while (!notices.isEmpty() && encoder.getLength() < limitBytes) {
+      Iterator<Runnable> iterator = notices.iterator();
+      Runnable notice = iterator.next();
+      iterator.remove();
+      notice.run();
+    }
+    for (int index = selectClassIndex();
+        index >= 0 && encoder.getLength() < limitBytes;
+        index = selectClassIndex()) {
+      PriorityClass priorityClass = classes[index];
+      PublisherStream stream = priorityClass.streams.remove();
+      int startBytes = encoder.getLength();
+      stream.writeSweep(encoder, Math.min(limitBytes, startBytes + MAX_CHUNK_BYTES));
+      virtualTime = priorityClass.virtualTime;
+      priorityClass.virtualTime += (long) (encoder.getLength() - startBytes) * COST_PER_BYTE[index];
+      stream.scheduled = stream.hasWork();
+      if (stream.scheduled) {
+        priorityClass.streams.add(stream);
+      }
+    }
+  }
+
+  /** Stops sending. The caller closes the links and channels. */
+  void close() {
+    closed = true;
+    pool.removePublisher(this);
+  }
+}

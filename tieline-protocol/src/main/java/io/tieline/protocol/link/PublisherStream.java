@@ -1,0 +1,205 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.LinkPriority;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sweeps of one partition and priority on one connection. A sweep captures the proofs and the
+ * changed links, sends each link's current row once, and then sends the captured proofs. A row that
+ * changes again waits for the next sweep, so every sweep ends however hot some rows are.
+ *
+ * <p>A row is sent with the present proof of its group in mind: if that is older than what was sent
+ * or captured for the group, those are lowered first. So a link may join a group at any point of a
+ * sweep, and a new link has a proof from its first frame.
+ */
+final class PublisherStream {
+  /** What the subscriber knows of one proof group. */
+  static final class SentGroup {
+    final int number;
+    Proof sentProof;
+
+    /** The proof that is due at the end of the present sweep, or null. */
+    @Nullable Proof capturedProof;
+
+    int memberCount;
+
+    SentGroup(int number, Proof sentProof) {
+      this.number = number;
+      this.sentProof = sentProof;
+    }
+  }
+
+  final LinkPriority priority;
+
+  /** Whether the publisher has the stream in its queue. */
+  boolean scheduled;
+
+  private final Publisher publisher;
+  private final PublisherChannel channel;
+  private final ArrayDeque<PublishedLink> changedLinks = new ArrayDeque<>(0);
+  private final Map<Integer, SentGroup> groups = new LinkedHashMap<>();
+  private final ArrayDeque<SentGroup> capturedGroups = new ArrayDeque<>(0);
+  private int sweepLinkCount;
+  private int closedLinkCount;
+  private boolean proofsChanged;
+  private long nextCaptureNs;
+
+  PublisherStream(Publisher publisher, PublisherChannel channel, LinkPriority priority) {
+    this.publisher = publisher;
+    this.channel = channel;
+    this.priority = priority;
+  }
+
+  void markChanged(PublishedLink link) {
+    if (!link.queued) {
+      link.queued = true;
+      changedLinks.add(link);
+      if (!scheduled) {
+        publisher.scheduleStream(this);
+      }
+    }
+  }
+
+  void onProofsChanged() {
+    proofsChanged = true;
+    scheduleIfDue();
+  }
+
+  void scheduleIfDue() {
+    if (!scheduled && hasWork()) {
+      publisher.scheduleStream(this);
+    }
+  }
+
+  void onLinkClosed(PublishedLink link) {
+    leaveGroup(link);
+    // Closed links stay queued, but must not pile up while the subscriber gives no credit.
+    if (link.queued && ++closedLinkCount > changedLinks.size() / 2) {
+      for (int index = 0, count = changedLinks.size(), end = sweepLinkCount;
+          index < count;
+          index++) {
+        PublishedLink queuedLink = changedLinks.remove();
+        if (!queuedLink.closed) {
+          changedLinks.add(queuedLink);
+        } else if (index < end) {
+          sweepLinkCount--;
+        }
+      }
+      closedLinkCount = 0;
+    }
+  }
+
+  boolean hasWork() {
+    return !changedLinks.isEmpty() || !capturedGroups.isEmpty() || isCaptureDue();
+  }
+
+  private boolean isCaptureDue() {
+    return proofsChanged && !groups.isEmpty() && publisher.loop.getNowNs() >= nextCaptureNs;
+  }
+
+  /** Continues or starts a sweep, until it ends or the frame has {@code limitBytes}. */
+  void writeSweep(FrameEncoder encoder, int limitBytes) {
+    if (sweepLinkCount == 0 && capturedGroups.isEmpty()) {
+      beginSweep();
+    }
+    if (sweepLinkCount == 0 && capturedGroups.isEmpty()) {
+      return;
+    }
+    encoder.selectStream(channel.id, priority);
+    do {
+      if (sweepLinkCount > 0) {
+        sweepLinkCount--;
+        writeLink(encoder, changedLinks.remove());
+      } else {
+        SentGroup group = capturedGroups.remove();
+        if (group.capturedProof != null) {
+          writeProof(encoder, group, group.capturedProof);
+        }
+      }
+    } while ((sweepLinkCount > 0 || !capturedGroups.isEmpty()) && encoder.getLength() < limitBytes);
+  }
+
+  private void beginSweep() {
+    sweepLinkCount = changedLinks.size();
+    if (isCaptureDue()) {
+      proofsChanged = false;
+      nextCaptureNs = publisher.loop.getNowNs() + publisher.limits.proofIntervalNs();
+      for (SentGroup group : groups.values()) {
+        ProofGroup source = channel.table.groups.findGroup(group.number);
+        if (source != null && !source.proof.equals(group.sentProof)) {
+          group.capturedProof = source.proof;
+          capturedGroups.add(group);
+        }
+      }
+    }
+  }
+
+  private void writeLink(FrameEncoder encoder, PublishedLink link) {
+    link.queued = false;
+    if (link.closed) {
+      closedLinkCount--;
+      return;
+    }
+    Copy copy = link.copy;
+    ProofGroup source = copy.group;
+    if (source == null) {
+      if (copy.state == RowTable.State.GONE) {
+        leaveGroup(link);
+        encoder.writeLeave(link.id, link.serial);
+      }
+      return;
+    }
+    SentGroup group = link.group;
+    if (group != null && group.number == source.number) {
+      lowerProof(encoder, group, source.proof);
+    } else {
+      joinGroup(encoder, link, source);
+    }
+    if (copy.version > link.heldVersion) {
+      encoder.writeRow(link.id, copy, link.heldVersion);
+      link.heldVersion = copy.version;
+      publisher.sentRowCount++;
+    }
+  }
+
+  private void joinGroup(FrameEncoder encoder, PublishedLink link, ProofGroup source) {
+    leaveGroup(link);
+    SentGroup group = groups.get(source.number);
+    if (group == null) {
+      group = new SentGroup(source.number, source.proof);
+      groups.put(group.number, group);
+      writeProof(encoder, group, source.proof);
+    } else {
+      lowerProof(encoder, group, source.proof);
+    }
+    group.memberCount++;
+    link.group = group;
+    encoder.writeJoin(link.id, link.serial, group.number);
+  }
+
+  private void lowerProof(FrameEncoder encoder, SentGroup group, Proof present) {
+    if (present.timeNs() < group.sentProof.timeNs()) {
+      writeProof(encoder, group, present);
+    } else if (group.capturedProof != null && present.timeNs() < group.capturedProof.timeNs()) {
+      group.capturedProof = present;
+    }
+  }
+
+  private void writeProof(FrameEncoder encoder, SentGroup group, Proof proof) {
+    group.sentProof = proof;
+    group.capturedProof = null;
+    encoder.writeProof(group.number, publisher.convertProof(proof));
+  }
+
+  private void leaveGroup(PublishedLink link) {
+    SentGroup group = link.group;
+    link.group = null;
+    if (group != null && --group.memberCount == 0) {
+      group.capturedProof = null;
+      groups.remove(group.number);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.tieline.protocol.link;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Assigns each partition its relays in each site. The first relay has the same index in its site as
+ * the partition's preferred owner has in the home site, so a node exchanges rows with about one
+ * node of every other site, however many partitions there are.
+ */
+public final class RelayLayout {
+  /** The number of nodes per site that may subscribe to a partition in another site. */
+  public static final int RELAY_COUNT = 3;
+
+  /** The number of relays, from the first, that always hold the partition's pinned views. */
+  public static final int HOLDER_COUNT = 2;
+
+  /** The largest site in which every subscriber connects to its relay directly. */
+  public static final int MAX_FULL_MESH_NODES = 16;
+
+  private RelayLayout() {}
+
+  /** Returns the names of the partition's relays in {@code site}, preferred one first. */
+  public static List<String> listRelays(ClusterMap map, PartitionInfo partition, SiteMap site) {
+    String preferredOwner = partition.replicas().isEmpty() ? "" : partition.replicas().get(0);
+    int firstIndex = Math.max(0, findNodeIndex(map.getHomeSite(partition.id()), preferredOwner));
+    List<NodeInfo> nodes = site.nodes();
+    List<String> relays = new ArrayList<>();
+    for (int offset = 0; offset < Math.min(RELAY_COUNT, nodes.size()); offset++) {
+      relays.add(nodes.get((firstIndex + offset) % nodes.size()).name());
+    }
+    return relays;
+  }
+
+  /** Returns the node's index in {@code site}, or -1. */
+  public static int findNodeIndex(SiteMap site, String nodeName) {
+    for (int index = 0; index < site.nodes().size(); index++) {
+      if (site.nodes().get(index).name().equals(nodeName)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+}

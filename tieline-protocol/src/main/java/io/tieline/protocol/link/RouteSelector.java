@@ -1,0 +1,261 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the upstream of one table: the local owner, or the best route that reaches the owner.
+ *
+ * <p>Every node reports its path to the owner on each channel, and pushes changes. While the active
+ * channel is not the best possible one, probes stay open on all better routes. A replica that wins
+ * an election therefore announces itself without being polled, and links move only to a route that
+ * is known to work. A path that contains this node is unusable, which excludes loops.
+ *
+ * <p>While no route reaches the owner, a table that lacks pinned views takes them from the node
+ * that holds the most.
+ */
+final class RouteSelector {
+  /** How long a relay may lack a path before others are probed; it is probably reconnecting. */
+  private static final long PROBE_DELAY_NS = 400_000_000L;
+
+  /** How long a route must work before it is preferred to waiting for a better one. */
+  private static final long HOLD_DOWN_NS = 400_000_000L;
+
+  private static final int UNUSABLE = Integer.MAX_VALUE;
+  private static final int UNLISTED_RANK = UNUSABLE - 1;
+
+  private final LinkCache cache;
+  private final CopyTable table;
+  private final Timer updateTimer;
+  private final Map<String, Route> routes = new LinkedHashMap<>();
+  private final Map<String, SubscriberChannel> probes = new LinkedHashMap<>();
+  private @Nullable ClusterMap routedMap;
+  private @Nullable OwnerUpstream owner;
+  private @Nullable SubscriberChannel active;
+  private long unusableSinceNs;
+
+  RouteSelector(LinkCache cache, CopyTable table) {
+    this.cache = cache;
+    this.table = table;
+    updateTimer = cache.loop.createTimer(this::updateUpstream);
+  }
+
+  private @Nullable Upstream getUpstream() {
+    return owner != null ? owner : active;
+  }
+
+  void addCopy(Copy copy) {
+    Upstream upstream = getUpstream();
+    if (upstream != null) {
+      upstream.addCopy(copy);
+    }
+    if (table.getPath().isEmpty()) {
+      scheduleUpdate();
+    }
+  }
+
+  void removeCopy(Copy copy) {
+    Upstream upstream = getUpstream();
+    if (upstream != null) {
+      upstream.removeCopy(copy);
+    }
+  }
+
+  void scheduleUpdate() {
+    updateTimer.scheduleBy(0);
+  }
+
+  /** Stops reading a table that this node no longer owns. Calls no listener of the table. */
+  void onOwnershipChanged() {
+    if (owner != null) {
+      owner.close();
+      owner = null;
+    }
+    scheduleUpdate();
+  }
+
+  void close() {
+    onOwnershipChanged();
+    updateTimer.cancel();
+    closeChannels();
+  }
+
+  private void closeChannels() {
+    probes.values().forEach(SubscriberChannel::close);
+    probes.clear();
+    if (active != null) {
+      active.close();
+      active = null;
+    }
+  }
+
+  /** Re-evaluates the choice. Also called periodically, for the delays. */
+  void updateUpstream() {
+    if (!table.isInUse() || cache.isClosed()) {
+      close();
+      table.setPath(List.of());
+      return;
+    }
+    RowTable ownedTable = cache.ownedTables.findOwnedTable(table.partitionId);
+    if (owner != null && owner.ownedTable != ownedTable) {
+      onOwnershipChanged();
+    }
+    if (ownedTable != null) {
+      if (owner == null) {
+        closeChannels();
+        owner = new OwnerUpstream(cache.loop, ownedTable, table);
+        table.setPath(List.of(cache.nodeName));
+      }
+      return;
+    }
+    refreshRoutes();
+    if (active == null && !routes.isEmpty()) {
+      activateChannel(cache.openChannel(selectFirstNode(), table));
+    }
+    List<String> path = new ArrayList<>();
+    if (active != null) {
+      selectChannel(active);
+      updateProbes(active);
+      if (getRank(active) != UNUSABLE) {
+        path.add(cache.nodeName);
+        path.addAll(active.getPath());
+      }
+    }
+    table.setPath(path);
+  }
+
+  private void refreshRoutes() {
+    ClusterMap map = cache.directory.getMap();
+    if (map != null && map != routedMap) {
+      routedMap = map;
+      routes.clear();
+      PartitionInfo partition = map.findPartition(table.partitionId);
+      if (partition != null) {
+        cache
+            .policy
+            .listRoutes(map, partition)
+            .forEach(route -> routes.put(route.nodeName(), route));
+      }
+    }
+  }
+
+  private String selectFirstNode() {
+    Route presumedOwner = routes.get(cache.getPresumedOwner(table.partitionId));
+    return presumedOwner != null && presumedOwner.ownerRank() == 0
+        ? presumedOwner.nodeName()
+        : routes.keySet().iterator().next();
+  }
+
+  private void activateChannel(SubscriberChannel channel) {
+    if (active != null) {
+      active.close();
+    }
+    probes.remove(channel.connection.nodeName);
+    active = channel;
+    unusableSinceNs = 0;
+    channel.activate();
+  }
+
+  private int getRank(SubscriberChannel channel) {
+    List<String> path = channel.getPath();
+    if (path.isEmpty()
+        || path.size() >= LinkFormat.MAX_PATH_LENGTH
+        || path.contains(cache.nodeName)) {
+      return UNUSABLE;
+    }
+    Route route = routes.get(channel.connection.nodeName);
+    if (route == null) {
+      return UNLISTED_RANK;
+    }
+    return path.size() == 1 ? route.ownerRank() : route.relayRank();
+  }
+
+  private void selectChannel(SubscriberChannel current) {
+    long nowNs = cache.loop.getNowNs();
+    SubscriberChannel best = current;
+    int bestResponsiveRank = getPotentialRank(current);
+    for (SubscriberChannel probe : probes.values()) {
+      if (getRank(probe) == UNUSABLE) {
+        probe.usableSinceNs = 0;
+      } else if (probe.usableSinceNs == 0) {
+        probe.usableSinceNs = nowNs;
+      }
+      best = getRank(probe) < getRank(best) ? probe : best;
+      bestResponsiveRank = Math.min(bestResponsiveRank, getPotentialRank(probe));
+    }
+    int bestRank = getRank(best);
+    if (bestRank == UNUSABLE) {
+      best = selectHolder(current);
+    } else if (best != current && nowNs - best.usableSinceNs < HOLD_DOWN_NS) {
+      boolean urgent = getRank(current) == UNUSABLE || best.getPath().size() == 1;
+      best = urgent && bestRank <= bestResponsiveRank ? best : current;
+    }
+    if (best != current) {
+      activateChannel(best);
+    }
+  }
+
+  /** Returns the rank that a responsive node could reach at any moment. */
+  private int getPotentialRank(SubscriberChannel channel) {
+    Route route = routes.get(channel.connection.nodeName);
+    return route != null && channel.isResponsive() ? route.ownerRank() : UNUSABLE;
+  }
+
+  private SubscriberChannel selectHolder(SubscriberChannel current) {
+    SubscriberChannel best = current;
+    for (SubscriberChannel probe : probes.values()) {
+      best = probe.getPinnedCopyCount() > best.getPinnedCopyCount() ? probe : best;
+    }
+    if (best != current) {
+      for (ActorAddress address : cache.listPinnedViews(table.partitionId)) {
+        if (table.findState(address) == RowTable.State.PENDING) {
+          return best;
+        }
+      }
+    }
+    return current;
+  }
+
+  private void updateProbes(SubscriberChannel current) {
+    long nowNs = cache.loop.getNowNs();
+    int rank = getRank(current);
+    if (rank != UNUSABLE) {
+      unusableSinceNs = 0;
+    } else if (unusableSinceNs == 0) {
+      unusableSinceNs = nowNs;
+    }
+    probes
+        .values()
+        .removeIf(probe -> {
+          Route route = routes.get(probe.connection.nodeName);
+          boolean obsolete = route == null || route.ownerRank() >= rank;
+          if (obsolete) {
+            probe.close();
+          }
+          return obsolete;
+        });
+    if (rank == UNUSABLE && nowNs - unusableSinceNs < PROBE_DELAY_NS && !hasFailed(current)) {
+      return;
+    }
+    for (Route route : routes.values()) {
+      if (route.ownerRank() < rank && !route.nodeName().equals(current.connection.nodeName)) {
+        probes.computeIfAbsent(route.nodeName(), nodeName -> cache.openChannel(nodeName, table));
+      }
+    }
+  }
+
+  /** Returns whether the node is unreachable, or is a replica that has said it is not the owner. */
+  private boolean hasFailed(SubscriberChannel channel) {
+    Route route = routes.get(channel.connection.nodeName);
+    return channel.connection.dialer.hasFailed()
+        || route == null
+        || (channel.isResponsive() && route.ownerRank() < route.relayRank());
+  }
+}

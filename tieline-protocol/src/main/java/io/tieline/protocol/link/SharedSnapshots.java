@@ -1,0 +1,80 @@
+package io.tieline.protocol.link;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.link.ViewSnapshot.TimedProof;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Shares one table's rows and proofs with other threads: first the changed rows, then one proof per
+ * group, so that a renewal costs nothing per subscription.
+ */
+final class SharedSnapshots {
+  final Set<ActorTracker> trackers = new LinkedHashSet<>();
+
+  private final LinkCache cache;
+  private final ProofGroups groups;
+  private final List<ActorTracker> changedTrackers = new ArrayList<>();
+
+  SharedSnapshots(LinkCache cache, ProofGroups groups) {
+    this.cache = cache;
+    this.groups = groups;
+  }
+
+  void markChanged(ActorTracker tracker) {
+    if (!tracker.changed) {
+      tracker.changed = true;
+      changedTrackers.add(tracker);
+    }
+  }
+
+  TimedProof createTimedProof(Proof proof) {
+    ClusterMap map = cache.directory.getMap();
+    long staleAfterMs =
+        map == null ? ClusterSettings.DEFAULT_STALE_AFTER_MS : map.getSettings().staleAfterMs();
+    return new TimedProof(proof, cache.loop.getNowNs(), cache.loop.getWallClockMs(), staleAfterMs);
+  }
+
+  void publishChanges(boolean proofsChanged) {
+    if (changedTrackers.isEmpty() && (!proofsChanged || trackers.isEmpty())) {
+      return;
+    }
+    Set<ActorTracker> updatedTrackers = new LinkedHashSet<>();
+    for (ActorTracker tracker : changedTrackers) {
+      tracker.changed = false;
+      if (tracker.refreshSnapshot()) {
+        updatedTrackers.add(tracker);
+      }
+    }
+    changedTrackers.clear();
+    if (proofsChanged) {
+      publishProofs(updatedTrackers);
+    }
+    updatedTrackers.forEach(ActorTracker::notifyReaders);
+  }
+
+  private void publishProofs(Set<ActorTracker> updatedTrackers) {
+    Set<ProofGroup> recoveredGroups = new LinkedHashSet<>();
+    for (int number = 0; number < groups.getNumberLimit(); number++) {
+      ProofGroup group = groups.findGroup(number);
+      if (group != null) {
+        TimedProof previous = group.sharedProof;
+        TimedProof next = createTimedProof(group.proof);
+        group.sharedProof = next;
+        if (previous != null && next.endsStaleness(previous)) {
+          recoveredGroups.add(group);
+        }
+      }
+    }
+    if (!recoveredGroups.isEmpty()) {
+      for (ActorTracker tracker : trackers) {
+        if (tracker.copy != null && recoveredGroups.contains(tracker.copy.group)) {
+          updatedTrackers.add(tracker);
+        }
+      }
+    }
+  }
+}

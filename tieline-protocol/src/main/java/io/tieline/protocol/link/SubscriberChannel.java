@@ -1,0 +1,207 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.LinkPriority;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One partition on one connection. Until it is activated it is a probe, which has no links and only
+ * learns the node's path to the owner. The active channel subscribes to every copy of the table.
+ *
+ * <p>A link's id is its copy's slot. Slots are reused while records are in flight, so each
+ * subscription has a serial, and records count only after the publisher has echoed that serial.
+ */
+final class SubscriberChannel implements Upstream {
+  private static final int NOT_SUBSCRIBED = 0;
+
+  final SubscriberConnection connection;
+  final CopyTable table;
+  final int id;
+
+  /** Since when the channel has had a usable path, as its {@link RouteSelector} saw it; or 0. */
+  long usableSinceNs;
+
+  private final LinkCache cache;
+  private final List<ArrayDeque<Copy>> unsentCopiesByPriority = new ArrayList<>();
+  private final ArrayDeque<Integer> unsentReleasedSlots = new ArrayDeque<>();
+
+  /** By the publisher's group number and the priority, since each priority sweeps by itself. */
+  private final Map<Long, ProofSource> sources = new HashMap<>();
+
+  private LinkPriority selectedPriority = LinkPriority.HIGH;
+  private boolean active;
+  private boolean statusKnown;
+  private List<String> path = List.of();
+  private int pinnedCopyCount;
+  private int lastSerial;
+
+  SubscriberChannel(LinkCache cache, SubscriberConnection connection, CopyTable table, int id) {
+    this.cache = cache;
+    this.connection = connection;
+    this.table = table;
+    this.id = id;
+    for (int index = 0; index < LinkPriority.values().length; index++) {
+      unsentCopiesByPriority.add(new ArrayDeque<>(0));
+    }
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  /** Returns whether the node has reported its status and its connection is not silent. */
+  boolean isResponsive() {
+    return statusKnown && !connection.dialer.hasFailed();
+  }
+
+  /** Returns the nodes from the publisher to the owner; empty if either is unreachable. */
+  List<String> getPath() {
+    return isResponsive() ? path : List.of();
+  }
+
+  /** Returns how many pinned views the node holds while it has no path to the owner. */
+  int getPinnedCopyCount() {
+    return isResponsive() ? pinnedCopyCount : 0;
+  }
+
+  void activate() {
+    active = true;
+    subscribeAll();
+  }
+
+  /** Forgets what the publisher knew, after the connection was lost or replaced. */
+  void resetState() {
+    statusKnown = false;
+    sources.clear();
+    unsentCopiesByPriority.forEach(ArrayDeque::clear);
+    unsentReleasedSlots.clear();
+    if (active) {
+      subscribeAll();
+    }
+    table.routeSelector.scheduleUpdate();
+  }
+
+  private void subscribeAll() {
+    table.listCopies().forEach(this::addCopy);
+  }
+
+  @Override
+  public void addCopy(Copy copy) {
+    copy.upstreamId = NOT_SUBSCRIBED;
+    copy.confirmed = false;
+    ClusterSettings settings = cache.getMap().getSettings();
+    int typeIndex = settings.findTypeIndex(copy.address.type());
+    if (typeIndex >= 0 && connection.dialer.isConnected()) {
+      unsentCopiesByPriority.get(settings.schemas().get(typeIndex).priority().ordinal()).add(copy);
+      connection.scheduleSend();
+    }
+  }
+
+  @Override
+  public void removeCopy(Copy copy) {
+    if (copy.upstreamId != NOT_SUBSCRIBED) {
+      unsentReleasedSlots.add(copy.slot);
+      connection.scheduleSend();
+    }
+  }
+
+  @Override
+  public void close() {
+    active = false;
+    connection.closeChannel(this);
+  }
+
+  boolean hasRequests(LinkPriority priority) {
+    return !unsentReleasedSlots.isEmpty()
+        || !unsentCopiesByPriority.get(priority.ordinal()).isEmpty();
+  }
+
+  /** Writes requests until {@code output} has {@code limitBytes}. Releases precede slot reuse. */
+  void writeRequests(LinkPriority priority, WireWriter output, int limitBytes) {
+    LinkFormat.writeTag(output, LinkFormat.SELECT_CHANNEL, id);
+    while (!unsentReleasedSlots.isEmpty() && output.getLength() < limitBytes) {
+      LinkFormat.writeTag(output, LinkFormat.UNSUBSCRIBE, unsentReleasedSlots.remove());
+    }
+    ClusterSettings settings = cache.getMap().getSettings();
+    ArrayDeque<Copy> copies = unsentCopiesByPriority.get(priority.ordinal());
+    while (!copies.isEmpty() && output.getLength() < limitBytes) {
+      Copy copy = copies.remove();
+      if (table.findCopy(copy.slot) == copy) {
+        lastSerial = lastSerial % Integer.MAX_VALUE + 1;
+        copy.upstreamId = lastSerial;
+        LinkFormat.writeTag(output, LinkFormat.SUBSCRIBE, copy.slot)
+            .writeVarLong(lastSerial)
+            .writeVarLong(settings.findTypeIndex(copy.address.type()))
+            .writeString(copy.address.id())
+            .writeVarLong(copy.version - Copy.NO_VERSION);
+      }
+    }
+  }
+
+  void onStatus(List<String> newPath, int newPinnedCopyCount) {
+    statusKnown = true;
+    path = newPath;
+    pinnedCopyCount = newPinnedCopyCount;
+    table.routeSelector.scheduleUpdate();
+  }
+
+  void selectStream(LinkPriority priority) {
+    selectedPriority = priority;
+  }
+
+  private long getSourceKey(int group) {
+    return (long) group << 2 | selectedPriority.ordinal();
+  }
+
+  void onProof(int group, Proof proof) {
+    ProofSource source = sources.putIfAbsent(getSourceKey(group), new ProofSource(proof));
+    if (source != null) {
+      table.setProof(source, proof);
+    }
+  }
+
+  /** Handles a link's move into {@code group}; a negative group means that the actor is gone. */
+  void onConfirmation(int slot, int serial, int group) {
+    Copy copy = table.findCopy(slot);
+    if (copy == null || copy.upstreamId != serial) {
+      return;
+    }
+    if (!copy.confirmed && selectedPriority != LinkPriority.HIGH) {
+      table.resumeSlot = slot + 1;
+    }
+    copy.confirmed = true;
+    if (group < 0) {
+      table.markGone(copy);
+      return;
+    }
+    ProofSource source = sources.get(getSourceKey(group));
+    if (source == null) {
+      throw new MalformedDataException("link " + slot + " joins undefined proof group " + group);
+    }
+    table.joinSource(copy, source);
+  }
+
+  /** Reads a row's fields, as differences from the copy's row or from zero. */
+  static void applyRow(WireReader frame, Copy copy, long version, int length, boolean delta) {
+    if (version <= copy.version || length < RowLayout.FIRST_FIELD) {
+      throw new MalformedDataException(
+          String.format(
+              "row of %s has version %d and %d fields, but version %d is held",
+              copy.address, version, length, copy.version));
+    }
+    long[] row = copy.beginUpdate(version, length);
+    if (!delta) {
+      Arrays.fill(row, 0);
+    }
+    LinkFormat.addDifferences(frame, row, length);
+    copy.table.markChanged(copy);
+  }
+}

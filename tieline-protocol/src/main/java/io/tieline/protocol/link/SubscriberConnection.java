@@ -1,0 +1,236 @@
+package io.tieline.protocol.link;
+
+import io.tieline.api.LinkPriority;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The subscribing end of the connection to one node, with one channel per partition. */
+final class SubscriberConnection implements Dialer.Listener {
+  private static final long IDLE_TIMEOUT_NS = 5_000_000_000L;
+  private static final int MAX_FRAME_BYTES = 4 << 10;
+
+  /** Subscriptions that the publisher has not yet read; tokens wait behind them. */
+  private static final int MAX_UNREAD_BYTES = 32 << 10;
+
+  private static final LinkPriority[] PRIORITIES = LinkPriority.values();
+
+  final String nodeName;
+  final Dialer dialer;
+  private final LinkCache cache;
+  private final Timer sendTimer;
+  private final Map<Integer, SubscriberChannel> channels = new LinkedHashMap<>();
+  private final List<SubscriberChannel> changedChannels = new ArrayList<>();
+  private final WireWriter output = new WireWriter();
+
+  /** Stands in for closed channels, whose records are still in flight. */
+  private final long[] discardedRow = new long[RowLayout.MAX_LENGTH];
+
+  private int nextChannelId;
+  private long idleSinceNs;
+  private long sentBytes;
+  private long readBytes;
+  private boolean sendBlocked;
+
+  SubscriberConnection(LinkCache cache, String nodeName) {
+    this.cache = cache;
+    this.nodeName = nodeName;
+    dialer = new Dialer(cache.loop, cache.silenceTimeoutNs, this);
+    sendTimer = cache.loop.createTimer(this::sendRequests);
+  }
+
+  SubscriberChannel openChannel(CopyTable table) {
+    if (channels.isEmpty()) {
+      dialer.extendTimeout(cache.loop.getNowNs() - idleSinceNs);
+    }
+    SubscriberChannel channel = new SubscriberChannel(cache, this, table, nextChannelId++);
+    channels.put(channel.id, channel);
+    if (dialer.isConnected()) {
+      writeOpen(channel);
+    } else {
+      checkConnection();
+    }
+    return channel;
+  }
+
+  private void writeOpen(SubscriberChannel channel) {
+    LinkFormat.writeTag(output, LinkFormat.OPEN_CHANNEL, channel.id)
+        .writeVarLong(channel.table.partitionId);
+    scheduleSend();
+  }
+
+  void closeChannel(SubscriberChannel channel) {
+    channels.remove(channel.id);
+    idleSinceNs = cache.loop.getNowNs();
+    if (dialer.isConnected()) {
+      LinkFormat.writeTag(output, LinkFormat.CLOSE_CHANNEL, channel.id);
+      scheduleSend();
+    }
+  }
+
+  void scheduleSend() {
+    sendTimer.scheduleBy(0);
+  }
+
+  boolean isExpired(long nowNs) {
+    return channels.isEmpty() && nowNs - idleSinceNs > IDLE_TIMEOUT_NS;
+  }
+
+  void checkConnection() {
+    ClusterMap map = cache.directory.getMap();
+    NodeInfo node = map == null ? null : map.findNode(nodeName);
+    if (node != null && !channels.isEmpty()) {
+      dialer.checkConnection(node.endpoint());
+    }
+  }
+
+  void close() {
+    sendTimer.cancel();
+    dialer.close();
+  }
+
+  /**
+   * Sends a token, and returns the credit of every frame up to {@code requestId} unless it is 0.
+   */
+  void sendCredit(long requestId) {
+    LinkFormat.writeTag(output, LinkFormat.CREDIT, 0).writeVarLong(requestId);
+    LinkFormat.writeTime(output, cache.loop.getNowNs() + cache.getSleptNs());
+    sendFrame();
+  }
+
+  private void sendFrame() {
+    sentBytes += output.getLength();
+    dialer.sendFrame(output);
+    output.reset();
+  }
+
+  private void sendRequests() {
+    sendBlocked = false;
+    for (LinkPriority priority : PRIORITIES) {
+      for (SubscriberChannel channel : channels.values()) {
+        while (channel.hasRequests(priority) && !sendBlocked) {
+          channel.writeRequests(priority, output, MAX_FRAME_BYTES);
+          if (output.getLength() >= MAX_FRAME_BYTES) {
+            sendFrame();
+          }
+          sendBlocked = sentBytes - readBytes >= MAX_UNREAD_BYTES;
+        }
+      }
+    }
+    if (output.getLength() > 0) {
+      sendFrame();
+    }
+  }
+
+  @Override
+  public void onConnectionReset() {
+    output.reset();
+    sentBytes = 0;
+    readBytes = 0;
+    if (dialer.isConnected()) {
+      sendCredit(0);
+      channels.values().forEach(this::writeOpen);
+    }
+    channels.values().forEach(SubscriberChannel::resetState);
+  }
+
+  @Override
+  public void onHealthChanged() {
+    channels.values().forEach(channel -> channel.table.routeSelector.scheduleUpdate());
+  }
+
+  @Override
+  public void onFrame(WireReader frame) {
+    cache.detectSleep();
+    try {
+      readRecords(frame);
+    } finally {
+      changedChannels.forEach(channel -> channel.table.commitChanges());
+      changedChannels.clear();
+    }
+  }
+
+  private void readRecords(WireReader frame) {
+    SubscriberChannel channel = null;
+    while (frame.hasRemaining()) {
+      long tag = LinkFormat.readTag(frame);
+      int id = LinkFormat.getId(tag);
+      switch (LinkFormat.getKind(tag)) {
+        case LinkFormat.DELTA_ROW -> readRow(frame, channel, id, true);
+        case LinkFormat.FULL_ROW -> readRow(frame, channel, id, false);
+        case LinkFormat.SELECT_STREAM -> channel = selectStream(id, frame.readEnum(PRIORITIES));
+        case LinkFormat.STATUS -> readStatus(frame, channels.get(id));
+        case LinkFormat.END -> readEnd(frame);
+        default -> readProofRecord(frame, channel, tag);
+      }
+    }
+  }
+
+  private @Nullable SubscriberChannel selectStream(int channelId, LinkPriority priority) {
+    SubscriberChannel channel = channels.get(channelId);
+    if (channel == null || !channel.isActive()) {
+      return null;
+    }
+    channel.selectStream(priority);
+    if (!changedChannels.contains(channel)) {
+      changedChannels.add(channel);
+    }
+    return channel;
+  }
+
+  private void readRow(
+      WireReader frame, @Nullable SubscriberChannel channel, int slot, boolean delta) {
+    long versionField = frame.readVarLong();
+    int length = delta ? 0 : frame.readIndex(RowLayout.MAX_LENGTH + 1);
+    Copy copy = channel == null ? null : channel.table.findCopy(slot);
+    if (copy == null || !copy.confirmed) {
+      LinkFormat.addDifferences(frame, discardedRow, discardedRow.length);
+    } else if (delta) {
+      SubscriberChannel.applyRow(frame, copy, copy.version + versionField, copy.row.length, true);
+    } else {
+      SubscriberChannel.applyRow(frame, copy, versionField, length, false);
+    }
+  }
+
+  private void readProofRecord(WireReader frame, @Nullable SubscriberChannel channel, long tag) {
+    int id = LinkFormat.getId(tag);
+    if (LinkFormat.getKind(tag) == LinkFormat.PROOF) {
+      Proof proof = LinkFormat.readProof(frame).shiftTime(-cache.getSleptNs());
+      if (channel != null) {
+        channel.onProof(id, proof);
+      }
+      return;
+    }
+    int serial = frame.readVarInt();
+    int group = LinkFormat.getKind(tag) == LinkFormat.JOIN ? frame.readVarInt() : -1;
+    if (channel != null) {
+      channel.onConfirmation(id, serial, group);
+    }
+  }
+
+  private static void readStatus(WireReader frame, @Nullable SubscriberChannel channel) {
+    List<String> path = frame.readList(WireReader::readString);
+    int pinnedCopyCount = frame.readVarInt();
+    if (channel != null) {
+      channel.onStatus(path, pinnedCopyCount);
+    }
+  }
+
+  private void readEnd(WireReader frame) {
+    readBytes = frame.readVarLong();
+    long requestId = frame.readVarLong();
+    if (requestId != 0) {
+      sendCredit(requestId);
+    }
+    if (sendBlocked && sentBytes - readBytes < MAX_UNREAD_BYTES) {
+      scheduleSend();
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.tieline.protocol.link;
+
+/** What fills a {@link CopyTable}: the local owner, or a channel to another node. */
+interface Upstream {
+  /** Opens the link of a new copy. Must not change the table before it returns. */
+  void addCopy(Copy copy);
+
+  void removeCopy(Copy copy);
+
+  void close();
+}
