@@ -26,15 +26,9 @@ public final class GridTypes {
   /**
    * Returns the types in the order of their type indexes.
    *
-   * @throws IllegalArgumentException if a setting is unknown or invalid
+   * @throws IllegalArgumentException if {@code degraded_percent} is invalid
    */
   public static List<ActorType> create(Map<String, String> settings) {
-    for (String name : settings.keySet()) {
-      if (!name.equals(DEGRADED_PERCENT)) {
-        throw new IllegalArgumentException(
-            "unknown setting '" + name + "'; the grid has only " + DEGRADED_PERCENT);
-      }
-    }
     double degradedPercent =
         parsePercent(settings.getOrDefault(DEGRADED_PERCENT, DEFAULT_DEGRADED_PERCENT));
     return List.of(

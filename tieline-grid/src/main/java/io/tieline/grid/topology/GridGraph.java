@@ -1,5 +1,10 @@
 package io.tieline.grid.topology;
 
+import static io.tieline.grid.actors.GridTypes.METER;
+import static io.tieline.grid.actors.GridTypes.REGION;
+import static io.tieline.grid.actors.GridTypes.REGION_LOCAL;
+import static io.tieline.grid.actors.GridTypes.SUBSTATION;
+import static io.tieline.grid.actors.GridTypes.TRANSFORMER;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 import static java.util.stream.Collectors.toList;
@@ -23,11 +28,6 @@ import java.util.function.Function;
  * in the site, and the site's transformers of every other substation.
  */
 public final class GridGraph {
-  public static final String METER = "meter";
-  public static final String TRANSFORMER = "transformer";
-  public static final String SUBSTATION = "substation";
-  public static final String REGION = "region";
-  public static final String REGION_LOCAL = "region_local";
 
   static final String SITE_SEPARATOR = "@";
 

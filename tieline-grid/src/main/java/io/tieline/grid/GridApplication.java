@@ -1,0 +1,44 @@
+package io.tieline.grid;
+
+import io.tieline.api.ActorType;
+import io.tieline.api.Application;
+import io.tieline.api.Graph;
+import io.tieline.grid.actors.GridTypes;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.RegionInputs;
+import io.tieline.grid.topology.TopologyReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** The meter application. */
+public final class GridApplication implements Application {
+  public static final String NAME = "grid";
+
+  private static final List<String> SETTINGS =
+      List.of(GridTypes.DEGRADED_PERCENT, RegionInputs.SETTING);
+
+  @Override
+  public String getName() {
+    return NAME;
+  }
+
+  @Override
+  public List<ActorType> createTypes(Map<String, String> settings) {
+    for (String name : settings.keySet()) {
+      if (!SETTINGS.contains(name)) {
+        throw new IllegalArgumentException(
+            "unknown setting '" + name + "'; the grid has " + SETTINGS);
+      }
+    }
+    RegionInputs.fromSettings(settings);
+    return GridTypes.create(settings);
+  }
+
+  @Override
+  public Graph readTopology(Path file, List<String> sites, Map<String, String> settings)
+      throws IOException {
+    return GridGraph.build(TopologyReader.read(file, sites), settings);
+  }
+}

@@ -1,0 +1,2 @@
+/** The meter application, built on the public API alone. */
+package io.tieline.grid;
