@@ -59,8 +59,8 @@ final class NodeRoutes implements RoutePolicy {
   private List<String> listIntermediates(SiteMap site, String target) {
     List<NodeInfo> nodes = site.nodes();
     int width = (int) Math.ceil(Math.sqrt(nodes.size()));
-    int selfIndex = RelayLayout.findNodeIndex(site, self.name());
-    int targetIndex = RelayLayout.findNodeIndex(site, target);
+    int selfIndex = site.findNodeIndex(self.name());
+    int targetIndex = site.findNodeIndex(target);
     int columnDistance = targetIndex % width - selfIndex % width;
     List<String> corners = new ArrayList<>();
     if (nodes.size() > RelayLayout.MAX_FULL_MESH_NODES

@@ -27,22 +27,12 @@ public final class RelayLayout {
   /** Returns the names of the partition's relays in {@code site}, preferred one first. */
   public static List<String> listRelays(ClusterMap map, PartitionInfo partition, SiteMap site) {
     String preferredOwner = partition.replicas().isEmpty() ? "" : partition.replicas().get(0);
-    int firstIndex = Math.max(0, findNodeIndex(map.getHomeSite(partition.id()), preferredOwner));
+    int firstIndex = Math.max(0, map.getHomeSite(partition.id()).findNodeIndex(preferredOwner));
     List<NodeInfo> nodes = site.nodes();
     List<String> relays = new ArrayList<>();
     for (int offset = 0; offset < Math.min(RELAY_COUNT, nodes.size()); offset++) {
       relays.add(nodes.get((firstIndex + offset) % nodes.size()).name());
     }
     return relays;
-  }
-
-  /** Returns the node's index in {@code site}, or -1. */
-  public static int findNodeIndex(SiteMap site, String nodeName) {
-    for (int index = 0; index < site.nodes().size(); index++) {
-      if (site.nodes().get(index).name().equals(nodeName)) {
-        return index;
-      }
-    }
-    return -1;
   }
 }

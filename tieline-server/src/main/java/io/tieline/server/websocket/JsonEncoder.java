@@ -1,0 +1,101 @@
+package io.tieline.server.websocket;
+
+import io.tieline.api.LinkPriority;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.link.AddressSession;
+import io.tieline.protocol.link.Copy;
+import io.tieline.protocol.link.Proof;
+import io.tieline.server.http.ViewJson;
+
+/** Writes a publisher's records as a JSON array of messages. They contain no text from users. */
+final class JsonEncoder implements AddressSession.Transport {
+  private static final int MAX_RETAINED_CHARACTERS = 2 << 10;
+
+  private final LinkSocket socket;
+  private final RowJsonCache rows;
+  private final ClusterSettings settings;
+  private StringBuilder text = new StringBuilder();
+  private int channelId;
+  private LinkPriority priority = LinkPriority.HIGH;
+
+  JsonEncoder(LinkSocket socket, RowJsonCache rows, ClusterSettings settings) {
+    this.socket = socket;
+    this.rows = rows;
+    this.settings = settings;
+  }
+
+  private StringBuilder beginMessage(String type) {
+    return text.append(text.isEmpty() ? '[' : ',').append("{\"type\":\"").append(type).append('"');
+  }
+
+  private StringBuilder beginMessage(String type, long id) {
+    return beginMessage(type).append(",\"id\":").append(id);
+  }
+
+  private StringBuilder appendGroup(int group) {
+    text.append(",\"group\":\"").append(channelId).append('.').append(priority.ordinal());
+    return text.append('.').append(group).append('"');
+  }
+
+  @Override
+  public int getLength() {
+    return text.length();
+  }
+
+  @Override
+  public void selectStream(int newChannelId, LinkPriority newPriority) {
+    channelId = newChannelId;
+    priority = newPriority;
+  }
+
+  @Override
+  public void writeProof(int group, Proof proof) {
+    beginMessage("proof");
+    appendGroup(group).append(",\"time_ms\":");
+    if (proof.hasTime()) {
+      text.append(Math.floorDiv(proof.timeNs(), 1_000_000));
+    } else {
+      long estimateMs = proof.estimatedWallClockMs();
+      text.append("null,\"estimated_unix_ms\":").append(estimateMs == 0 ? "null" : estimateMs);
+    }
+    text.append(",\"reason\":\"").append(ViewJson.formatName(proof.reason())).append("\"}");
+  }
+
+  @Override
+  public void writeJoin(int linkId, int serial, int group) {
+    beginMessage("link", linkId);
+    appendGroup(group).append('}');
+  }
+
+  @Override
+  public void writeLeave(int linkId, int serial) {
+    beginMessage("link", linkId).append(",\"group\":null}");
+  }
+
+  @Override
+  public void writeNotFound(int linkId) {
+    beginMessage("gone", linkId).append('}');
+  }
+
+  @Override
+  public void writeRow(int linkId, Copy copy, long heldVersion) {
+    beginMessage("row", linkId).append(',').append(rows.encodeMembers(copy, settings)).append('}');
+  }
+
+  @Override
+  public void sendFrame(long creditRequestId) {
+    if (creditRequestId != 0) {
+      beginMessage("credit_request", creditRequestId).append('}');
+    }
+    socket.sendText(text.isEmpty() ? "[]" : text.append(']').toString());
+    if (text.capacity() > MAX_RETAINED_CHARACTERS) {
+      text = new StringBuilder();
+    }
+    text.setLength(0);
+  }
+
+  @Override
+  public void onTimeout() {
+    socket.close("the client returned no credit");
+  }
+}

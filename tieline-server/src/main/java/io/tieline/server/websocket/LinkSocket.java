@@ -1,0 +1,174 @@
+package io.tieline.server.websocket;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.link.AddressSession;
+import io.tieline.protocol.link.Copy;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.ServerWebSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One WebSocket. Requests are parsed on its Vert.x context and applied on the node's event loop.
+ */
+final class LinkSocket {
+  private static final int PROTOCOL_VERSION = 1;
+  private static final short POLICY_VIOLATION = 1008;
+
+  /** Reading pauses while the event loop has this much text to apply. */
+  private static final int MAX_UNAPPLIED_CHARACTERS = 64 << 10;
+
+  /**
+   * Credit keeps the output far below this, unless a client answers requests that it never read.
+   */
+  private static final int MAX_UNWRITTEN_BYTES = 1 << 20;
+
+  /** Keeps tokens inside 64-bit nanoseconds; Unix milliseconds fit. */
+  private static final double MAX_TOKEN_MS = 4e12;
+
+  private final ServerWebSocket socket;
+  private final Context context = Vertx.currentContext();
+  private final Executor nodeLoop;
+  private final AtomicLong unappliedCharacters = new AtomicLong();
+
+  /** Used only on the node's event loop. */
+  private @Nullable AddressSession session;
+
+  LinkSocket(ServerWebSocket socket, Executor nodeLoop) {
+    this.socket = socket;
+    this.nodeLoop = nodeLoop;
+    socket.setWriteQueueMaxSize(MAX_UNWRITTEN_BYTES);
+    socket.textMessageHandler(this::onText);
+    socket.binaryMessageHandler(ignored -> sendError(null, "frames must be text, not binary"));
+    socket.exceptionHandler(failure -> close("invalid or oversized frame"));
+    socket.closeHandler(ignored -> nodeLoop.execute(() -> applyRequest(AddressSession::close)));
+  }
+
+  void startSession(AddressSession newSession, ClusterSettings settings) {
+    session = newSession;
+    sendMessage(
+        createMessage("hello")
+            .put("protocol_version", PROTOCOL_VERSION)
+            .put("cluster_id", Long.toString(settings.clusterId()))
+            .put("stale_after_ms", settings.staleAfterMs()));
+  }
+
+  /** Any thread may call this. */
+  void sendText(String text) {
+    context.runOnContext(ignored -> {
+      if (socket.isClosed()) {
+        return;
+      }
+      if (socket.writeQueueFull()) {
+        close("the client does not read its frames");
+      } else {
+        socket.writeFinalTextFrame(text);
+      }
+    });
+  }
+
+  void close(String reason) {
+    nodeLoop.execute(() -> applyRequest(AddressSession::close));
+    socket.close(POLICY_VIOLATION, reason);
+  }
+
+  private static ObjectNode createMessage(String type) {
+    return JsonMapper.shared().createObjectNode().put("type", type);
+  }
+
+  private void sendMessage(ObjectNode message) {
+    sendText("[" + message + "]");
+  }
+
+  private void sendError(@Nullable Integer id, @Nullable String message) {
+    sendMessage(createMessage("error").put("id", id).put("message", message));
+  }
+
+  private void onText(String text) {
+    List<Consumer<AddressSession>> requests = new ArrayList<>();
+    try {
+      JsonNode frame = JsonMapper.shared().readTree(text);
+      for (JsonNode message : frame.isArray() ? frame : List.of(frame)) {
+        requests.add(parseRequest(message));
+      }
+    } catch (IllegalArgumentException exception) {
+      sendError(null, exception.getMessage() + "; the rest of the frame was ignored");
+    } catch (JacksonException exception) {
+      sendError(null, "frame is not valid JSON: " + exception.getOriginalMessage());
+    }
+    int length = text.length() + 1;
+    if (unappliedCharacters.addAndGet(length) > MAX_UNAPPLIED_CHARACTERS) {
+      socket.pause();
+    }
+    nodeLoop.execute(() -> {
+      requests.forEach(this::applyRequest);
+      if (unappliedCharacters.getAndAdd(-length) > MAX_UNAPPLIED_CHARACTERS) {
+        context.runOnContext(ignored -> socket.resume());
+      }
+    });
+  }
+
+  private void applyRequest(Consumer<AddressSession> request) {
+    if (session != null) {
+      request.accept(session);
+    }
+  }
+
+  private Consumer<AddressSession> parseRequest(JsonNode message) {
+    switch (message.path("type").asString("")) {
+      case "credit" -> {
+        long requestId = message.has("id") ? readInteger(message, "id", Long.MAX_VALUE) : 0;
+        JsonNode token = message.path("token_ms");
+        if (!token.isNumber() || !(Math.abs(token.asDouble(Double.NaN)) <= MAX_TOKEN_MS)) {
+          throw new IllegalArgumentException("token_ms must be the client's clock in milliseconds");
+        }
+        long tokenNs = (long) Math.floor(token.asDouble() * 1_000) * 1_000;
+        return target -> target.addCredit(requestId, tokenNs);
+      }
+      case "subscribe" -> {
+        int id = (int) readInteger(message, "id", Integer.MAX_VALUE);
+        long version =
+            message.hasNonNull("version")
+                ? readInteger(message, "version", Long.MAX_VALUE)
+                : Copy.NO_VERSION;
+        String view = message.path("view").asString("");
+        return target -> subscribe(target, id, view, version);
+      }
+      case "unsubscribe" -> {
+        int id = (int) readInteger(message, "id", Integer.MAX_VALUE);
+        return target -> target.unsubscribe(id);
+      }
+      default ->
+          throw new IllegalArgumentException("type must be credit, subscribe or unsubscribe");
+    }
+  }
+
+  private void subscribe(AddressSession target, int id, String view, long version) {
+    try {
+      target.subscribe(id, ActorAddress.parse(view), version);
+    } catch (IllegalArgumentException exception) {
+      sendError(id, exception.getMessage());
+    }
+  }
+
+  private static long readInteger(JsonNode message, String name, long maximum) {
+    JsonNode number = message.path(name);
+    if (!number.isIntegralNumber()
+        || !number.canConvertToLong()
+        || number.asLong() < 0
+        || number.asLong() > maximum) {
+      throw new IllegalArgumentException(name + " must be an integer from 0 to " + maximum);
+    }
+    return number.asLong();
+  }
+}
