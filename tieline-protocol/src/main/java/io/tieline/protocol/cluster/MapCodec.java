@@ -114,7 +114,7 @@ public final class MapCodec {
         .writeLong(settings.inputChecksum());
   }
 
-  private static ClusterSettings readSettings(WireReader input) {
+  public static ClusterSettings readSettings(WireReader input) {
     return new ClusterSettings(
         input.readLong(),
         input.readString(),

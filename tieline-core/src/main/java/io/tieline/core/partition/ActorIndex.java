@@ -1,0 +1,76 @@
+package io.tieline.core.partition;
+
+import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.SourceTable;
+import io.tieline.core.partition.state.ViewNode;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** The ids of the actors in one replica. Valid until the present callback returns. */
+public final class ActorIndex {
+  private final ActorGraph graph;
+
+  ActorIndex(ActorGraph graph) {
+    this.graph = graph;
+  }
+
+  /** Returns the handle of an actor that the partition owns, or -1. */
+  public int findHandle(int typeIndex, String id) {
+    return graph.findHandle(typeIndex, id);
+  }
+
+  /** Returns the lowest {@code limit} ids above {@code afterId}, in order. Reads every id. */
+  public List<String> listIds(int typeIndex, String afterId, int limit) {
+    TreeSet<String> lowestIds = new TreeSet<>();
+    forEachId(
+        typeIndex,
+        id -> {
+          boolean full = lowestIds.size() >= limit;
+          if (limit > 0
+              && id.compareTo(afterId) > 0
+              && (!full || id.compareTo(lowestIds.last()) < 0)) {
+            lowestIds.add(id);
+            if (full) {
+              lowestIds.pollLast();
+            }
+          }
+        });
+    return List.copyOf(lowestIds);
+  }
+
+  /** Passes the id of each actor of one type that the partition owns, in the order of handles. */
+  public void forEachId(int typeIndex, Consumer<String> consumer) {
+    if (typeIndex < 0 || typeIndex >= graph.getSettings().schemas().size()) {
+      return;
+    }
+    if (graph.isSourceType(typeIndex)) {
+      SourceTable sources = graph.getSources();
+      for (int handle = 0; handle < sources.getCount(); handle++) {
+        if (sources.getTypeIndex(handle) == typeIndex) {
+          consumer.accept(sources.getId(handle));
+        }
+      }
+      return;
+    }
+    for (int view = 0; view < graph.getViews().getCount(); view++) {
+      ViewNode node = graph.getViews().getNode(view);
+      if (node.typeIndex() == typeIndex && !node.isRemote()) {
+        consumer.accept(node.address().id());
+      }
+    }
+  }
+
+  public int getSourceCount() {
+    return graph.getSources().getCount();
+  }
+
+  public long getTopologyVersion() {
+    return graph.getTopologyVersion();
+  }
+
+  /** Returns the number of events that this replica has applied since it last loaded a snapshot. */
+  public long getAppliedEventCount() {
+    return graph.getEventApplier().getTotalEventCount();
+  }
+}

@@ -1,0 +1,196 @@
+package io.tieline.core.partition;
+
+import io.tieline.core.partition.owner.PartitionOwner;
+import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.PartitionState;
+import io.tieline.core.replication.Replica;
+import io.tieline.core.replication.StateMachine;
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a data partition: the replicated state, and a {@link PartitionOwner} while the
+ * replica leads an activated partition.
+ */
+final class Partition implements StateMachine {
+  private static final long NS_PER_MS = 1_000_000;
+  private static final int MAX_PENDING_COMMAND_COUNT = 32;
+
+  /** The largest difference between two nodes' wall clocks that is not taken for an outage. */
+  private static final long WALL_CLOCK_TOLERANCE_MS = 60_000;
+
+  private final PartitionHost host;
+  private final EventLoop loop;
+  private final Replica replica;
+  private final PartitionState state;
+  private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
+  private boolean leading;
+  private @Nullable PartitionOwner owner;
+  private boolean serving;
+
+  /** When this process first and last applied an entry of an owner. */
+  private long firstApplyNs = Replica.NO_TIME;
+
+  private long lastApplyNs = Replica.NO_TIME;
+
+  Partition(PartitionHost host, EventLoop loop, Replica replica, PartitionState state) {
+    this.host = host;
+    this.loop = loop;
+    this.replica = replica;
+    this.state = state;
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  @Nullable ActorGraph getGraph() {
+    return state.getGraph();
+  }
+
+  /** Returns the owner once it has committed its first tick, otherwise null. */
+  @Nullable PartitionOwner findOwner() {
+    return serving ? owner : null;
+  }
+
+  void submitCommand(byte[] command, ControlCallback callback) {
+    if (!PartitionState.isTopologyCommand(command) || command.length > Replica.MAX_COMMAND_BYTES) {
+      callback.onFailure(
+          "command must be a topology command of at most " + Replica.MAX_COMMAND_BYTES + " bytes");
+      return;
+    }
+    if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
+      callback.onFailure(
+          "partition "
+              + replica.getGroupId()
+              + " has "
+              + pendingCommands.size()
+              + " pending commands");
+      return;
+    }
+    long index = leading ? replica.propose(command) : -1;
+    if (index < 0) {
+      callback.onFailure("this node does not own partition " + replica.getGroupId());
+    } else {
+      pendingCommands.put(index, callback);
+    }
+  }
+
+  @Override
+  public void apply(long index, byte[] command) {
+    String refusal = state.applyEntry(index, command);
+    if (PartitionState.isTopologyCommand(command)) {
+      completeCommand(index, refusal);
+      return;
+    }
+    lastApplyNs = loop.getNowNs();
+    if (firstApplyNs == Replica.NO_TIME) {
+      firstApplyNs = lastApplyNs;
+    }
+    if (owner != null) {
+      owner.onApplied(index);
+    }
+  }
+
+  private void completeCommand(long index, String refusal) {
+    ControlCallback callback = pendingCommands.remove(index);
+    if (callback != null && refusal.isEmpty()) {
+      callback.onSuccess(new WireWriter(0));
+    } else if (callback != null) {
+      callback.onFailure(refusal);
+    }
+  }
+
+  @Override
+  public void writeSnapshot(WireWriter output) {
+    state.writeSnapshot(output);
+  }
+
+  @Override
+  public void restoreSnapshot(long index, WireReader input) {
+    state.restoreSnapshot(input);
+    firstApplyNs = Replica.NO_TIME;
+    lastApplyNs = Replica.NO_TIME;
+  }
+
+  /** Committed entries may be lost, so no version that a reader holds may stand for a row. */
+  public void onHistoryReset(long index) {
+    ActorGraph graph = state.getGraph();
+    if (graph != null) {
+      graph.resetVersions(index);
+    }
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    leading = true;
+    onProgress();
+  }
+
+  @Override
+  public void onProgress() {
+    ActorGraph graph = state.getGraph();
+    if (!leading || graph == null) {
+      return;
+    }
+    if (owner == null) {
+      owner =
+          new PartitionOwner(loop, replica, graph, host.getRowTables(), estimateElapsedMs(graph));
+    }
+    owner.onProgress();
+    if (!serving && owner.isReady()) {
+      serving = true;
+      host.notifyOwnershipListeners(replica.getGroupId());
+    }
+  }
+
+  /**
+   * Returns the time since the last logged owner time, by this node's monotonic clock. If that is
+   * unknown, returns twice the silence timeout, so that every source becomes silent.
+   */
+  private long estimateElapsedMs(ActorGraph graph) {
+    long silentAfterMs = graph.getSettings().silentAfterMs();
+    long contactNs = replica.getPreviousLeaderContactNs();
+    if (contactNs == Replica.NO_TIME) {
+      return 2 * silentAfterMs;
+    }
+    // The previous leader may have logged no time. If this process has not followed the owner time
+    // for a while either, only the wall clock can show that the last entry is old.
+    boolean followed = lastApplyNs - firstApplyNs >= silentAfterMs * NS_PER_MS;
+    if (!followed && loop.getWallClockMs() - graph.getWallClockMs() > WALL_CLOCK_TOLERANCE_MS) {
+      return 2 * silentAfterMs;
+    }
+    long sinceNs = lastApplyNs == Replica.NO_TIME ? contactNs : Math.min(contactNs, lastApplyNs);
+    return (loop.getNowNs() - sinceNs) / NS_PER_MS;
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    leading = false;
+    PartitionOwner formerOwner = owner;
+    owner = null;
+    if (serving) {
+      serving = false;
+      host.notifyOwnershipListeners(replica.getGroupId());
+    }
+    if (formerOwner != null) {
+      formerOwner.close();
+    }
+    List<ControlCallback> callbacks = List.copyOf(pendingCommands.values());
+    pendingCommands.clear();
+    callbacks.forEach(callback ->
+        callback.onFailure("this node no longer owns partition " + replica.getGroupId()));
+  }
+
+  @Override
+  public void onRemoved() {
+    onLeadershipLost();
+    host.removePartition(this);
+  }
+}

@@ -1,0 +1,133 @@
+package io.tieline.core.partition;
+
+import io.tieline.api.Application;
+import io.tieline.core.partition.owner.PartitionOwner;
+import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.PartitionState;
+import io.tieline.core.replication.Replica;
+import io.tieline.core.replication.StateMachine;
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.control.ControlServer;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.ingest.IngestTargets;
+import io.tieline.protocol.link.OwnedTables;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.RowTables;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The data partitions of one node. Every method runs on the node's event loop. */
+public final class PartitionHost implements OwnedTables, IngestTargets {
+  /** The control method for {@link #submitCommand}: a varint partition id, then the command. */
+  public static final String SUBMIT_METHOD = "partition.submit";
+
+  private final EventLoop loop;
+  private final Application application;
+  private final EventColumns scratch = new EventColumns();
+  private final Map<Integer, Partition> partitions = new TreeMap<>();
+  private final List<IntConsumer> ownershipListeners = new ArrayList<>();
+  private @Nullable RowTables rowTables;
+
+  public PartitionHost(EventLoop loop, Application application) {
+    this.loop = loop;
+    this.application = application;
+  }
+
+  /** Sets where owners read their remote inputs. Call it before replication starts. */
+  public void setRowTables(RowTables rowTables) {
+    this.rowTables = rowTables;
+  }
+
+  public void registerControlMethods(ControlServer server) {
+    server.register(
+        SUBMIT_METHOD,
+        Role.ADMIN,
+        (request, reply) -> submitCommand(request.readVarInt(), request.readBytes(), reply));
+  }
+
+  /** Creates the state machine of a data partition's replica. */
+  public StateMachine createStateMachine(Replica replica) {
+    Partition partition =
+        new Partition(this, loop, replica, new PartitionState(application, scratch));
+    partitions.put(replica.getGroupId(), partition);
+    return partition;
+  }
+
+  /** Returns the partitions that have a replica on this node, in order. */
+  public List<Integer> listPartitionIds() {
+    return List.copyOf(partitions.keySet());
+  }
+
+  public @Nullable Replica findReplica(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.getReplica();
+  }
+
+  /** Returns the ids of an activated partition whose replica here has joined; otherwise null. */
+  public @Nullable ActorIndex findActorIndex(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    ActorGraph graph =
+        partition == null || !partition.getReplica().hasJoined() ? null : partition.getGraph();
+    return graph == null ? null : new ActorIndex(graph);
+  }
+
+  /**
+   * Logs a command of {@link TopologyCommands} in a partition that this node leads. The reply is
+   * empty, and comes once the command is applied. A failure may be reported before this returns.
+   */
+  public void submitCommand(int partitionId, byte[] command, ControlCallback callback) {
+    Partition partition = partitions.get(partitionId);
+    if (partition == null) {
+      callback.onFailure("this node has no replica of partition " + partitionId);
+    } else {
+      partition.submitCommand(command, callback);
+    }
+  }
+
+  @Override
+  public @Nullable RowTable findOwnedTable(int partitionId) {
+    PartitionOwner owner = findOwner(partitionId);
+    return owner == null ? null : owner.getTable();
+  }
+
+  @Override
+  public @Nullable IngestTarget findIngestTarget(int partitionId) {
+    return findOwner(partitionId);
+  }
+
+  @Override
+  public String getOwnerHint(int partitionId) {
+    Replica replica = findReplica(partitionId);
+    return replica == null ? "" : replica.getLeaderName();
+  }
+
+  @Override
+  public void addOwnershipListener(IntConsumer listener) {
+    ownershipListeners.add(listener);
+  }
+
+  @Nullable PartitionOwner findOwner(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.findOwner();
+  }
+
+  RowTables getRowTables() {
+    return Objects.requireNonNull(rowTables, "setRowTables must be called before a replica leads");
+  }
+
+  void notifyOwnershipListeners(int partitionId) {
+    ownershipListeners.forEach(listener -> listener.accept(partitionId));
+  }
+
+  void removePartition(Partition partition) {
+    partitions.remove(partition.getReplica().getGroupId(), partition);
+  }
+}

@@ -1,0 +1,137 @@
+package io.tieline.core.partition.owner;
+
+import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.FeedTable;
+import io.tieline.core.partition.state.FeedTable.Feed;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The proofs of a partition's feeds.
+ *
+ * <p>A token is this owner's time plus a random offset, so the token of another owner falls outside
+ * this owner's term. A new owner has no proof for any feed until the feed confirms again, and so
+ * never shows its sources as fresh by mistake. It waits for one staleness timeout before it logs
+ * such a feed as lost, so that an ordinary failover changes no value.
+ */
+final class FeedMonitor {
+  private static final class FeedProof {
+    private final long firstSeenNs;
+    private long confirmedNs = Proof.NO_TIME;
+
+    /** Stays behind {@link #confirmedNs} until the rows show that the feed is restored. */
+    private long provenNs = Proof.NO_TIME;
+
+    FeedProof(long firstSeenNs) {
+      this.firstSeenNs = firstSeenNs;
+    }
+  }
+
+  private final OwnerLog log;
+  private final FeedTable feeds;
+  private final long tokenOffset;
+  private final long inheritedProofWallClockMs;
+  private final Map<String, FeedProof> proofs = new HashMap<>();
+
+  /**
+   * Creates the monitor.
+   *
+   * @param inheritedProofWallClockMs the estimate for feeds that the previous owner had not lost
+   * @param elapsedMs how long the partition has had no owner
+   */
+  FeedMonitor(
+      OwnerLog log,
+      FeedTable feeds,
+      long tokenOffset,
+      long inheritedProofWallClockMs,
+      long elapsedMs) {
+    this.log = log;
+    this.feeds = feeds;
+    this.tokenOffset = tokenOffset;
+    this.inheritedProofWallClockMs = inheritedProofWallClockMs;
+    long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
+    for (int id = 0; id < feeds.getIdBound(); id++) {
+      Feed feed = feeds.findFeed(id);
+      if (feed != null) {
+        // After a long outage, sources become silent at once; they must count as unreachable.
+        long firstSeenNs = log.isExpired(outageStartNs) ? outageStartNs : log.getStartNs();
+        proofs.put(feed.getName(), new FeedProof(firstSeenNs));
+      }
+    }
+  }
+
+  long createToken() {
+    return log.getNowNs() + tokenOffset;
+  }
+
+  /** Records a confirmation, and returns whether it restores a feed that is logged as lost. */
+  boolean confirmFeed(String name, long token) {
+    long timeNs = token - tokenOffset;
+    Feed feed = feeds.findFeed(name);
+    if (timeNs < log.getStartNs()
+        || timeNs > log.getNowNs()
+        || (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT)) {
+      return false;
+    }
+    FeedProof proof = getFeedProof(name);
+    proof.confirmedNs = Math.max(proof.confirmedNs, timeNs);
+    return feed != null && feed.isLost() && !log.isExpired(proof.confirmedNs);
+  }
+
+  Proof getProof(int feedId) {
+    Feed feed = feeds.findFeed(feedId);
+    if (feed == null) {
+      return new Proof(Proof.NO_TIME, 0, StaleReason.FEED_BEHIND);
+    }
+    FeedProof proof = getFeedProof(feed.getName());
+    if (proof.confirmedNs != Proof.NO_TIME
+        && (!feed.isLost() || log.isExpired(proof.confirmedNs))) {
+      proof.provenNs = proof.confirmedNs;
+    }
+    if (proof.provenNs != Proof.NO_TIME) {
+      return new Proof(proof.provenNs, 0, StaleReason.FEED_BEHIND);
+    }
+    long estimateMs = feed.isLost() ? feed.getProofWallClockMs() : estimateWallClockMs(proof);
+    return new Proof(Proof.NO_TIME, estimateMs, StaleReason.FEED_BEHIND);
+  }
+
+  /** Writes a tick record for each feed whose logged status is out of date. */
+  void writeStatusChanges(WireWriter output) {
+    proofs
+        .entrySet()
+        .removeIf(entry -> feeds.findFeed(entry.getKey()) == null && isExpired(entry.getValue()));
+    for (int id = 0; id < feeds.getIdBound(); id++) {
+      Feed feed = feeds.findFeed(id);
+      if (feed == null) {
+        continue;
+      }
+      FeedProof proof = getFeedProof(feed.getName());
+      boolean lost = isExpired(proof) || (feed.isLost() && proof.confirmedNs == Proof.NO_TIME);
+      if (lost != feed.isLost()) {
+        ActorGraph.writeFeedStatus(
+            output, feed.getName(), lost, lost ? estimateWallClockMs(proof) : 0);
+      }
+    }
+  }
+
+  private FeedProof getFeedProof(String name) {
+    return proofs.computeIfAbsent(name, unused -> new FeedProof(log.getNowNs()));
+  }
+
+  private boolean isExpired(FeedProof proof) {
+    return log.isExpired(
+        proof.confirmedNs == Proof.NO_TIME ? proof.firstSeenNs : proof.confirmedNs);
+  }
+
+  private long estimateWallClockMs(FeedProof proof) {
+    if (proof.confirmedNs != Proof.NO_TIME) {
+      return log.convertToWallClockMs(proof.confirmedNs);
+    }
+    return proof.firstSeenNs <= log.getStartNs()
+        ? inheritedProofWallClockMs
+        : log.convertToWallClockMs(proof.firstSeenNs);
+  }
+}

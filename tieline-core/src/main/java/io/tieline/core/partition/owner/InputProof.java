@@ -1,0 +1,65 @@
+package io.tieline.core.partition.owner;
+
+import io.tieline.core.partition.owner.InputTable.Group;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.StaleReason;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The combined proof of the remote inputs that one view links directly. */
+final class InputProof {
+  /** A table that has not advanced for this long may be cut off, whatever its last proof said. */
+  private static final long LIVE_TABLE_NS = 500_000_000;
+
+  private final int number;
+  private final Map<Group, Integer> inputCounts = new LinkedHashMap<>();
+  private Proof applied;
+  private Proof captured;
+
+  /** {@code number} is dense among the partition's instances. */
+  InputProof(int number, long estimatedWallClockMs) {
+    this.number = number;
+    applied = new Proof(Proof.NO_TIME, estimatedWallClockMs, StaleReason.INPUT_UNREACHABLE);
+    captured = applied;
+  }
+
+  int getNumber() {
+    return number;
+  }
+
+  /** Returns the proof that holds for the input rows that are applied. */
+  Proof getProof() {
+    return applied;
+  }
+
+  void addInputs(Group group, int delta) {
+    inputCounts.merge(group, delta, (count, added) -> count + added == 0 ? null : count + added);
+  }
+
+  /** Combines the captured proofs of the groups. A proof that held once is never taken back. */
+  void capture(long nowNs) {
+    Group oldest = null;
+    for (Group group : inputCounts.keySet()) {
+      if (oldest == null || group.proof.timeNs() < oldest.proof.timeNs()) {
+        oldest = group;
+      }
+    }
+    if (oldest == null) {
+      return;
+    }
+    boolean keepsReason =
+        oldest.proof.reason() != StaleReason.OWNER_UNREACHABLE
+            && nowNs - oldest.table.lastUpdateNs < LIVE_TABLE_NS;
+    long timeNs = Math.max(applied.timeNs(), oldest.proof.timeNs());
+    captured =
+        new Proof(
+            timeNs,
+            timeNs == Proof.NO_TIME ? applied.estimatedWallClockMs() : 0,
+            keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
+  }
+
+  /** Call this once the rows that were read with the captured proofs are applied and published. */
+  void commit() {
+    applied = captured;
+  }
+}

@@ -1,0 +1,112 @@
+package io.tieline.core.partition.owner;
+
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowTable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
+
+/** The links from one owner to the views of one other partition. */
+final class InputTable implements RowTable.Listener {
+  /** What the owner should log about the inputs of a group. */
+  enum Status {
+    FRESH,
+    STALE,
+    /** No proof yet, for less than the staleness timeout: the logged status stays. */
+    UNKNOWN
+  }
+
+  /** The inputs that share a proof in the remote table. */
+  static final class Group {
+    final InputTable table;
+
+    /** The proof group in the remote table, or -1 for the inputs that have no row. */
+    final int number;
+
+    int memberCount;
+    Proof proof = Proof.NONE;
+    Status status = Status.UNKNOWN;
+
+    /** When the group last had a proof, or gained its first member. */
+    long lastProvenNs;
+
+    Group(InputTable table, int number) {
+      this.table = table;
+      this.number = number;
+    }
+  }
+
+  final RowTable rows;
+
+  /** When the remote table last reported progress. */
+  long lastUpdateNs;
+
+  private final Int2IntHashMap viewsBySlot = new Int2IntHashMap(-1);
+  private final List<Group> groups = new ArrayList<>();
+  private final OwnerLog log;
+  private final BitSet changedViews;
+  private final Runnable updateListener;
+
+  /** Sets the bit of each changed input in {@code changedViews}, then calls the listener. */
+  InputTable(RowTable rows, OwnerLog log, BitSet changedViews, Runnable updateListener) {
+    this.rows = rows;
+    this.log = log;
+    this.changedViews = changedViews;
+    this.updateListener = updateListener;
+    rows.addListener(this);
+  }
+
+  void addInput(int slot, int view) {
+    viewsBySlot.put(slot, view);
+  }
+
+  /** Returns the present group of an acquired slot. */
+  Group findGroup(int slot) {
+    int number = rows.getState(slot) == RowTable.State.PRESENT ? rows.getProofGroup(slot) : -1;
+    while (groups.size() <= number + 1) {
+      groups.add(new Group(this, groups.size() - 1));
+    }
+    return groups.get(number + 1);
+  }
+
+  /** Captures the proof of each group that has members, and returns whether a status changed. */
+  boolean captureProofs() {
+    boolean statusChanged = false;
+    for (Group group : groups) {
+      if (group.memberCount == 0) {
+        continue;
+      }
+      group.proof = group.number < 0 ? Proof.NONE : rows.getProof(group.number);
+      Status status;
+      if (group.proof.hasTime()) {
+        group.lastProvenNs = log.getNowNs();
+        status = log.isExpired(group.proof.timeNs()) ? Status.STALE : Status.FRESH;
+      } else {
+        status = log.isExpired(group.lastProvenNs) ? Status.STALE : Status.UNKNOWN;
+      }
+      statusChanged |= status != group.status;
+      group.status = status;
+    }
+    return statusChanged;
+  }
+
+  @Override
+  public void onSlotChanged(int slot) {
+    int view = viewsBySlot.get(slot);
+    if (view >= 0) {
+      changedViews.set(view);
+    }
+  }
+
+  @Override
+  public void onUpdate() {
+    lastUpdateNs = log.getNowNs();
+    updateListener.run();
+  }
+
+  void close() {
+    rows.removeListener(this);
+    viewsBySlot.forEachInt((slot, view) -> rows.release(slot));
+  }
+}

@@ -1,0 +1,199 @@
+package io.tieline.core.partition.owner;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.GraphObserver;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The committed rows of a partition at its owner. Only actors that have a reader have a slot. */
+final class OwnedRowTable implements RowTable, GraphObserver {
+  private static final int NONE = -1;
+
+  private static final class Slot {
+    private final ActorAddress address;
+    private final int number;
+    private final boolean source;
+
+    /** The source handle or view index; {@link #NONE} if the partition lacks the actor. */
+    private final int handle;
+
+    private int referenceCount;
+    private int feedId;
+    private ProofGroups.@Nullable Group sourceGroup;
+
+    Slot(ActorAddress address, int number, boolean source, int handle) {
+      this.address = address;
+      this.number = number;
+      this.source = source;
+      this.handle = handle;
+    }
+  }
+
+  private final ActorGraph graph;
+  private final ProofGroups groups;
+  private final List<@Nullable Slot> slots = new ArrayList<>();
+  private final IntArrayList freeNumbers = new IntArrayList();
+  private final Map<ActorAddress, Slot> slotsByAddress = new HashMap<>();
+  private final Int2IntHashMap slotsBySource = new Int2IntHashMap(NONE);
+  private final int[] slotsByView;
+
+  /** Copied on write, so that a listener may remove itself during a call. */
+  private Listener[] listeners = new Listener[0];
+
+  OwnedRowTable(ActorGraph graph, ProofGroups groups) {
+    this.graph = graph;
+    this.groups = groups;
+    slotsByView = new int[graph.getViews().getCount()];
+    Arrays.fill(slotsByView, NONE);
+  }
+
+  @Override
+  public int acquire(ActorAddress address) {
+    Slot slot = slotsByAddress.computeIfAbsent(address, this::createSlot);
+    slot.referenceCount++;
+    return slot.number;
+  }
+
+  private Slot createSlot(ActorAddress address) {
+    int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    int handle = graph.findHandle(typeIndex, address.id());
+    if (freeNumbers.isEmpty()) {
+      freeNumbers.addInt(slots.size());
+      slots.add(null);
+    }
+    int number = freeNumbers.removeAt(freeNumbers.size() - 1);
+    Slot slot = new Slot(address, number, handle != NONE && graph.isSourceType(typeIndex), handle);
+    slots.set(number, slot);
+    if (slot.source) {
+      slotsBySource.put(handle, number);
+    } else if (handle != NONE) {
+      slotsByView[handle] = number;
+    }
+    return slot;
+  }
+
+  @Override
+  public void release(int number) {
+    Slot slot = getSlot(number);
+    if (--slot.referenceCount > 0) {
+      return;
+    }
+    if (slot.source) {
+      slotsBySource.remove(slot.handle);
+    } else if (slot.handle != NONE) {
+      slotsByView[slot.handle] = NONE;
+    }
+    if (slot.sourceGroup != null) {
+      groups.releaseGroup(slot.sourceGroup);
+    }
+    slotsByAddress.remove(slot.address);
+    slots.set(number, null);
+    freeNumbers.addInt(number);
+  }
+
+  @Override
+  public State getState(int number) {
+    return getSlot(number).handle == NONE ? State.GONE : State.PRESENT;
+  }
+
+  @Override
+  public long getVersion(int number) {
+    Slot slot = getSlot(number);
+    if (slot.handle == NONE) {
+      return 0;
+    }
+    return slot.source
+        ? graph.getSources().getVersion(slot.handle)
+        : graph.getViews().getPublishedVersion(slot.handle);
+  }
+
+  @Override
+  public int readRow(int number, long[] destination) {
+    Slot slot = getSlot(number);
+    return slot.source
+        ? graph.readSourceRow(slot.handle, destination)
+        : graph.getViews().readPublishedRow(slot.handle, destination);
+  }
+
+  @Override
+  public int getProofGroup(int number) {
+    Slot slot = getSlot(number);
+    if (!slot.source) {
+      return groups.getViewGroup(slot.handle).getNumber();
+    }
+    int feedId = graph.getSources().getProofFeedId(slot.handle);
+    ProofGroups.Group oldGroup = slot.sourceGroup;
+    if (oldGroup != null && feedId == slot.feedId) {
+      return oldGroup.getNumber();
+    }
+    ProofGroups.Group group = groups.acquireSourceGroup(feedId);
+    slot.feedId = feedId;
+    slot.sourceGroup = group;
+    if (oldGroup != null) {
+      groups.releaseGroup(oldGroup);
+    }
+    return group.getNumber();
+  }
+
+  @Override
+  public Proof getProof(int proofGroup) {
+    return groups.getProof(proofGroup);
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners = Arrays.copyOf(listeners, listeners.length + 1);
+    listeners[listeners.length - 1] = listener;
+  }
+
+  @Override
+  public void removeListener(Listener listener) {
+    listeners =
+        Arrays.stream(listeners).filter(other -> other != listener).toArray(Listener[]::new);
+  }
+
+  @Override
+  public void onSourceChanged(int handle) {
+    if (!slotsBySource.isEmpty()) {
+      notifySlotChanged(slotsBySource.get(handle));
+    }
+  }
+
+  @Override
+  public void onViewPublished(int view) {
+    notifySlotChanged(slotsByView[view]);
+  }
+
+  @Override
+  public void onFeedsChanged(int view) {
+    groups.markOutdated(view);
+  }
+
+  void notifyUpdate() {
+    for (Listener listener : listeners) {
+      listener.onUpdate();
+    }
+  }
+
+  private void notifySlotChanged(int number) {
+    if (number != NONE) {
+      for (Listener listener : listeners) {
+        listener.onSlotChanged(number);
+      }
+    }
+  }
+
+  private Slot getSlot(int number) {
+    return Objects.requireNonNull(slots.get(number), "slot is not acquired");
+  }
+}

@@ -1,0 +1,87 @@
+package io.tieline.core.partition.owner;
+
+import io.tieline.core.partition.state.EntryType;
+import io.tieline.core.replication.Replica;
+import io.tieline.protocol.link.ClockDrift;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.wire.WireWriter;
+
+/** Proposes the owner's entries, stamped with the owner time, and converts between its clocks. */
+final class OwnerLog {
+  static final long NS_PER_MS = 1_000_000;
+
+  private final EventLoop loop;
+  private final Replica replica;
+  private final WireWriter header = new WireWriter();
+  private final long startNs;
+  private final long startTimeMs;
+  private final long staleAfterNs;
+  private long lastProposalNs;
+  private long appliedIndex;
+
+  /** {@code startTimeMs} is the owner time now. */
+  OwnerLog(EventLoop loop, Replica replica, long startTimeMs, long staleAfterMs) {
+    this.loop = loop;
+    this.replica = replica;
+    this.startTimeMs = startTimeMs;
+    startNs = loop.getNowNs();
+    staleAfterNs = staleAfterMs * NS_PER_MS;
+  }
+
+  long getStartNs() {
+    return startNs;
+  }
+
+  long getNowNs() {
+    return loop.getNowNs();
+  }
+
+  long getLastProposalNs() {
+    return lastProposalNs;
+  }
+
+  /** Returns whether a proof with the time {@code timeNs} is stale now. */
+  boolean isExpired(long timeNs) {
+    return ClockDrift.getUpperBound(loop.getNowNs() - timeNs) > staleAfterNs;
+  }
+
+  long convertToMonotonicNs(long ownerTimeMs) {
+    return startNs + (ownerTimeMs - startTimeMs) * NS_PER_MS;
+  }
+
+  long convertToWallClockMs(long timeNs) {
+    return loop.getWallClockMs() - (loop.getNowNs() - timeNs) / NS_PER_MS;
+  }
+
+  /** Returns a buffer with the header of an entry, valid until the next call. */
+  WireWriter startEntry(EntryType type) {
+    long timeMs = startTimeMs + (loop.getNowNs() - startNs) / NS_PER_MS;
+    return type.writeHeader(header.reset(), timeMs, loop.getWallClockMs());
+  }
+
+  /** Proposes the started entry followed by {@code body}. Returns its index, or -1 if refused. */
+  long proposeEntry(byte[] body, int offset, int length) {
+    byte[] command = new byte[header.getLength() + length];
+    System.arraycopy(header.getArray(), 0, command, 0, header.getLength());
+    System.arraycopy(body, offset, command, header.getLength(), length);
+    long index = replica.propose(command);
+    if (index >= 0) {
+      lastProposalNs = loop.getNowNs();
+    }
+    return index;
+  }
+
+  long proposeEntry(EntryType type, WireWriter body) {
+    startEntry(type);
+    return proposeEntry(body.getArray(), 0, body.getLength());
+  }
+
+  void onApplied(long index) {
+    appliedIndex = index;
+  }
+
+  /** Returns whether this owner's entry at {@code index} is applied; true for 0. */
+  boolean isApplied(long index) {
+    return index <= appliedIndex;
+  }
+}

@@ -1,0 +1,191 @@
+package io.tieline.core.partition.owner;
+
+import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.EntryType;
+import io.tieline.core.partition.state.EventApplier;
+import io.tieline.core.partition.state.GraphObserver;
+import io.tieline.core.replication.Replica;
+import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.RowTables;
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+
+/**
+ * The owner of a partition for one term of leadership.
+ *
+ * <p>Its first entry is a tick that accounts for the time without an owner. Until that is applied
+ * the rows may show sources as active that are long silent, so the owner is not {@link #isReady}.
+ * After each run of applied entries it publishes the views, and only then renews their proofs.
+ */
+public final class PartitionOwner implements IngestTarget {
+  private static final long MAX_PENDING_BYTES = 8 << 20;
+  private static final long MAX_PENDING_BACKFILL_BYTES = 1 << 20;
+  private static final int MAX_PENDING_BATCH_COUNT = 16_384;
+  private static final int MAX_PENDING_BACKFILL_BATCH_COUNT = 2_048;
+
+  /** How often feeds and remote inputs are checked for expiry. */
+  private static final long CHECK_PERIOD_NS = 100_000_000;
+
+  /** The time without an entry after which a tick is logged, while a source can become silent. */
+  private static final long ACTIVE_TICK_INTERVAL_NS = 150_000_000;
+
+  /** The same otherwise, when ticks only keep the logged wall-clock time recent. */
+  private static final long IDLE_TICK_INTERVAL_NS = 950_000_000;
+
+  /** How far the proof may be ahead of the logged time, on which silence is decided. */
+  private static final long MAX_PROOF_LEAD_NS = 500_000_000;
+
+  private record PendingBatch(long index, Callback callback) {}
+
+  private final EventLoop loop;
+  private final Replica replica;
+  private final ActorGraph graph;
+  private final OwnerLog log;
+  private final FeedMonitor feeds;
+  private final RemoteInputs inputs;
+  private final ProofGroups groups;
+  private final OwnedRowTable table;
+  private final Timer checkTimer;
+  private final Timer progressTimer;
+  private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private final WireWriter tickRecords = new WireWriter();
+
+  /** The index of the latest tick; 0 before the first is proposed. */
+  private long tickIndex;
+
+  private boolean ready;
+
+  /** {@code elapsedMs} is the time since the logged owner time. */
+  public PartitionOwner(
+      EventLoop loop, Replica replica, ActorGraph graph, RowTables rowTables, long elapsedMs) {
+    this.loop = loop;
+    this.replica = replica;
+    this.graph = graph;
+    long staleAfterMs = graph.getSettings().staleAfterMs();
+    // What the previous owner had not logged as stale was proven at most staleAfterMs before.
+    long inheritedMs = Math.max(0, graph.getWallClockMs() - staleAfterMs);
+    log = new OwnerLog(loop, replica, graph.getTimeMs() + elapsedMs, staleAfterMs);
+    feeds =
+        new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
+    inputs =
+        new RemoteInputs(loop, log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
+    groups = new ProofGroups(graph, feeds, inputs);
+    table = new OwnedRowTable(graph, groups);
+    graph.setObserver(table);
+    progressTimer = loop.createTimer(this::onProgress);
+    checkTimer = loop.createTimer(this::checkExpiry);
+    checkTimer.scheduleBy(loop.getNowNs());
+  }
+
+  /** Returns whether the first tick is applied, so that rows and ingest may be served. */
+  public boolean isReady() {
+    return ready;
+  }
+
+  public RowTable getTable() {
+    return table;
+  }
+
+  @Override
+  public void submit(
+      String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback) {
+    // A batch that cannot be decoded would stop every replica.
+    EventBatchCodec.validate(bytes, offset, length);
+    if (replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
+        || pendingBatches.size()
+            >= (backfill ? MAX_PENDING_BACKFILL_BATCH_COUNT : MAX_PENDING_BATCH_COUNT)) {
+      callback.onRefused(EventResult.OVERLOADED);
+      return;
+    }
+    log.startEntry(EntryType.EVENTS).writeString(feed);
+    long index = log.proposeEntry(bytes, offset, length);
+    if (index < 0) {
+      callback.onRefused(EventResult.OWNER_UNREACHABLE);
+    } else {
+      pendingBatches.add(new PendingBatch(index, callback));
+    }
+  }
+
+  @Override
+  public long createFeedToken() {
+    return feeds.createToken();
+  }
+
+  @Override
+  public void confirmFeed(String feed, long token) {
+    if (feeds.confirmFeed(feed, token)) {
+      checkTimer.scheduleBy(loop.getNowNs());
+    }
+    progressTimer.scheduleBy(loop.getNowNs());
+  }
+
+  @Override
+  public boolean hasFeed(String feed) {
+    return graph.getFeeds().findFeed(feed) != null;
+  }
+
+  /** Call this right after an entry with an owner time was applied to the graph. */
+  public void onApplied(long index) {
+    log.onApplied(index);
+    ready |= index == tickIndex;
+    PendingBatch batch = pendingBatches.peek();
+    if (batch != null && batch.index() == index) {
+      pendingBatches.poll();
+      EventApplier applier = graph.getEventApplier();
+      batch.callback().onApplied(applier.getResults(), applier.getEventCount());
+    }
+  }
+
+  /** Publishes what is applied, and renews the proofs. */
+  public void onProgress() {
+    progressTimer.cancel();
+    graph.publishViews();
+    groups.regroupViews(table::onViewPublished);
+    inputs.onProgress();
+    groups.renewProofs(createOwnerProof());
+    table.notifyUpdate();
+  }
+
+  private Proof createOwnerProof() {
+    long timeNs = replica.getProofNs();
+    if (timeNs == Replica.NO_TIME) {
+      return new Proof(Proof.NO_TIME, graph.getWallClockMs(), StaleReason.OWNER_UNREACHABLE);
+    }
+    if (graph.hasActiveSources()) {
+      timeNs = Math.min(timeNs, log.convertToMonotonicNs(graph.getTimeMs()) + MAX_PROOF_LEAD_NS);
+    }
+    return new Proof(timeNs, 0, StaleReason.OWNER_UNREACHABLE);
+  }
+
+  private void checkExpiry() {
+    long nowNs = loop.getNowNs();
+    checkTimer.scheduleBy((nowNs / CHECK_PERIOD_NS + 1) * CHECK_PERIOD_NS);
+    inputs.requestSweep();
+    if (!log.isApplied(tickIndex)) {
+      return;
+    }
+    feeds.writeStatusChanges(tickRecords.reset());
+    long intervalNs = graph.hasActiveSources() ? ACTIVE_TICK_INTERVAL_NS : IDLE_TICK_INTERVAL_NS;
+    if (!ready || tickRecords.getLength() > 0 || nowNs - log.getLastProposalNs() >= intervalNs) {
+      tickIndex = Math.max(tickIndex, log.proposeEntry(EntryType.TICK, tickRecords));
+    }
+  }
+
+  /** Ends the term: closes the links, and refuses the batches whose outcome is unknown. */
+  public void close() {
+    graph.setObserver(GraphObserver.NONE);
+    checkTimer.cancel();
+    progressTimer.cancel();
+    inputs.close();
+    while (!pendingBatches.isEmpty()) {
+      pendingBatches.remove().callback().onRefused(EventResult.OWNER_UNREACHABLE);
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package io.tieline.core.partition.owner;
+
+import io.tieline.core.partition.owner.InputTable.Group;
+import io.tieline.core.partition.owner.InputTable.Status;
+import io.tieline.core.partition.state.EntryType;
+import io.tieline.core.partition.state.InputCodec;
+import io.tieline.core.partition.state.ViewNode;
+import io.tieline.core.partition.state.ViewTable;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.RowTables;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the rows of remote inputs from their tables into the log.
+ *
+ * <p>A sweep captures the tables' proofs, and proposes every changed row and every change between
+ * fresh and stale. The captured proofs count once those entries are applied. One sweep is in flight
+ * at a time, so changes coalesce while a commit is slow, and the rows can be coded against the
+ * applied state.
+ */
+final class RemoteInputs {
+  /** Bounds the rate of entries while rows arrive from many partitions at different times. */
+  private static final long MIN_SWEEP_INTERVAL_NS = 4_000_000;
+
+  private static final int MAX_ENTRY_BYTES = 256 << 10;
+
+  private final OwnerLog log;
+  private final ViewTable views;
+  private final Runnable progressListener;
+  private final long inheritedProofWallClockMs;
+  private final Timer sweepTimer;
+  private final Map<Integer, InputTable> tables = new TreeMap<>();
+  private final List<InputProof> proofs = new ArrayList<>();
+  private final BitSet remoteViews = new BitSet();
+  private final BitSet changedViews = new BitSet();
+  private final WireWriter records = new WireWriter();
+  private final long[] row = new long[RowLayout.MAX_LENGTH];
+
+  // By view index.
+  private final int[] slots;
+  private final Group[] groups;
+  private final InputProof[] proofsByView;
+
+  private boolean sweepInFlight;
+  private boolean sweepRequested;
+  private long sweepIndex;
+  private long nextSweepNs;
+
+  /**
+   * Opens the links.
+   *
+   * @param inheritedProofWallClockMs the estimate for inputs that are not logged as stale
+   * @param progressListener called when a sweep needs no entry, and so is complete at once
+   */
+  RemoteInputs(
+      EventLoop loop,
+      OwnerLog log,
+      ViewTable views,
+      RowTables rowTables,
+      long inheritedProofWallClockMs,
+      Runnable progressListener) {
+    this.log = log;
+    this.views = views;
+    this.inheritedProofWallClockMs = inheritedProofWallClockMs;
+    this.progressListener = progressListener;
+    sweepTimer = loop.createTimer(this::sweep);
+    slots = new int[views.getCount()];
+    groups = new Group[views.getCount()];
+    proofsByView = new InputProof[views.getCount()];
+    for (int view = 0; view < views.getCount(); view++) {
+      createInputProof(view);
+    }
+    for (int view = 0; view < views.getCount(); view++) {
+      if (views.getNode(view).isRemote()) {
+        openLink(view, rowTables);
+      }
+    }
+    requestSweep();
+  }
+
+  private void createInputProof(int view) {
+    IntArrayList inputs = views.getNode(view).inputs();
+    long estimateMs = Long.MAX_VALUE;
+    for (int index = 0; index < inputs.size(); index++) {
+      if (views.getNode(inputs.getInt(index)).isRemote()) {
+        estimateMs = Math.min(estimateMs, getLoggedProofWallClockMs(inputs.getInt(index)));
+      }
+    }
+    if (estimateMs != Long.MAX_VALUE) {
+      proofsByView[view] = new InputProof(proofs.size(), estimateMs);
+      proofs.add(proofsByView[view]);
+    }
+  }
+
+  private void openLink(int view, RowTables rowTables) {
+    ViewNode node = views.getNode(view);
+    InputTable table =
+        tables.computeIfAbsent(
+            node.remotePartitionId(),
+            id -> new InputTable(rowTables.getTable(id), log, changedViews, this::requestSweep));
+    slots[view] = table.rows.acquire(node.address());
+    table.addInput(slots[view], view);
+    joinGroup(view, table.findGroup(slots[view]));
+    remoteViews.set(view);
+    changedViews.set(view);
+  }
+
+  /** Returns the proof of the view's direct remote inputs; null if it has none. */
+  @Nullable InputProof findInputProof(int view) {
+    return proofsByView[view];
+  }
+
+  Proof getProof(int inputProofNumber) {
+    return proofs.get(inputProofNumber).getProof();
+  }
+
+  /** Returns the proof of one remote input at the last sweep. */
+  Proof getInputProof(int view) {
+    Proof proof = groups[view].proof;
+    return proof.hasTime()
+        ? proof
+        : new Proof(Proof.NO_TIME, getLoggedProofWallClockMs(view), proof.reason());
+  }
+
+  void requestSweep() {
+    sweepRequested = !tables.isEmpty();
+    if (sweepRequested && !sweepInFlight) {
+      sweepTimer.scheduleBy(nextSweepNs);
+    }
+  }
+
+  /** Completes the sweep in flight if it is applied. Call it after the views are published. */
+  void onProgress() {
+    if (sweepInFlight && log.isApplied(sweepIndex)) {
+      sweepInFlight = false;
+      proofs.forEach(InputProof::commit);
+      if (sweepRequested) {
+        requestSweep();
+      }
+    }
+  }
+
+  private void sweep() {
+    sweepRequested = false;
+    sweepInFlight = true;
+    nextSweepNs = log.getNowNs() + MIN_SWEEP_INTERVAL_NS;
+    for (int view = changedViews.nextSetBit(0);
+        view >= 0;
+        view = changedViews.nextSetBit(view + 1)) {
+      updateGroup(view);
+    }
+    for (InputTable table : tables.values()) {
+      if (table.captureProofs()) {
+        changedViews.or(remoteViews);
+      }
+    }
+    if (proposeChanges()) {
+      changedViews.clear();
+      proofs.forEach(proof -> proof.capture(log.getNowNs()));
+    } else {
+      sweepRequested = true;
+    }
+    if (log.isApplied(sweepIndex)) {
+      progressListener.run();
+    }
+  }
+
+  private void updateGroup(int view) {
+    Group oldGroup = groups[view];
+    Group group = oldGroup.table.findGroup(slots[view]);
+    if (group != oldGroup) {
+      countMember(view, oldGroup, -1);
+      joinGroup(view, group);
+    }
+  }
+
+  private void joinGroup(int view, Group group) {
+    if (group.memberCount == 0) {
+      group.lastProvenNs = log.getNowNs();
+    }
+    groups[view] = group;
+    countMember(view, group, 1);
+  }
+
+  private void countMember(int view, Group group, int delta) {
+    group.memberCount += delta;
+    IntArrayList parents = views.getNode(view).parents();
+    for (int index = 0; index < parents.size(); index++) {
+      proofsByView[parents.getInt(index)].addInputs(group, delta);
+    }
+  }
+
+  /** Returns false if the replica refused an entry, as it does during a leadership transfer. */
+  private boolean proposeChanges() {
+    records.reset();
+    for (int view = changedViews.nextSetBit(0);
+        view >= 0;
+        view = changedViews.nextSetBit(view + 1)) {
+      writeRecords(view);
+      if (records.getLength() >= MAX_ENTRY_BYTES && !proposeRecords()) {
+        return false;
+      }
+    }
+    return records.getLength() == 0 || proposeRecords();
+  }
+
+  private boolean proposeRecords() {
+    long index = log.proposeEntry(EntryType.INPUTS, records);
+    records.reset();
+    sweepIndex = Math.max(sweepIndex, index);
+    return index >= 0;
+  }
+
+  private void writeRecords(int view) {
+    Group group = groups[view];
+    RowTable table = group.table.rows;
+    // After a failover the table may be behind the log. Its proof then holds for the logged row
+    // too.
+    if (group.number >= 0 && table.getVersion(slots[view]) > views.getRemoteVersion(view)) {
+      table.readRow(slots[view], row);
+      InputCodec.writeRow(records, views, view, table.getVersion(slots[view]), row);
+    }
+    if (group.status == Status.FRESH && views.isStale(view)) {
+      InputCodec.writeFresh(records, view);
+    } else if (group.status == Status.STALE && !views.isStale(view)) {
+      long proofWallClockMs =
+          group.proof.hasTime()
+              ? log.convertToWallClockMs(group.proof.timeNs())
+              : inheritedProofWallClockMs;
+      InputCodec.writeStale(records, view, proofWallClockMs);
+    }
+  }
+
+  private long getLoggedProofWallClockMs(int view) {
+    return views.isStale(view) ? views.getProofWallClockMs(view) : inheritedProofWallClockMs;
+  }
+
+  void close() {
+    sweepTimer.cancel();
+    tables.values().forEach(InputTable::close);
+  }
+}

@@ -1,0 +1,221 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Application;
+import io.tieline.core.partition.state.FeedTable.Feed;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.BitSet;
+
+/**
+ * The actors of an activated partition, and the owner time.
+ *
+ * <p>An actor's version is the log index of its last change plus the partition's version offset.
+ * Raising the offset lets an actor that arrives from another partition continue above its old
+ * version, and keeps every other version increasing.
+ */
+public final class ActorGraph {
+  /** Silence is evaluated whenever the owner time enters a new interval of this length. */
+  private static final long SILENCE_RESOLUTION_MS = 100;
+
+  final ActorTypes types;
+  final ViewEvaluator evaluator;
+  final SourceStatuses statuses;
+  GraphObserver observer = GraphObserver.NONE;
+
+  private final ClusterSettings settings;
+  private final SourceTable sources;
+  private final ViewTable views;
+  private final FeedTable feeds = new FeedTable();
+  private final EventApplier eventApplier;
+  private long topologyVersion;
+  private long versionOffset;
+  private long timeMs;
+  private long wallClockMs;
+
+  private ActorGraph(Application application, ClusterSettings settings, EventColumns scratch) {
+    this.settings = settings;
+    types = new ActorTypes(application, settings);
+    sources = new SourceTable(types);
+    views = new ViewTable(types);
+    evaluator = new ViewEvaluator(types, sources, views);
+    statuses = new SourceStatuses(this);
+    eventApplier = new EventApplier(this, scratch);
+  }
+
+  /** Builds the graph that {@link DefinitionCodec} describes, at the log index {@code index}. */
+  static ActorGraph create(
+      Application application,
+      EventColumns scratch,
+      WireReader definition,
+      long topologyVersion,
+      long index) {
+    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(definition), scratch);
+    graph.topologyVersion = topologyVersion;
+    DefinitionCodec.readActors(definition, graph, index);
+    for (int view = 0; view < graph.views.getCount(); view++) {
+      if (!graph.views.getNode(view).isRemote()) {
+        int rowOffset = graph.views.getOffset(view) + ViewTable.ROW;
+        graph.views.working[rowOffset + RowLayout.TOPOLOGY_VERSION] = topologyVersion;
+      }
+      graph.evaluator.initializeView(view, index);
+    }
+    graph.evaluator.onTopologyChanged();
+    graph.publishViews();
+    return graph;
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public SourceTable getSources() {
+    return sources;
+  }
+
+  public ViewTable getViews() {
+    return views;
+  }
+
+  public FeedTable getFeeds() {
+    return feeds;
+  }
+
+  public EventApplier getEventApplier() {
+    return eventApplier;
+  }
+
+  public long getTopologyVersion() {
+    return topologyVersion;
+  }
+
+  /** Returns the latest logged owner time. */
+  public long getTimeMs() {
+    return timeMs;
+  }
+
+  /** Returns the wall-clock time of the latest entry that has one; 0 before the first. */
+  public long getWallClockMs() {
+    return wallClockMs;
+  }
+
+  /** Returns whether some source is not silent, so that time alone can change a view. */
+  public boolean hasActiveSources() {
+    return statuses.getActiveCount() > 0;
+  }
+
+  public void setObserver(GraphObserver observer) {
+    this.observer = observer;
+  }
+
+  public boolean isSourceType(int typeIndex) {
+    return types.isSource(typeIndex);
+  }
+
+  /** Returns the handle of a source, or the index of a view that this partition owns; or -1. */
+  public int findHandle(int typeIndex, String id) {
+    if (typeIndex < 0 || typeIndex >= types.getCount()) {
+      return -1;
+    }
+    return types.isSource(typeIndex)
+        ? sources.ids.findHandle(typeIndex, id)
+        : views.findOwnedView(new ActorAddress(types.getSchema(typeIndex).name(), id));
+  }
+
+  /** Copies a source's row in {@link RowLayout} and returns its length. */
+  public int readSourceRow(int handle, long[] destination) {
+    return sources.readRow(handle, topologyVersion, destination);
+  }
+
+  /** Brings the published row of every view up to the last applied entry. */
+  public void publishViews() {
+    evaluator.publishViews(observer);
+  }
+
+  /** Gives every actor the version of the log index {@code index}. */
+  public void resetVersions(long index) {
+    long version = index + versionOffset;
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
+      observer.onSourceChanged(handle);
+    }
+    for (int view = 0; view < views.getCount(); view++) {
+      evaluator.markDirty(view, version);
+    }
+    publishViews();
+  }
+
+  /** Applies an entry of the owner, from the time in its header on. */
+  void applyEntry(EntryType type, long index, WireReader input) {
+    long version = index + versionOffset;
+    long previousTimeMs = timeMs;
+    timeMs = Math.max(timeMs, input.readVarLong());
+    wallClockMs = input.readVarLong();
+    switch (type) {
+      case EVENTS -> eventApplier.applyBatch(input, version);
+      case INPUTS -> InputCodec.applyRecords(input, views, evaluator, version);
+      default -> applyFeedStatuses(input, version);
+    }
+    if (timeMs / SILENCE_RESOLUTION_MS != previousTimeMs / SILENCE_RESOLUTION_MS) {
+      statuses.markSilentSources(timeMs, version);
+    }
+    if (evaluator.publishesEachEntry()) {
+      publishViews();
+    }
+  }
+
+  /** Writes one record of a {@link EntryType#TICK} entry. */
+  public static void writeFeedStatus(
+      WireWriter output, String name, boolean lost, long proofWallClockMs) {
+    output.writeString(name).writeBoolean(lost).writeVarLong(proofWallClockMs);
+  }
+
+  private void applyFeedStatuses(WireReader input, long version) {
+    BitSet toggledIds = new BitSet(0);
+    while (input.hasRemaining()) {
+      Feed feed = feeds.findFeed(input.readString());
+      boolean lost = input.readBoolean();
+      long proofWallClockMs = input.readVarLong();
+      if (feed != null && feed.isLost() != lost) {
+        feed.setStatus(lost, proofWallClockMs);
+        toggledIds.flip(feed.getId());
+      }
+    }
+    if (!toggledIds.isEmpty()) {
+      statuses.toggleFeeds(toggledIds, version);
+    }
+  }
+
+  void writeSnapshot(WireWriter output) {
+    publishViews();
+    MapCodec.writeSettings(output, settings);
+    output.writeVarLong(topologyVersion).writeVarLong(versionOffset);
+    output.writeVarLong(timeMs).writeVarLong(wallClockMs);
+    feeds.writeSnapshot(output);
+    views.writeSnapshot(output);
+    sources.writeSnapshot(output);
+  }
+
+  static ActorGraph restoreSnapshot(
+      Application application, EventColumns scratch, WireReader input) {
+    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(input), scratch);
+    graph.topologyVersion = input.readVarLong();
+    graph.versionOffset = input.readVarLong();
+    graph.timeMs = input.readVarLong();
+    graph.wallClockMs = input.readVarLong();
+    graph.feeds.restoreSnapshot(input);
+    graph.views.restoreSnapshot(input);
+    graph.sources.restoreSnapshot(input);
+    for (int handle = 0; handle < graph.sources.getCount(); handle++) {
+      int view = SourceTable.extractView(graph.sources.getMetadata(handle));
+      graph.views.getNode(view).sources().addInt(handle);
+    }
+    graph.statuses.countActiveSources();
+    graph.evaluator.onTopologyChanged();
+    return graph;
+  }
+}

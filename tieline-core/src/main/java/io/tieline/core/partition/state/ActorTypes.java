@@ -1,0 +1,98 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.ActorType;
+import io.tieline.api.Application;
+import io.tieline.api.SourceType;
+import io.tieline.api.ViewType;
+import io.tieline.protocol.cluster.ClusterSettings;
+import java.util.List;
+
+/** The application's types by type index, checked against the schemas of the cluster. */
+final class ActorTypes {
+  private static final int MAX_TYPE_COUNT = 256;
+
+  private final List<ActorType> types;
+  private final ViewLayout[] layouts;
+
+  /**
+   * Creates the types.
+   *
+   * @throws IllegalStateException if this node's application is not the cluster's, because applying
+   *     the log with it would make this replica diverge
+   */
+  ActorTypes(Application application, ClusterSettings settings) {
+    if (!application.getName().equals(settings.application())) {
+      throw new IllegalStateException(
+          "the cluster runs application '"
+              + settings.application()
+              + "', but this node runs '"
+              + application.getName()
+              + "'");
+    }
+    types = List.copyOf(application.createTypes(settings.applicationSettings()));
+    List<ActorSchema> schemas = types.stream().map(ActorType::getSchema).toList();
+    int expectedCount = settings.schemas().size();
+    if (schemas.size() < expectedCount
+        || !schemas.subList(0, expectedCount).equals(settings.schemas())) {
+      throw new IllegalStateException(
+          "the cluster has the types " + settings.schemas() + ", but this node has " + schemas);
+    }
+    if (expectedCount > MAX_TYPE_COUNT) {
+      throw new IllegalArgumentException(
+          "application has " + expectedCount + " types; the limit is " + MAX_TYPE_COUNT);
+    }
+    layouts = new ViewLayout[expectedCount];
+    for (int typeIndex = 0; typeIndex < expectedCount; typeIndex++) {
+      ActorType type = types.get(typeIndex);
+      if (type instanceof SourceType != type.getSchema().isSource()) {
+        throw new IllegalArgumentException(
+            "type "
+                + type.getSchema().name()
+                + " must have an event schema if and only if it is a SourceType");
+      }
+      if (type instanceof ViewType viewType) {
+        layouts[typeIndex] = ViewLayout.create(viewType);
+      }
+    }
+  }
+
+  int getCount() {
+    return layouts.length;
+  }
+
+  boolean isSource(int typeIndex) {
+    return layouts[typeIndex] == null;
+  }
+
+  ActorSchema getSchema(int typeIndex) {
+    return types.get(typeIndex).getSchema();
+  }
+
+  SourceType getSourceType(int typeIndex) {
+    return (SourceType) types.get(typeIndex);
+  }
+
+  ViewLayout getLayout(int typeIndex) {
+    return layouts[typeIndex];
+  }
+
+  /** Returns the highest field count among the source types, or among the view types. */
+  int getMaxFieldCount(boolean sources) {
+    int maximum = 0;
+    for (int typeIndex = 0; typeIndex < getCount(); typeIndex++) {
+      if (isSource(typeIndex) == sources) {
+        maximum = Math.max(maximum, getSchema(typeIndex).fields().size());
+      }
+    }
+    return maximum;
+  }
+
+  int getMaxExtremeCount() {
+    int maximum = 0;
+    for (ViewLayout layout : layouts) {
+      maximum = Math.max(maximum, layout == null ? 0 : Long.bitCount(layout.extremeMask()));
+    }
+    return maximum;
+  }
+}

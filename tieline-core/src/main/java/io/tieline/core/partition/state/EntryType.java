@@ -1,0 +1,27 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.protocol.wire.WireWriter;
+
+/**
+ * The kinds of log entries. An entry starts with its kind's ordinal, so a changed format gets a new
+ * constant. See docs/formats/partition.md.
+ */
+public enum EntryType {
+  /** A part of a definition, which waits for its activation. */
+  TOPOLOGY_CHUNK,
+  /** Applies all parts of a definition at once. */
+  TOPOLOGY_ACTIVATION,
+  /** The time, and the feeds that were lost or restored. */
+  TICK,
+  /** The time, a feed name and a batch of events. */
+  EVENTS,
+  /** The time, and changes of remote inputs. */
+  INPUTS;
+
+  static final EntryType[] VALUES = values();
+
+  /** Starts an entry of the owner, which carries the owner time and the wall-clock time. */
+  public WireWriter writeHeader(WireWriter output, long timeMs, long wallClockMs) {
+    return output.writeByte(ordinal()).writeVarLong(timeMs).writeVarLong(wallClockMs);
+  }
+}

@@ -1,0 +1,16 @@
+package io.tieline.core.partition.state;
+
+/** Follows the changes of an {@link ActorGraph} at its owner. It must not call the graph. */
+public interface GraphObserver {
+  /** The observer of a follower. */
+  GraphObserver NONE = new GraphObserver() {};
+
+  /** The source has a new version. */
+  default void onSourceChanged(int handle) {}
+
+  /** The published row of the view or remote input has a new version. */
+  default void onViewPublished(int view) {}
+
+  /** {@link SourceTable#getProofFeedId} changed for one of the view's sources. */
+  default void onFeedsChanged(int view) {}
+}

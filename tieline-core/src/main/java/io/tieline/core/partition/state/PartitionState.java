@@ -1,0 +1,127 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.api.Application;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole replicated state of a partition: the staged chunks of a definition, and the graph once
+ * a definition is activated.
+ *
+ * <p>Chunks change no actor. An activation applies all of them in one entry, or is refused and
+ * changes nothing, so a half-defined partition is never visible. Both commands name their
+ * definition by its checksum, and are idempotent.
+ */
+public final class PartitionState {
+  /** The limit on the number of chunks in a definition. */
+  public static final int MAX_CHUNK_COUNT = 256;
+
+  private static final int SNAPSHOT_VERSION = 1;
+
+  private final Application application;
+  private final EventColumns scratch;
+  private final TreeMap<Integer, byte[]> chunks = new TreeMap<>();
+
+  /** The checksum of the staged chunks, or of the active definition. */
+  private int checksum;
+
+  private @Nullable ActorGraph graph;
+
+  /** {@code scratch} may be shared by all partitions of an event loop. */
+  public PartitionState(Application application, EventColumns scratch) {
+    this.application = application;
+    this.scratch = scratch;
+  }
+
+  /** Returns the graph, or null before the activation. A restored snapshot replaces it. */
+  public @Nullable ActorGraph getGraph() {
+    return graph;
+  }
+
+  /** Returns whether {@code command} is one that an administrator may submit. */
+  public static boolean isTopologyCommand(byte[] command) {
+    return command.length > 0
+        && (command[0] == EntryType.TOPOLOGY_CHUNK.ordinal()
+            || command[0] == EntryType.TOPOLOGY_ACTIVATION.ordinal());
+  }
+
+  /** Applies an entry. Returns why a topology command was refused; otherwise an empty string. */
+  public String applyEntry(long index, byte[] command) {
+    WireReader input = new WireReader(command);
+    EntryType type = input.readEnum(EntryType.VALUES);
+    if (isTopologyCommand(command)) {
+      try {
+        applyTopologyCommand(type, index, input);
+      } catch (MalformedDataException | IllegalArgumentException exception) {
+        return "topology command refused: " + exception.getMessage();
+      }
+    } else if (graph != null) {
+      graph.applyEntry(type, index, input);
+    }
+    return "";
+  }
+
+  private void applyTopologyCommand(EntryType type, long index, WireReader input) {
+    long topologyVersion = input.readVarLong();
+    int definitionChecksum = input.readInt();
+    if (graph != null) {
+      if (topologyVersion != graph.getTopologyVersion() || definitionChecksum != checksum) {
+        throw new IllegalArgumentException(
+            "the partition already has another definition, at topology version "
+                + graph.getTopologyVersion());
+      }
+    } else if (type == EntryType.TOPOLOGY_CHUNK) {
+      int chunkIndex = input.readIndex(MAX_CHUNK_COUNT);
+      if (definitionChecksum != checksum) {
+        chunks.clear();
+        checksum = definitionChecksum;
+      }
+      chunks.put(chunkIndex, input.readRaw(input.getRemaining()));
+    } else {
+      WireReader definition = joinChunks(definitionChecksum, input.readVarInt());
+      graph = ActorGraph.create(application, scratch, definition, topologyVersion, index);
+      chunks.clear();
+    }
+  }
+
+  private WireReader joinChunks(int definitionChecksum, int chunkCount) {
+    WireWriter definition = new WireWriter();
+    for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
+      byte[] chunk = chunks.get(chunkIndex);
+      if (chunk == null || definitionChecksum != checksum) {
+        throw new IllegalArgumentException(
+            "chunk " + chunkIndex + " of " + chunkCount + " is missing");
+      }
+      definition.writeRaw(chunk, 0, chunk.length);
+    }
+    return new WireReader(definition.getArray(), 0, definition.getLength());
+  }
+
+  /** Writes the state. Replicas that applied the same entries write the same bytes. */
+  public void writeSnapshot(WireWriter output) {
+    output.writeByte(SNAPSHOT_VERSION).writeInt(checksum).writeVarLong(chunks.size());
+    chunks.forEach((chunkIndex, chunk) -> output.writeVarLong(chunkIndex).writeBytes(chunk));
+    output.writeBoolean(graph != null);
+    if (graph != null) {
+      graph.writeSnapshot(output);
+    }
+  }
+
+  public void restoreSnapshot(WireReader input) {
+    int version = input.readByte();
+    if (version != SNAPSHOT_VERSION) {
+      throw new MalformedDataException(
+          "partition snapshot has format version " + version + "; expected " + SNAPSHOT_VERSION);
+    }
+    checksum = input.readInt();
+    chunks.clear();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      chunks.put(input.readIndex(MAX_CHUNK_COUNT), input.readBytes());
+    }
+    graph = input.readBoolean() ? ActorGraph.restoreSnapshot(application, scratch, input) : null;
+  }
+}

@@ -1,0 +1,126 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Maps (type, id) to a source handle and back, without an object per source.
+ *
+ * <p>Keys lie back to back in one array, in handle order: the id's length, the type index, and the
+ * id in UTF-8. An open-addressing table holds the handles; a snapshot omits it.
+ */
+final class SourceIds {
+  private static final int HEADER_BYTES = 2;
+  private static final int MAX_ID_BYTES = 255;
+
+  private byte[] keys = new byte[0];
+  private int keysLength;
+  private int[] keyOffsets = new int[0];
+  private int count;
+
+  /** Handles plus one; 0 marks an empty bucket. At most three quarters full. */
+  private int[] buckets = new int[16];
+
+  /** Adds an id and returns its handle, which is the number of ids that were added before. */
+  int addId(int typeIndex, byte[] bytes, int offset, int length) {
+    if (length > MAX_ID_BYTES) {
+      throw new IllegalArgumentException(
+          "source id has " + length + " bytes; the limit is " + MAX_ID_BYTES);
+    }
+    int bucket = findBucket(typeIndex, bytes, offset, length);
+    if (buckets[bucket] != 0) {
+      throw new IllegalArgumentException(
+          "source '" + getId(buckets[bucket] - 1) + "' is defined twice");
+    }
+    if (keysLength + HEADER_BYTES + length > keys.length) {
+      keys = Arrays.copyOf(keys, 2 * keysLength + HEADER_BYTES + length);
+    }
+    if (count == keyOffsets.length) {
+      keyOffsets = Arrays.copyOf(keyOffsets, 2 * count + 1);
+    }
+    keyOffsets[count] = keysLength;
+    keys[keysLength] = (byte) length;
+    keys[keysLength + 1] = (byte) typeIndex;
+    System.arraycopy(bytes, offset, keys, keysLength + HEADER_BYTES, length);
+    keysLength += HEADER_BYTES + length;
+    buckets[bucket] = ++count;
+    if (4L * count > 3L * buckets.length) {
+      growBuckets();
+    }
+    return count - 1;
+  }
+
+  /** Returns the handle, or -1. */
+  int findHandle(int typeIndex, String id) {
+    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    return buckets[findBucket(typeIndex, bytes, 0, bytes.length)] - 1;
+  }
+
+  String getId(int handle) {
+    return new String(keys, getIdOffset(handle), getIdLength(handle), StandardCharsets.UTF_8);
+  }
+
+  int getTypeIndex(int handle) {
+    return keys[keyOffsets[handle] + 1] & 0xFF;
+  }
+
+  void trimToSize() {
+    keys = Arrays.copyOf(keys, keysLength);
+    keyOffsets = Arrays.copyOf(keyOffsets, count);
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output.writeVarLong(keysLength).writeRaw(keys, 0, keysLength);
+  }
+
+  /** Fills an empty instance. */
+  void restoreSnapshot(WireReader input) {
+    int length = input.readVarInt();
+    WireReader keyInput = new WireReader(input.getArray(), input.skipBytes(length), length);
+    while (keyInput.hasRemaining()) {
+      int idLength = keyInput.readByte();
+      addId(keyInput.readByte(), keyInput.getArray(), keyInput.skipBytes(idLength), idLength);
+    }
+    trimToSize();
+  }
+
+  private int getIdOffset(int handle) {
+    return keyOffsets[handle] + HEADER_BYTES;
+  }
+
+  private int getIdLength(int handle) {
+    return keys[keyOffsets[handle]] & 0xFF;
+  }
+
+  /** Returns the bucket that holds the key, or the empty one that would. */
+  private int findBucket(int typeIndex, byte[] bytes, int offset, int length) {
+    long hash = typeIndex;
+    for (int index = offset; index < offset + length; index++) {
+      hash = (hash + bytes[index]) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> 32;
+    }
+    int mask = buckets.length - 1;
+    for (int bucket = (int) hash & mask; ; bucket = (bucket + 1) & mask) {
+      int handle = buckets[bucket] - 1;
+      if (handle < 0) {
+        return bucket;
+      }
+      int start = getIdOffset(handle);
+      if (getTypeIndex(handle) == typeIndex
+          && Arrays.equals(
+              keys, start, start + getIdLength(handle), bytes, offset, offset + length)) {
+        return bucket;
+      }
+    }
+  }
+
+  private void growBuckets() {
+    buckets = new int[2 * buckets.length];
+    for (int handle = 0; handle < count; handle++) {
+      int bucket = findBucket(getTypeIndex(handle), keys, getIdOffset(handle), getIdLength(handle));
+      buckets[bucket] = handle + 1;
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.core.sequence.SequenceTracker;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * The sources of a partition, by handle. Everything that the next event in order touches is in one
+ * row of one array: 96 bytes for a type with six fields.
+ */
+public final class SourceTable {
+  /** The view in bits 0-31, the type index in bits 32-39, and the status above. */
+  static final int METADATA = 0;
+
+  /** The owner time of the last newest event. */
+  static final int ACTIVITY_MS = 1;
+
+  static final int VERSION = 2;
+  static final int SEQUENCE_STATE = 3;
+  static final int FIRST_FIELD = SEQUENCE_STATE + SequenceTracker.ROW_LENGTH;
+
+  static final long SILENT = 1L << 40;
+  static final long FEED_LOST = 1L << 41;
+  static final int FEED_SHIFT = 48;
+
+  /** The flags and the id of the feed that wrote the last newest event. */
+  static final long STATUS_MASK = -SILENT;
+
+  private static final int TYPE_SHIFT = 32;
+
+  final SequenceTracker sequences = new SequenceTracker();
+  final SourceIds ids = new SourceIds();
+  final int stride;
+  long[] rows = new long[0];
+
+  private final ActorTypes types;
+  private int count;
+
+  SourceTable(ActorTypes types) {
+    this.types = types;
+    stride = FIRST_FIELD + types.getMaxFieldCount(true);
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  public String getId(int handle) {
+    return ids.getId(handle);
+  }
+
+  public int getTypeIndex(int handle) {
+    return extractTypeIndex(getMetadata(handle));
+  }
+
+  public long getVersion(int handle) {
+    return rows[handle * stride + VERSION];
+  }
+
+  public boolean isSilent(int handle) {
+    return (getMetadata(handle) & SILENT) != 0;
+  }
+
+  /** Returns the feed that wrote the last newest event, or {@link FeedTable#NO_FEED}. */
+  public int getFeedId(int handle) {
+    return extractFeedId(getMetadata(handle));
+  }
+
+  /** Returns the feed that the source's proof depends on: none once the source is silent. */
+  public int getProofFeedId(int handle) {
+    return extractProofFeedId(getMetadata(handle));
+  }
+
+  /** Copies the row in {@link RowLayout} and returns its length. A silent source is degraded. */
+  int readRow(int handle, long topologyVersion, long[] destination) {
+    int fieldCount = types.getSchema(getTypeIndex(handle)).fields().size();
+    destination[RowLayout.FLAGS] = isSilent(handle) ? RowLayout.FLAG_DEGRADED : 0;
+    destination[RowLayout.TOPOLOGY_VERSION] = topologyVersion;
+    System.arraycopy(
+        rows, handle * stride + FIRST_FIELD, destination, RowLayout.FIRST_FIELD, fieldCount);
+    return RowLayout.FIRST_FIELD + fieldCount;
+  }
+
+  long getMetadata(int handle) {
+    return rows[handle * stride + METADATA];
+  }
+
+  static int extractView(long metadata) {
+    return (int) metadata;
+  }
+
+  static int extractTypeIndex(long metadata) {
+    return (int) (metadata >>> TYPE_SHIFT) & 0xFF;
+  }
+
+  static int extractFeedId(long metadata) {
+    return (int) (metadata >>> FEED_SHIFT);
+  }
+
+  static int extractProofFeedId(long metadata) {
+    return (metadata & SILENT) != 0 ? FeedTable.NO_FEED : extractFeedId(metadata);
+  }
+
+  /** Adds a silent source whose id is the next string of {@code input}. Its fields are 0. */
+  int addSource(int typeIndex, int view, WireReader input) {
+    int idLength = input.readVarInt();
+    int handle = ids.addId(typeIndex, input.getArray(), input.skipBytes(idLength), idLength);
+    ensureCapacity(++count);
+    rows[handle * stride + METADATA] = view | (long) typeIndex << TYPE_SHIFT | SILENT;
+    return handle;
+  }
+
+  void ensureCapacity(int sourceCount) {
+    int length = Math.multiplyExact(sourceCount, stride);
+    if (length > rows.length) {
+      rows = Arrays.copyOf(rows, Math.max(length, rows.length + rows.length / 8));
+    }
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output.writeVarLong(count).writeVarLong(stride).writeLongs(rows, 0, count * stride);
+    ids.writeSnapshot(output);
+    sequences.writeSnapshot(output);
+  }
+
+  /** Fills an empty table. */
+  void restoreSnapshot(WireReader input) {
+    count = input.readCount();
+    int storedStride = input.readVarInt();
+    if (storedStride != stride || (long) count * stride * Long.BYTES > input.getRemaining()) {
+      throw new MalformedDataException(
+          "snapshot claims "
+              + count
+              + " source rows of "
+              + storedStride
+              + " values in "
+              + input.getRemaining()
+              + " bytes; expected rows of "
+              + stride);
+    }
+    ensureCapacity(count);
+    input.readLongs(rows, 0, count * stride);
+    ids.restoreSnapshot(input);
+    sequences.restoreSnapshot(input);
+  }
+}

@@ -1,0 +1,52 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.Input;
+import java.util.Objects;
+
+/** A flyweight that shows the working or published row of one view to the application. */
+final class ViewInput implements Input {
+  private final ViewTable views;
+  private long[] rows = new long[0];
+  private int view;
+  private int offset;
+  private int fieldCount;
+
+  ViewInput(ViewTable views) {
+    this.views = views;
+  }
+
+  /** Moves to the row of {@code view} in {@code rows}, which is one of the table's two arrays. */
+  ViewInput moveTo(long[] rows, int view) {
+    this.rows = rows;
+    this.view = view;
+    offset = views.getOffset(view);
+    fieldCount = views.getLayout(view).fieldCount();
+    return this;
+  }
+
+  @Override
+  public long get(int field) {
+    return rows[offset + ViewTable.FIRST_FIELD + Objects.checkIndex(field, fieldCount)];
+  }
+
+  @Override
+  public ActorSchema getSchema() {
+    return views.getLayout(view).type().getSchema();
+  }
+
+  @Override
+  public boolean isSilent() {
+    return false;
+  }
+
+  @Override
+  public boolean isUnreachable() {
+    return false;
+  }
+
+  @Override
+  public boolean isStale() {
+    return rows[offset + ViewTable.STALE_COUNT] != 0;
+  }
+}

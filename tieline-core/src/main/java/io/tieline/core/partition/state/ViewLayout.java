@@ -1,0 +1,49 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.api.Aggregation;
+import io.tieline.api.ViewType;
+import java.util.List;
+
+/**
+ * A view type with its aggregations as masks: bit {@code n} stands for field {@code n}. An extreme
+ * is a minimum or a maximum.
+ */
+record ViewLayout(
+    ViewType type,
+    int fieldCount,
+    long sumMask,
+    long extremeMask,
+    long minimumMask,
+    long derivedMask) {
+
+  static ViewLayout create(ViewType type) {
+    List<Aggregation> aggregations = type.getAggregations();
+    int fieldCount = type.getSchema().fields().size();
+    if (aggregations.size() != fieldCount) {
+      throw new IllegalArgumentException(
+          "type "
+              + type.getSchema().name()
+              + " has "
+              + fieldCount
+              + " fields but "
+              + aggregations.size()
+              + " aggregations");
+    }
+    long minimumMask = createMask(aggregations, Aggregation.MINIMUM);
+    return new ViewLayout(
+        type,
+        fieldCount,
+        createMask(aggregations, Aggregation.SUM),
+        minimumMask | createMask(aggregations, Aggregation.MAXIMUM),
+        minimumMask,
+        createMask(aggregations, Aggregation.DERIVED));
+  }
+
+  private static long createMask(List<Aggregation> aggregations, Aggregation expected) {
+    long mask = 0;
+    for (int field = 0; field < aggregations.size(); field++) {
+      mask |= aggregations.get(field) == expected ? 1L << field : 0;
+    }
+    return mask;
+  }
+}

@@ -1,0 +1,274 @@
+package io.tieline.core.partition.state;
+
+import static io.tieline.api.ActorSchema.NULL;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The views and remote inputs of a partition, by view index.
+ *
+ * <p>Each has two rows. The working row follows every log entry. The published row is what the
+ * view's parents have accumulated and what readers see; {@link ViewEvaluator#publishViews} brings
+ * it up to date. The constants are offsets from {@link #getOffset}. Below that offset lie the
+ * multiplicities of the extremes; see {@link ViewCursor}.
+ */
+public final class ViewTable {
+  static final int TYPE_INDEX = 0;
+  static final int VERSION = 1;
+
+  /** 1 while the view waits to be published. */
+  static final int DIRTY = 2;
+
+  /** The number of stale direct inputs; for a remote input, 1 if it is stale itself. */
+  static final int STALE_COUNT = 3;
+
+  /** The start of the row in {@link RowLayout}. */
+  static final int ROW = 4;
+
+  static final int FIRST_FIELD = ROW + RowLayout.FIRST_FIELD;
+
+  private static final int MAX_PARAMETER_COUNT = 48;
+
+  final int stride;
+  long[] working = new long[0];
+  long[] published = new long[0];
+
+  /** A lower bound on the owner time at which one of the view's sources becomes silent. */
+  long[] silenceDeadlinesMs = new long[0];
+
+  /** The version of a remote input at its owner; 0 until a row has arrived. */
+  long[] remoteVersions = new long[0];
+
+  /** The wall-clock time of a stale remote input's last proof; 0 if unknown. */
+  long[] proofWallClocksMs = new long[0];
+
+  private final ActorTypes types;
+  private final int extremeCapacity;
+  private final List<ViewNode> nodes = new ArrayList<>();
+  private final Map<ActorAddress, Integer> indexes = new HashMap<>();
+
+  /** By parameter index, then by view index. */
+  private long[][] parameters = new long[0][];
+
+  ViewTable(ActorTypes types) {
+    this.types = types;
+    extremeCapacity = types.getMaxExtremeCount();
+    stride = extremeCapacity + FIRST_FIELD + types.getMaxFieldCount(false);
+  }
+
+  public int getCount() {
+    return nodes.size();
+  }
+
+  public ViewNode getNode(int view) {
+    return nodes.get(view);
+  }
+
+  /** Returns the index of a view that this partition owns, or -1. */
+  public int findOwnedView(ActorAddress address) {
+    Integer view = indexes.get(address);
+    return view == null || nodes.get(view).isRemote() ? -1 : view;
+  }
+
+  public long getPublishedVersion(int view) {
+    return published[getOffset(view) + VERSION];
+  }
+
+  /** Copies the published row in {@link RowLayout} and returns its length. */
+  public int readPublishedRow(int view, long[] destination) {
+    int length = getRowLength(view);
+    System.arraycopy(published, getOffset(view) + ROW, destination, 0, length);
+    return length;
+  }
+
+  /** Returns whether the log says that the view, or something that it links, is cut off. */
+  public boolean isStale(int view) {
+    return working[getOffset(view) + STALE_COUNT] != 0;
+  }
+
+  public boolean isDegraded(int view) {
+    return (published[getOffset(view) + ROW + RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
+  }
+
+  public long getRemoteVersion(int view) {
+    return remoteVersions[view];
+  }
+
+  public long getProofWallClockMs(int view) {
+    return proofWallClocksMs[view];
+  }
+
+  int getOffset(int view) {
+    return view * stride + extremeCapacity;
+  }
+
+  ViewLayout getLayout(int view) {
+    return types.getLayout((int) working[getOffset(view) + TYPE_INDEX]);
+  }
+
+  int getRowLength(int view) {
+    return RowLayout.FIRST_FIELD + getLayout(view).fieldCount();
+  }
+
+  long getParameter(int view, int parameter) {
+    return parameter < parameters.length ? parameters[parameter][view] : NULL;
+  }
+
+  void copyToPublished(int view) {
+    System.arraycopy(working, view * stride, published, view * stride, stride);
+  }
+
+  /**
+   * Adds the view whose definition {@code input} holds next, with the row of a view without inputs.
+   * The caller accumulates its inputs.
+   */
+  int addView(WireReader input) {
+    int typeIndex = input.readIndex(types.getCount());
+    ActorAddress address = new ActorAddress(types.getSchema(typeIndex).name(), input.readString());
+    int view = nodes.size();
+    if (types.isSource(typeIndex)) {
+      throw new IllegalArgumentException(
+          address + " is a source, and cannot be defined or linked as a view");
+    }
+    if (indexes.putIfAbsent(address, view) != null) {
+      throw new IllegalArgumentException(address + " is defined twice");
+    }
+    ViewNode node = new ViewNode(address, typeIndex, input.readVarInt() - 1);
+    nodes.add(node);
+    ensureCapacity(view + 1);
+    initializeRows(view, node);
+    readParameters(view, input);
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      linkInput(view, input.readIndex(view));
+    }
+    return view;
+  }
+
+  /** Writes what {@link #addView} reads. */
+  static void writeDefinition(
+      WireWriter output,
+      int typeIndex,
+      String id,
+      int remotePartitionId,
+      List<Long> parameters,
+      List<Integer> inputs) {
+    output.writeVarLong(typeIndex).writeString(id).writeVarLong(remotePartitionId + 1);
+    output.writeList(parameters, WireWriter::writeSignedVarLong);
+    output.writeList(inputs, (writer, input) -> writer.writeVarLong(input));
+  }
+
+  private void initializeRows(int view, ViewNode node) {
+    int offset = getOffset(view);
+    working[offset + TYPE_INDEX] = node.typeIndex();
+    working[offset + STALE_COUNT] = node.isRemote() ? 1 : 0;
+    for (long mask = getLayout(view).extremeMask(); mask != 0; mask &= mask - 1) {
+      working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = NULL;
+    }
+    silenceDeadlinesMs[view] = Long.MAX_VALUE;
+    copyToPublished(view);
+  }
+
+  private void readParameters(int view, WireReader input) {
+    int parameterCount = input.readIndex(MAX_PARAMETER_COUNT + 1);
+    while (parameters.length < parameterCount) {
+      long[] column = new long[remoteVersions.length];
+      Arrays.fill(column, NULL);
+      parameters = Arrays.copyOf(parameters, parameters.length + 1);
+      parameters[parameters.length - 1] = column;
+    }
+    for (int parameter = 0; parameter < parameters.length; parameter++) {
+      parameters[parameter][view] = parameter < parameterCount ? input.readSignedVarLong() : NULL;
+    }
+  }
+
+  private void linkInput(int view, int input) {
+    ViewNode node = nodes.get(view);
+    ViewNode inputNode = nodes.get(input);
+    if (node.isRemote() || inputNode.typeIndex() >= node.typeIndex()) {
+      throw new IllegalArgumentException(
+          node.address()
+              + " cannot link "
+              + inputNode.address()
+              + ": an input's type must be listed before the view's type");
+    }
+    if (inputNode.parents().containsInt(view)) {
+      throw new IllegalArgumentException(
+          node.address() + " links " + inputNode.address() + " twice");
+    }
+    node.inputs().addInt(input);
+    inputNode.parents().addInt(view);
+  }
+
+  void ensureCapacity(int viewCount) {
+    if (viewCount <= remoteVersions.length) {
+      return;
+    }
+    int capacity = Math.max(viewCount, remoteVersions.length + remoteVersions.length / 8);
+    working = Arrays.copyOf(working, Math.multiplyExact(capacity, stride));
+    published = Arrays.copyOf(published, working.length);
+    silenceDeadlinesMs = Arrays.copyOf(silenceDeadlinesMs, capacity);
+    remoteVersions = Arrays.copyOf(remoteVersions, capacity);
+    proofWallClocksMs = Arrays.copyOf(proofWallClocksMs, capacity);
+    for (int parameter = 0; parameter < parameters.length; parameter++) {
+      parameters[parameter] = Arrays.copyOf(parameters[parameter], capacity);
+    }
+  }
+
+  /** Writes the table. Every view must be published. */
+  void writeSnapshot(WireWriter output) {
+    int count = nodes.size();
+    output.writeVarLong(count).writeVarLong(stride);
+    List<Long> viewParameters = new ArrayList<>();
+    for (int view = 0; view < count; view++) {
+      viewParameters.clear();
+      for (long[] column : parameters) {
+        viewParameters.add(column[view]);
+      }
+      ViewNode node = nodes.get(view);
+      writeDefinition(
+          output,
+          node.typeIndex(),
+          node.address().id(),
+          node.remotePartitionId(),
+          viewParameters,
+          node.inputs());
+    }
+    output.writeLongs(working, 0, count * stride).writeLongs(silenceDeadlinesMs, 0, count);
+    output.writeLongs(remoteVersions, 0, count).writeLongs(proofWallClocksMs, 0, count);
+  }
+
+  /** Fills an empty table. The caller restores the lists of sources. */
+  void restoreSnapshot(WireReader input) {
+    int count = input.readCount();
+    int storedStride = input.readVarInt();
+    if (storedStride != stride || (long) count * stride * Long.BYTES > input.getRemaining()) {
+      throw new MalformedDataException(
+          "snapshot claims "
+              + count
+              + " view rows of "
+              + storedStride
+              + " values in "
+              + input.getRemaining()
+              + " bytes; expected rows of "
+              + stride);
+    }
+    ensureCapacity(count);
+    for (int view = 0; view < count; view++) {
+      addView(input);
+    }
+    input.readLongs(working, 0, count * stride);
+    System.arraycopy(working, 0, published, 0, count * stride);
+    input.readLongs(silenceDeadlinesMs, 0, count);
+    input.readLongs(remoteVersions, 0, count);
+    input.readLongs(proofWallClocksMs, 0, count);
+  }
+}
