@@ -18,8 +18,9 @@ public final class IngestStream {
     ACCEPTED,
     /** No space now, but a reachable owner is making some. */
     BUSY,
-    REFUSED
-  }
+REFUSED,
+UNREGISTERED
+}
 
   final IngestRouter router;
   final int typeIndex;
@@ -93,8 +94,8 @@ public final class IngestStream {
         return index;
       }
       pendingCount++;
-      if (admission == Admission.REFUSED) {
-        reportResult(tag, EventResult.OVERLOADED);
+      if (admission != Admission.ACCEPTED) {
+reportResult(tag, admission == Admission.REFUSED ? EventResult.OVERLOADED : EventResult.UNKNOWN_SOURCE);
       }
     }
     return toIndex;
@@ -110,8 +111,8 @@ public final class IngestStream {
             ? (int) reference
             : sources.findSource(events.getIdBytes(), idOffset, idLength);
     if (source >= sources.getCount()) {
-      throw new IllegalArgumentException("source " + source + " is not registered");
-    }
+return Admission.UNREGISTERED;
+}
     long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
     if (route == SourceTable.NO_ROUTE) {
       String id =

@@ -1,0 +1,232 @@
+package io.tieline.client;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventField;
+import io.tieline.api.EventSchema;
+import io.tieline.client.transport.NettyLoop;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.protocol.ingest.ResultListener;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes events of one source type, and resends each until it has a result.
+ *
+ * <p>Writing blocks while reachable owners are behind. Events for an unreachable owner are buffered,
+ * and get {@link EventResult#OVERLOADED} once that partition's share of the buffer is full, so one
+ * cut site never stops the others. An event is saved only if its result {@linkplain
+ * EventResult#isAcknowledged is acknowledged}.
+ *
+ * <p>Thread-safe. The writing threads share one lock, so use one writer per thread above a few
+ * million events per second.
+ */
+public final class EventWriter implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EventWriter.class);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(30);
+  private static final int REGISTER_STEP_COUNT = 65_536;
+
+  private final ClientLoop loop;
+  private final List<String> fieldNames;
+  private final WriterOptions options;
+  private final IngestStream stream;
+  private final StagingBuffer staging;
+  private final Map<Long, CompletableFuture<EventResult>> futures = new ConcurrentHashMap<>();
+  private final AtomicLong nextFutureTag = new AtomicLong(Long.MIN_VALUE);
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final Set<EventResult> loggedResults = EnumSet.noneOf(EventResult.class);
+  private final Runnable stopTask = this::abortWrites;
+  
+
+  /** Must be called on the loop. */
+  EventWriter(ClientLoop loop, IngestRouter router, int typeIndex, EventSchema schema, WriterOptions options) {
+    this.loop = loop;
+    this.options = options;
+    fieldNames = schema.fields().stream().map(EventField::name).toList();
+    stream = router.openStream(typeIndex, options.feed(), options.backfill(), this::reportResult);
+    long feedMarkNs = options.manualFeed() ? Long.MIN_VALUE : StagingBuffer.CURRENT;
+    staging = new StagingBuffer(loop.getLoop(), router, stream, fieldNames.size(), feedMarkNs);
+    stream.setWatermark(staging::getWatermarkNs);
+    loop.addStopTask(stopTask);
+  }
+
+  /** Returns the names of the values in the {@code fields} argument of {@code write}. */
+  public List<String> getFieldNames() {
+    return fieldNames;
+  }
+
+  /**
+   * Locates sources ahead of their events, and returns a number for each that spares {@link
+   * #write(int, long, long, long, long[], long)} the look-up. The numbers hold for this client's
+   * writers of the type, and follow a source that moves. Unknown ids get numbers too.
+   */
+  public int[] registerSources(List<String> ids) throws InterruptedException {
+    int[] sources = new int[ids.size()];
+    for (int start = 0; start < sources.length; start += REGISTER_STEP_COUNT) {
+      List<String> step = ids.subList(start, Math.min(sources.length, start + REGISTER_STEP_COUNT));
+      int[] numbers = loop.call(() -> stream.registerSources(step));
+      System.arraycopy(numbers, 0, sources, start, numbers.length);
+      loop.waitUntil(() -> !stream.isLocating(), LOCATE_TIMEOUT);
+    }
+    return sources;
+  }
+
+  /**
+   * Writes an event of a registered source, without allocating.
+   *
+   * @param sequence {@link ActorSchema#NULL} if the timestamp serves as the sequence
+   * @param fields in the order of {@link #getFieldNames}, {@link ActorSchema#NULL} where absent;
+   *     copied
+   * @param tag any number from 0 up, which is passed to the listener with the result
+   */
+  public void write(int source, long generation, long sequence, long timestampMs, long[] fields, long tag)
+      throws InterruptedException {
+    checkArguments(fields, tag);
+    staging.addEvent(source, null, generation, sequence, timestampMs, fields, tag);
+  }
+
+  /** Like {@link #write(int, long, long, long, long[], long)}, for a source given by its id. */
+  public void write(String id, long generation, long sequence, long timestampMs, long[] fields, long tag)
+      throws InterruptedException {
+    checkArguments(fields, tag);
+    staging.addEvent(0, id, generation, sequence, timestampMs, fields, tag);
+  }
+
+  /** Writes an event. Its future completes on the client's thread; the listener is not called. */
+  public CompletableFuture<EventResult> send(Event event) throws InterruptedException {
+    long[] fields = new long[fieldNames.size()];
+    Arrays.fill(fields, ActorSchema.NULL);
+    event.fields().forEach((name, value) -> fields[findField(name)] = value);
+    long tag = nextFutureTag.getAndIncrement();
+    CompletableFuture<EventResult> future = new CompletableFuture<>();
+    futures.put(tag, future);
+    try {
+      staging.addEvent(0, event.sourceId(), event.generation(), event.sequence(), event.timestampMs(), fields, tag);
+    } catch (InterruptedException | RuntimeException exception) {
+      futures.remove(tag);
+      throw exception;
+    }
+    return future;
+  }
+
+  /** Waits until every event written before the call has its result; returns false on timeout. */
+  public boolean flush(Duration timeout) throws InterruptedException {
+    return loop.waitUntil(
+        new BooleanSupplier() {
+          private long barrierNs = Long.MAX_VALUE;
+
+          @Override
+          public boolean getAsBoolean() {
+            if (barrierNs == Long.MAX_VALUE && staging.transferEvents()) {
+              barrierNs = loop.getLoop().getNowNs();
+            }
+            return barrierNs != Long.MAX_VALUE && (stream.isClosed() || stream.hasResultsUpTo(barrierNs));
+          }
+        },
+        timeout);
+  }
+
+  /**
+   * States whether the gateway has current events that it cannot write yet, or has lost its own
+   * input. While it is behind, the views of its sources turn stale.
+   */
+  public void setBehind(boolean behind) {
+    if (options.manualFeed()) {
+      throw new IllegalStateException("a manual feed uses advanceFeed, not setBehind");
+    }
+    staging.setFeedMark(behind ? Long.MIN_VALUE : StagingBuffer.CURRENT);
+  }
+
+  /** Returns a mark of the present time, for {@link #advanceFeed}. */
+  public static long createFeedMark() {
+    return NettyLoop.readClockNs();
+  }
+
+  /**
+   * For a manual feed: states that every current event which the gateway had when {@code mark} was
+   * created has been written. Call it about every 100 ms.
+   */
+  public void advanceFeed(long mark) {
+    if (!options.manualFeed() || mark > createFeedMark()) {
+      throw new IllegalStateException("advanceFeed needs withManualFeed and a mark from createFeedMark");
+    }
+    staging.setFeedMark(mark);
+  }
+
+  /**
+   * Waits up to five seconds for pending events, gives the rest {@link
+   * EventResult#OWNER_UNREACHABLE}, and ends the feed.
+   */
+  @Override
+  public void close() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    staging.refuseEvents();
+    try {
+      if (loop.isRunning() && !loop.getLoop().isLoopThread()) {
+        flush(CLOSE_TIMEOUT);
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+    loop.runStopTask(stopTask);
+  }
+
+  private void abortWrites() {
+    staging.refuseEvents();
+    List<Long> tags = new ArrayList<>();
+    stream.close(tags::add);
+    staging.discardEvents(tags::add);
+    tags.forEach(tag -> reportResult(tag, EventResult.OWNER_UNREACHABLE));
+  }
+
+  private void reportResult(long tag, EventResult result) {
+    ResultListener listener = options.listener();
+    if (tag < 0) {
+      CompletableFuture<EventResult> future = futures.remove(tag);
+      if (future != null) {
+        future.complete(result);
+      }
+    } else if (listener != null) {
+      try {
+        listener.onResult(tag, result);
+      } catch (RuntimeException exception) {
+        LOGGER.error("the result listener failed for tag {} with result {}", tag, result, exception);
+      }
+    } else if (!result.isAcknowledged() && loggedResults.add(result)) {
+      LOGGER.warn("the event with tag {} has the result {}; set a listener to see all results", tag, result);
+    }
+  }
+
+  private int findField(String name) {
+    int index = fieldNames.indexOf(name);
+    if (index < 0) {
+      throw new IllegalArgumentException(
+          "events of type " + options.type() + " have no field '" + name + "'; they have " + fieldNames);
+    }
+    return index;
+  }
+
+  private void checkArguments(long[] fields, long tag) {
+    if (fields.length != fieldNames.size() || tag < 0) {
+      throw new IllegalArgumentException(
+          "expected values for " + fieldNames + " and a tag of at least 0, got " + fields.length + " values and tag " + tag);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The Java client: {@link io.tieline.client.TielineClient} writes events and subscribes to views. */
+package io.tieline.client;
