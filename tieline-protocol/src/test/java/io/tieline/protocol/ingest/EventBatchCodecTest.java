@@ -1,0 +1,111 @@
+package io.tieline.protocol.ingest;
+
+import static io.tieline.api.ActorSchema.NULL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.EventField;
+import io.tieline.api.EventSchema;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class EventBatchCodecTest {
+  private static final long[] EDGE_VALUES = {NULL, NULL + 1, -1, 0, 255, 256, Long.MAX_VALUE};
+
+  private static EventColumns createRandomEvents(SplittableRandom random) {
+    EventColumns events = new EventColumns().reset(random.nextInt(9), random.nextInt(5), random.nextInt(40));
+    for (int column = 0; column < events.getColumnCount(); column++) {
+      long base = random.nextBoolean() ? 0 : random.nextLong();
+      int bitCount = random.nextInt(1, 65);
+      int kind = random.nextInt(4);
+      for (int index = 0; index < events.getCount(); index++) {
+        long value = base + (random.nextLong() >>> (64 - bitCount));
+        events.getColumn(column)[index] =
+            switch (kind) {
+              case 0 -> EDGE_VALUES[random.nextInt(1 + bitCount % EDGE_VALUES.length)];
+              case 1 -> random.nextInt(3) == 0 ? NULL : value;
+              default -> value;
+            };
+      }
+    }
+    return events;
+  }
+
+  private static byte[] encodeEvents(EventColumns events) {
+    WireWriter output = new WireWriter(0);
+    EventBatchCodec.encode(events, output);
+    return output.toByteArray();
+  }
+
+  @Test
+  void decodesWhatItEncodes() {
+    SplittableRandom random = new SplittableRandom(1);
+    EventColumns decoded = new EventColumns();
+    for (int round = 0; round < 20_000; round++) {
+      EventColumns events = createRandomEvents(random);
+      byte[] bytes = encodeEvents(events);
+      assertThat(EventBatchCodec.validate(bytes, 0, bytes.length)).isEqualTo(events.getCount());
+      EventBatchCodec.decode(bytes, 0, bytes.length, decoded);
+      assertThat(decoded.getTypeIndex()).isEqualTo(events.getTypeIndex());
+      for (int column = 0; column < events.getColumnCount(); column++) {
+        assertThat(Arrays.copyOf(decoded.getColumn(column), decoded.getCount()))
+            .isEqualTo(Arrays.copyOf(events.getColumn(column), events.getCount()));
+      }
+    }
+  }
+
+  @Test
+  void decodesEveryCorruptBatchThatItValidates() {
+    SplittableRandom random = new SplittableRandom(2);
+    EventColumns decoded = new EventColumns();
+    int refusedCount = 0;
+    for (int round = 0; round < 20_000; round++) {
+      byte[] bytes = encodeEvents(createRandomEvents(random));
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      int count;
+      try {
+        count = EventBatchCodec.validate(bytes, 0, bytes.length);
+      } catch (MalformedDataException exception) {
+        refusedCount++;
+        continue;
+      }
+      EventBatchCodec.decode(bytes, 0, bytes.length, decoded);
+      assertThat(decoded.getCount()).isEqualTo(count);
+    }
+    assertThat(refusedCount).isBetween(500, 19_000);
+  }
+
+  @Test
+  void refusesEveryTruncation() {
+    byte[] bytes = encodeEvents(createRandomEvents(new SplittableRandom(3)));
+    for (int length = 0; length < bytes.length; length++) {
+      int truncatedLength = length;
+      assertThatThrownBy(() -> EventBatchCodec.validate(bytes, 0, truncatedLength))
+          .isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void rejectsOnlyTheInvalidEvents() {
+    EventValidator validator =
+        new EventValidator(new EventSchema("events", "id", List.of(new EventField("value", true, -5, 5))));
+    EventColumns events = new EventColumns().reset(0, 1, 0);
+    events.addEvent(0, NULL, NULL, 61_000, new long[] {-5}, 0);
+    events.addEvent(0, 0, NULL, 61_001, new long[] {0}, 0);
+    events.addEvent(0, 0, 7, 99_000, new long[] {5}, 0);
+    events.addEvent(0, 0, 8, 0, new long[] {6}, 0);
+    events.addEvent(0, 0, 9, 0, new long[] {NULL}, 0);
+    events.addEvent(0, 0, -1, 0, new long[] {0}, 0);
+    byte[] results = new byte[events.getCount()];
+    assertThat(validator.validateBatch(events, 1000, results)).isFalse();
+    int invalid = EventResult.INVALID_FIELD.ordinal();
+    assertThat(results).containsExactly(0, EventResult.TIMESTAMP_IN_FUTURE.ordinal(), 0, invalid, invalid, invalid);
+    assertThat(events.getSequences()[0]).isEqualTo(61_000);
+    assertThat(events.getGenerations()[0]).isZero();
+    assertThat(validator.findViolation(0, 8, 0, new long[] {6}, 0)).isEqualTo("value must be between -5 and 5, got 6");
+  }
+}

@@ -1,0 +1,174 @@
+package io.tieline.testkit.ingest;
+
+import static io.tieline.testkit.ingest.ScriptedCluster.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.protocol.ingest.RouterOptions;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class FeedTest {
+  private ScriptedCluster cluster = new ScriptedCluster(1);
+  private final ScriptedPartition local = cluster.partitions.get(0);
+  private final ScriptedPartition remote = cluster.partitions.get(1);
+
+  private IngestRouter createRouter() {
+    return cluster.createRouter(cluster.startClient(Role.INGEST), RouterOptions.DEFAULT);
+  }
+
+  private ScriptedGateway startGateway() {
+    return new ScriptedGateway(cluster, createRouter(), "gateway", false);
+  }
+
+  @Test
+  void keepsTheAgeOfAHealthyFeedLow() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(1000, "a1", "b1");
+    for (int step = 0; step < 500; step++) {
+      gateway.writeFor(10, "a1", "b1");
+      assertThat(local.getFeedAgeMs()).isLessThan(170);
+      assertThat(remote.getFeedAgeMs()).isLessThan(350);
+    }
+  }
+
+  @Test
+  void confirmsPartitionsThatItWroteBeforeARestart() {
+    remote.feeds.add("gateway");
+    startGateway().writeFor(5000);
+    assertThat(remote.getFeedAgeMs()).isLessThan(300);
+    assertThat(local.getFeedAgeMs()).isGreaterThan(5000);
+  }
+
+  @Test
+  void stopsConfirmingWhileBehind() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(500, "a1");
+    gateway.stream.setWatermark(() -> Long.MIN_VALUE);
+    gateway.writeFor(5000, "a1");
+    assertThat(local.getFeedAgeMs()).isGreaterThanOrEqualTo(5000);
+    gateway.stream.setWatermark(() -> Long.MAX_VALUE);
+    gateway.writeFor(100, "a1");
+    assertThat(local.getFeedAgeMs()).isLessThan(200);
+  }
+
+  @Test
+  void confirmsTheOwnSiteWhileSourcesCannotBeLocated() {
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(2500, "a1", "b1");
+    for (int step = 0; step < 300; step++) {
+      gateway.writeFor(10, "a1", "b1");
+      assertThat(local.getFeedAgeMs()).isLessThan(200);
+    }
+  }
+
+  @Test
+  void neverConfirmsPastAnUnansweredEvent() {
+    for (int seed = 0; seed < 60; seed++) {
+      runRandomFaults(seed);
+    }
+  }
+
+  private void runRandomFaults(int seed) {
+    cluster = new ScriptedCluster(seed);
+    SplittableRandom random = new SplittableRandom(seed);
+    ScriptedGateway gateway = startGateway();
+    for (String site : List.of("a", "b")) {
+      ScriptedPartition partition = cluster.partitions.get(site.charAt(0) - 'a');
+      partition.feeds.add("gateway");
+      partition.confirmationListener =
+          proofNs ->
+              assertThat(gateway.streamWrites(site).filter(write -> write.createdNs <= proofNs && write.result == null))
+                  .as("seed %d", seed)
+                  .isEmpty();
+    }
+    for (int step = 0; step < 20; step++) {
+      injectFault(random);
+      gateway.writeFor(random.nextInt(1500), "a" + random.nextInt(20), "b" + random.nextInt(20));
+    }
+    cluster.crossSiteConditions = PathConditions.withDelay(40 * MS);
+    cluster.nodes.values().forEach(SimulatedLoop::resume);
+    gateway.writeFor(5000);
+    assertThat(gateway.writes).as("seed %d", seed).allMatch(write -> write.result != null && write.result.isAcknowledged());
+    assertThat(cluster.partitions).as("seed %d", seed).allMatch(partition -> partition.getFeedAgeMs() < 400);
+    assertThat(cluster.partitions.stream().mapToInt(partition -> partition.savedEvents.size()).sum()).isEqualTo(gateway.writes.size());
+  }
+
+  private void injectFault(SplittableRandom random) {
+    int siteIndex = random.nextInt(2);
+    ScriptedPartition partition = cluster.partitions.get(siteIndex);
+    String name = (char) ('a' + siteIndex) + "-" + random.nextInt(1, 4);
+    switch (random.nextInt(7)) {
+      case 0 -> cluster.crossSiteConditions = PathConditions.BLOCKED;
+      case 1 -> cluster.crossSiteConditions = new PathConditions(40 * MS, 5 * MS, 0.02, 0);
+      case 2 -> partition.owner = name;
+      case 3 -> partition.commitDelayNs = random.nextInt(1, 400) * MS;
+      case 4 -> cluster.getNode(name).pause();
+      case 5 -> cluster.nodes.values().forEach(SimulatedLoop::resume);
+      default -> {
+        cluster.getNode(name).crash(random.nextBoolean());
+        cluster.startNode(name);
+      }
+    }
+  }
+
+  private FeedToken postEvents(IngestRouter router, @Nullable FeedToken token, String... ids) {
+    EventBuffer events = new EventBuffer(1);
+    for (String id : ids) {
+      events.addEvent(id, 0, cluster.world.getTimeNs(), 0, new long[] {1}, 0);
+    }
+    List<IngestReply> replies = new ArrayList<>();
+    router.submit(new IngestRequest(0, events, "gateway", false, token, 1400 * MS), replies::add);
+    assertThat(cluster.world.runUntil(() -> !replies.isEmpty(), 1401 * MS)).isTrue();
+    cluster.world.runFor(100 * MS);
+    return FeedToken.parse(Objects.requireNonNull(replies.getFirst().feedToken()).toString());
+  }
+
+  @Test
+  void confirmsRequestsThroughAnyNode() {
+    List<IngestRouter> routers = List.of(createRouter(), createRouter());
+    FeedToken token = postEvents(routers.get(0), null, "a1", "b1");
+    for (int index = 0; index < 10; index++) {
+      token = postEvents(routers.get(index % 2), token, "a1");
+    }
+    assertThat(local.getFeedAgeMs()).isLessThan(400);
+    assertThat(remote.getFeedAgeMs()).isLessThan(400);
+
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    for (int index = 0; index < 10; index++) {
+      token = postEvents(routers.get(0), token, "a1");
+    }
+    assertThat(local.getFeedAgeMs()).isLessThan(300);
+    assertThat(remote.getFeedAgeMs()).isGreaterThan(1000);
+
+    cluster.crossSiteConditions = PathConditions.withDelay(40 * MS);
+    for (int index = 0; index < 15; index++) {
+      token = postEvents(routers.get(0), token);
+    }
+    assertThat(remote.getFeedAgeMs()).isLessThan(400);
+  }
+
+  @Test
+  void confirmsNoPartitionWhoseEventsOfTheRequestAreUnanswered() {
+    IngestRouter router = createRouter();
+    FeedToken token = postEvents(router, postEvents(router, null, "a1", "b1"));
+    long localProofNs = local.feedProofNs;
+    long remoteProofNs = remote.feedProofNs;
+    remote.commitDelayNs = 3000 * MS;
+    postEvents(router, token, "a1", "b1");
+    assertThat(local.feedProofNs).isGreaterThan(localProofNs);
+    assertThat(remote.feedProofNs).isEqualTo(remoteProofNs);
+  }
+}

@@ -1,0 +1,155 @@
+package io.tieline.testkit.ingest;
+
+import static io.tieline.protocol.ingest.EventResult.OVERLOADED;
+import static io.tieline.protocol.ingest.EventResult.OWNER_UNREACHABLE;
+import static io.tieline.protocol.ingest.EventResult.SAVED;
+import static io.tieline.protocol.ingest.EventResult.UNKNOWN_SOURCE;
+import static io.tieline.testkit.ingest.ScriptedCluster.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.protocol.ingest.RouterOptions;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.testkit.ingest.ScriptedPartition.SavedEvent;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IngestRouterTest {
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+  private final ScriptedPartition local = cluster.partitions.get(0);
+  private final ScriptedPartition remote = cluster.partitions.get(1);
+  private final SimulatedLoop client = cluster.startClient(Role.INGEST);
+  private final IngestRouter router = cluster.createRouter(client, RouterOptions.DEFAULT);
+  private final ScriptedGateway gateway = new ScriptedGateway(cluster, router, "", false);
+
+  @Test
+  void savesKnownSourcesAndRejectsUnknownOnes() {
+    gateway.writeFor(200, "a1", "b2", "x3");
+    gateway.writeFor(500);
+    assertThat(gateway.writes).allMatch(write -> write.result == (write.id.equals("x3") ? UNKNOWN_SOURCE : SAVED));
+    assertThat(local.savedEvents).hasSize(20);
+    assertThat(remote.savedEvents).hasSize(20);
+    assertThat(router.getBufferedCount()).isZero();
+  }
+
+  @Test
+  void coalescesEventsIntoOneFramePerLinger() {
+    for (int index = 0; index < 10_000; index++) {
+      gateway.writeEvent("a" + index % 50);
+      cluster.world.runFor(MS / 10);
+    }
+    gateway.writeFor(50);
+    assertThat(local.savedEvents).hasSize(10_000);
+    assertThat(client.getSentFrameCount()).isLessThan(260);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "power loss", "pause"})
+  void followsAFailoverInOrder(String fault) {
+    gateway.writeFor(500, "a1");
+    SimulatedLoop owner = cluster.getNode("a-1");
+    if (fault.equals("pause")) {
+      owner.pause();
+    } else {
+      owner.crash(fault.equals("kill"));
+    }
+    gateway.writeFor(250, "a1");
+    local.owner = "a-3";
+    gateway.writeFor(500, "a1");
+    owner.resume();
+    gateway.writeFor(100);
+    assertThat(gateway.findMaxLatencyMs("a")).isLessThan(250 + 80);
+    assertThat(local.savedEvents.stream().map(SavedEvent::sequence).toList()).hasSize(125).isSorted();
+  }
+
+  @Test
+  void resendsNothingToASlowOwner() {
+    local.commitDelayNs = 4000 * MS;
+    gateway.writeFor(100, "a1");
+    gateway.writeFor(4100);
+    assertThat(gateway.writes).allMatch(write -> write.result == SAVED);
+  }
+
+  @Test
+  void keepsWritingToTheOwnSiteDuringACut() {
+    IngestRouter small = cluster.createRouter(client, new RouterOptions(1000, 4 * MS, 1500));
+    ScriptedGateway limited = new ScriptedGateway(cluster, small, "", false);
+    limited.writeFor(500, "a1", "b1");
+    PathConditions healthy = cluster.crossSiteConditions;
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    limited.writeFor(60_000, "a1", "b1", "b2");
+    limited.writeFor(100, "a2");
+    assertThat(small.getBufferedCount()).isLessThan(900);
+    cluster.crossSiteConditions = healthy;
+    limited.writeFor(1500);
+    assertThat(limited.findMaxLatencyMs("a")).isLessThan(20);
+    assertThat(limited.streamWrites("b")).allMatch(write -> write.result != null).anyMatch(write -> write.result == OVERLOADED);
+    assertThat(limited.streamWrites("b").filter(write -> write.result != OVERLOADED)).hasSameSizeAs(remote.savedEvents);
+    assertThat(small.getBufferedCount()).isZero();
+  }
+
+  @Test
+  void completesOverASlowLink() {
+    cluster.crossSiteConditions = new PathConditions(200 * MS, 0, 0.01, 500_000);
+    IntStream.range(0, 100_000).forEach(index -> gateway.writeEvent("b" + index % 1000));
+    gateway.writeFor(15_000);
+    assertThat(remote.savedEvents).hasSize(100_000);
+  }
+
+  @Test
+  void sendsCurrentEventsPastRefusedBackfill() {
+    ScriptedGateway backfill = new ScriptedGateway(cluster, router, "", true);
+    local.refusesBackfill = true;
+    IntStream.range(0, 100_000).forEach(index -> backfill.writeEvent("a" + (2 + index % 100)));
+    gateway.writeFor(3000, "a1");
+    assertThat(gateway.findMaxLatencyMs("a")).isLessThan(20);
+    local.refusesBackfill = false;
+    backfill.writeFor(1000);
+    assertThat(backfill.writes).allMatch(write -> write.result == SAVED);
+  }
+
+  @Test
+  void followsAMovedSource() {
+    gateway.writeFor(100, "a1", "a2");
+    local.movedHandles.add(1L);
+    gateway.writeFor(300, "a1", "a2");
+    cluster.movedSiteIndexes.put("a1", 1);
+    gateway.writeFor(100, "a1", "a2");
+    gateway.writeFor(600);
+    assertThat(gateway.writes).allMatch(write -> write.result == SAVED);
+    assertThat(remote.savedEvents).hasSize(40);
+  }
+
+  @Test
+  void repliesToARequestByItsDeadline() {
+    gateway.writeFor(200, "b1");
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    EventBuffer events = new EventBuffer(1);
+    List.of("b1", "a1", "b2").forEach(id -> events.addEvent(id, 0, 99, 0, new long[] {1}, 0));
+    List<IngestReply> replies = new ArrayList<>();
+    gateway.stream.close();
+    router.submit(new IngestRequest(0, events, "", false, null, 1400 * MS), replies::add);
+    cluster.world.runFor(1401 * MS);
+    assertThat(IntStream.range(0, 3).mapToObj(replies.getFirst()::getResult))
+        .containsExactly(OWNER_UNREACHABLE, SAVED, OWNER_UNREACHABLE);
+    cluster.world.runFor(5000 * MS);
+    assertThat(replies).hasSize(1);
+    assertThat(router.getBufferedCount()).isZero();
+  }
+
+  @Test
+  void refusesAViewer() {
+    IngestRouter viewer = cluster.createRouter(cluster.startClient(Role.VIEWER), RouterOptions.DEFAULT);
+    new ScriptedGateway(cluster, viewer, "", false).writeFor(500, "a1");
+    assertThat(local.savedEvents).isEmpty();
+  }
+}

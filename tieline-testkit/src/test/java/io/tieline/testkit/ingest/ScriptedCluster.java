@@ -1,0 +1,149 @@
+package io.tieline.testkit.ingest;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventField;
+import io.tieline.api.EventSchema;
+import io.tieline.api.LinkPriority;
+import io.tieline.core.ingest.IngestService;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.ingest.IngestTargets;
+import io.tieline.protocol.ingest.RouterOptions;
+import io.tieline.protocol.runtime.Peer;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two sites with one partition each, whose owners the test sets. The ingest service and the network
+ * are the real and the simulated ones. Source {@code aN} is in site a, {@code bN} in site b.
+ */
+final class ScriptedCluster {
+  static final long MS = 1_000_000;
+
+  final SimulatedWorld world;
+  final List<ScriptedPartition> partitions = new ArrayList<>();
+  final Map<String, SimulatedLoop> nodes = new HashMap<>();
+  final Map<String, Integer> movedSiteIndexes = new HashMap<>();
+  PathConditions crossSiteConditions = PathConditions.withDelay(40 * MS);
+  private final ClusterMap map;
+  private int clientCount;
+
+  ScriptedCluster(long seed) {
+    world = new SimulatedWorld(seed);
+    world.setConditions(
+        (from, to) -> from.getPeer().site().equals(to.getPeer().site()) ? PathConditions.LOCAL : crossSiteConditions);
+    List<SiteMap> sites = new ArrayList<>();
+    for (String site : List.of("a", "b")) {
+      List<String> names = IntStream.rangeClosed(1, 3).mapToObj(number -> site + "-" + number).toList();
+      ScriptedPartition partition = new ScriptedPartition(world, PartitionInfo.createId(sites.size(), 1), names.getFirst());
+      partitions.add(partition);
+      sites.add(
+          new SiteMap(
+              site,
+              1,
+              names.stream().map(name -> new NodeInfo(name, site, SimulatedWorld.getEndpoint(name), "")).toList(),
+              new PartitionInfo(PartitionInfo.createId(sites.size(), 0), names),
+              List.of(new PartitionInfo(partition.id, names)),
+              List.of()));
+      names.forEach(this::startNode);
+    }
+    EventSchema events = new EventSchema("events", "id", List.of(new EventField("value", true, 0, 99)));
+    ActorSchema schema = new ActorSchema("sensor", List.of("value"), LinkPriority.LOW, false, events);
+    map = new ClusterMap(new ClusterSettings(1, "test", Map.of(), List.of(schema), 1000, 6000), sites);
+  }
+
+  SimulatedLoop getNode(String name) {
+    return Objects.requireNonNull(nodes.get(name));
+  }
+
+  void startNode(String name) {
+    SimulatedLoop node = world.startProcess(name, new Peer(name, name.substring(0, 1), Role.NODE));
+    nodes.put(name, node);
+    ScriptedPartition partition = partitions.get(name.charAt(0) - 'a');
+    new IngestService(
+        node,
+        new IngestTargets() {
+          @Override
+          public @Nullable IngestTarget findIngestTarget(int partitionId) {
+            return partition.owner.equals(name) ? partition.createTarget(node) : null;
+          }
+
+          @Override
+          public String getOwnerHint(int partitionId) {
+            return partition.owner;
+          }
+        });
+  }
+
+  SimulatedLoop startClient(Role role) {
+    return world.startProcess("client-" + clientCount++, new Peer("", "a", role));
+  }
+
+  IngestRouter createRouter(SimulatedLoop client, RouterOptions options) {
+    return new IngestRouter(client, new ScriptedDirectory(client), options);
+  }
+
+  private final class ScriptedDirectory implements Directory {
+    private final SimulatedLoop client;
+
+    ScriptedDirectory(SimulatedLoop client) {
+      this.client = client;
+    }
+
+    @Override
+    public ClusterMap getMap() {
+      return map;
+    }
+
+    @Override
+    public void addMapListener(Runnable listener) {}
+
+    @Override
+    public void locate(int typeIndex, List<String> ids, LocationListener listener) {
+      for (int index = 0; index < ids.size(); index++) {
+        String id = ids.get(index);
+        int siteIndex = movedSiteIndexes.getOrDefault(id, id.charAt(0) - 'a');
+        boolean unreachable = siteIndex != 0 && crossSiteConditions.isBlocked();
+        long location =
+            unreachable
+                ? UNREACHABLE
+                : siteIndex > 1
+                    ? UNKNOWN
+                    : Directory.createLocation(partitions.get(siteIndex).id, Integer.parseInt(id.substring(1)));
+        int idIndex = index;
+        world.schedule(
+            unreachable ? 900 * MS : siteIndex == 0 ? MS : 80 * MS,
+            () -> client.execute(() -> listener.onLocation(idIndex, location)));
+      }
+    }
+
+    @Override
+    public void listIds(int typeIndex, String afterId, int limit, Consumer<@Nullable List<String>> callback) {
+      throw new UnsupportedOperationException("a router lists no ids");
+    }
+
+    @Override
+    public @Nullable NodeInfo findOwner(int partitionId) {
+      return map.getHomeSite(partitionId).nodes().getFirst();
+    }
+
+    @Override
+    public void reportNotOwner(int partitionId, String nodeName, String ownerHint) {}
+  }
+}

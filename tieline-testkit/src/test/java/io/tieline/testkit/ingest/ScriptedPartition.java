@@ -1,0 +1,87 @@
+package io.tieline.testkit.ingest;
+
+import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/** A partition that commits into a set after a delay. Its feed tokens are the true time. */
+final class ScriptedPartition {
+  record SavedEvent(long handle, long sequence) {}
+
+  final int id;
+  final Set<SavedEvent> savedEvents = new LinkedHashSet<>();
+  final Set<Long> movedHandles = new HashSet<>();
+  final Set<String> feeds = new HashSet<>();
+  String owner;
+  long commitDelayNs = ScriptedCluster.MS;
+  boolean refusesBackfill;
+  long feedProofNs = Long.MIN_VALUE / 2;
+  LongConsumer confirmationListener = proofNs -> {};
+  private final SimulatedWorld world;
+
+  ScriptedPartition(SimulatedWorld world, int id, String owner) {
+    this.world = world;
+    this.id = id;
+    this.owner = owner;
+  }
+
+  long getFeedAgeMs() {
+    return (world.getTimeNs() - feedProofNs) / ScriptedCluster.MS;
+  }
+
+  IngestTarget createTarget(SimulatedLoop node) {
+    return new IngestTarget() {
+      @Override
+      public void submit(String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback) {
+        if (backfill && refusesBackfill) {
+          callback.onRefused(EventResult.OVERLOADED);
+          return;
+        }
+        EventColumns events = new EventColumns();
+        EventBatchCodec.decode(bytes, offset, length, events);
+        world.schedule(commitDelayNs, () -> node.execute(() -> commitBatch(node, feed, events, callback)));
+      }
+
+      @Override
+      public boolean hasFeed(String feed) {
+        return feeds.contains(feed);
+      }
+
+      @Override
+      public long createFeedToken() {
+        return world.getTimeNs();
+      }
+
+      @Override
+      public void confirmFeed(String feed, long token) {
+        feedProofNs = Math.max(feedProofNs, token);
+        confirmationListener.accept(token);
+      }
+    };
+  }
+
+  private void commitBatch(SimulatedLoop node, String feed, EventColumns events, IngestTarget.Callback callback) {
+    if (!owner.equals(node.getHost())) {
+      callback.onRefused(EventResult.OWNER_UNREACHABLE);
+      return;
+    }
+    feeds.add(feed);
+    byte[] results = new byte[events.getCount()];
+    for (int index = 0; index < results.length; index++) {
+      SavedEvent event = new SavedEvent(events.getHandles()[index], events.getSequences()[index]);
+      EventResult result =
+          movedHandles.contains(event.handle())
+              ? EventResult.MOVED
+              : savedEvents.add(event) ? EventResult.SAVED : EventResult.DUPLICATE;
+      results[index] = (byte) result.ordinal();
+    }
+    callback.onApplied(results, results.length);
+  }
+}
