@@ -4,12 +4,12 @@ import io.tieline.client.transport.NettyLoop;
 import io.tieline.client.transport.TransportOptions;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,8 +76,6 @@ final class ClientLoop {
   void addStopTask(Runnable task) {
     stopTasks.add(task);
   }
-
-  
 
   /** Runs a stop task now, unless it has run. Other threads wait for it; a listener does not. */
   void runStopTask(Runnable task) {

@@ -11,7 +11,8 @@ import java.util.List;
  *
  * @param urls HTTP URLs of any nodes
  * @param endpoints binary addresses of any nodes
- * @param site the site that the client runs in; empty for that of the first node that answers
+ * @param site the site that the client runs in, whose nodes then relay all views to it; if empty,
+ *     it subscribes at the owners
  */
 public record ClientOptions(
     List<String> urls,

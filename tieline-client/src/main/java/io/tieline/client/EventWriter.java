@@ -20,16 +20,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Writes events of one source type, and resends each until it has a result.
  *
- * <p>Writing blocks while reachable owners are behind. Events for an unreachable owner are buffered,
- * and get {@link EventResult#OVERLOADED} once that partition's share of the buffer is full, so one
- * cut site never stops the others. An event is saved only if its result {@linkplain
+ * <p>Writing blocks while reachable owners are behind. Events for an unreachable owner are
+ * buffered, and get {@link EventResult#OVERLOADED} once that partition's share of the buffer is
+ * full, so one cut site never stops the others. An event is saved only if its result {@linkplain
  * EventResult#isAcknowledged is acknowledged}.
  *
  * <p>Thread-safe. The writing threads share one lock, so use one writer per thread above a few
@@ -51,10 +50,14 @@ public final class EventWriter implements AutoCloseable {
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Set<EventResult> loggedResults = EnumSet.noneOf(EventResult.class);
   private final Runnable stopTask = this::abortWrites;
-  
 
   /** Must be called on the loop. */
-  EventWriter(ClientLoop loop, IngestRouter router, int typeIndex, EventSchema schema, WriterOptions options) {
+  EventWriter(
+      ClientLoop loop,
+      IngestRouter router,
+      int typeIndex,
+      EventSchema schema,
+      WriterOptions options) {
     this.loop = loop;
     this.options = options;
     fieldNames = schema.fields().stream().map(EventField::name).toList();
@@ -94,14 +97,16 @@ public final class EventWriter implements AutoCloseable {
    *     copied
    * @param tag any number from 0 up, which is passed to the listener with the result
    */
-  public void write(int source, long generation, long sequence, long timestampMs, long[] fields, long tag)
+  public void write(
+      int source, long generation, long sequence, long timestampMs, long[] fields, long tag)
       throws InterruptedException {
     checkArguments(fields, tag);
     staging.addEvent(source, null, generation, sequence, timestampMs, fields, tag);
   }
 
   /** Like {@link #write(int, long, long, long, long[], long)}, for a source given by its id. */
-  public void write(String id, long generation, long sequence, long timestampMs, long[] fields, long tag)
+  public void write(
+      String id, long generation, long sequence, long timestampMs, long[] fields, long tag)
       throws InterruptedException {
     checkArguments(fields, tag);
     staging.addEvent(0, id, generation, sequence, timestampMs, fields, tag);
@@ -116,7 +121,14 @@ public final class EventWriter implements AutoCloseable {
     CompletableFuture<EventResult> future = new CompletableFuture<>();
     futures.put(tag, future);
     try {
-      staging.addEvent(0, event.sourceId(), event.generation(), event.sequence(), event.timestampMs(), fields, tag);
+      staging.addEvent(
+          0,
+          event.sourceId(),
+          event.generation(),
+          event.sequence(),
+          event.timestampMs(),
+          fields,
+          tag);
     } catch (InterruptedException | RuntimeException exception) {
       futures.remove(tag);
       throw exception;
@@ -135,7 +147,8 @@ public final class EventWriter implements AutoCloseable {
             if (barrierNs == Long.MAX_VALUE && staging.transferEvents()) {
               barrierNs = loop.getLoop().getNowNs();
             }
-            return barrierNs != Long.MAX_VALUE && (stream.isClosed() || stream.hasResultsUpTo(barrierNs));
+            return barrierNs != Long.MAX_VALUE
+                && (stream.isClosed() || stream.hasResultsUpTo(barrierNs));
           }
         },
         timeout);
@@ -163,7 +176,8 @@ public final class EventWriter implements AutoCloseable {
    */
   public void advanceFeed(long mark) {
     if (!options.manualFeed() || mark > createFeedMark()) {
-      throw new IllegalStateException("advanceFeed needs withManualFeed and a mark from createFeedMark");
+      throw new IllegalStateException(
+          "advanceFeed needs withManualFeed and a mark from createFeedMark");
     }
     staging.setFeedMark(mark);
   }
@@ -207,10 +221,14 @@ public final class EventWriter implements AutoCloseable {
       try {
         listener.onResult(tag, result);
       } catch (RuntimeException exception) {
-        LOGGER.error("the result listener failed for tag {} with result {}", tag, result, exception);
+        LOGGER.error(
+            "the result listener failed for tag {} with result {}", tag, result, exception);
       }
     } else if (!result.isAcknowledged() && loggedResults.add(result)) {
-      LOGGER.warn("the event with tag {} has the result {}; set a listener to see all results", tag, result);
+      LOGGER.warn(
+          "the event with tag {} has the result {}; set a listener to see all results",
+          tag,
+          result);
     }
   }
 
@@ -218,7 +236,12 @@ public final class EventWriter implements AutoCloseable {
     int index = fieldNames.indexOf(name);
     if (index < 0) {
       throw new IllegalArgumentException(
-          "events of type " + options.type() + " have no field '" + name + "'; they have " + fieldNames);
+          "events of type "
+              + options.type()
+              + " have no field '"
+              + name
+              + "'; they have "
+              + fieldNames);
     }
     return index;
   }
@@ -226,7 +249,12 @@ public final class EventWriter implements AutoCloseable {
   private void checkArguments(long[] fields, long tag) {
     if (fields.length != fieldNames.size() || tag < 0) {
       throw new IllegalArgumentException(
-          "expected values for " + fieldNames + " and a tag of at least 0, got " + fields.length + " values and tag " + tag);
+          "expected values for "
+              + fieldNames
+              + " and a tag of at least 0, got "
+              + fields.length
+              + " values and tag "
+              + tag);
     }
   }
 }

@@ -20,7 +20,8 @@ final class SeedResolver {
   private SeedResolver() {}
 
   /** Returns the endpoints of {@code options}, then those known to the first URL that answers. */
-  static List<Endpoint> resolveSeeds(ClientOptions options) throws IOException, InterruptedException {
+  static List<Endpoint> resolveSeeds(ClientOptions options)
+      throws IOException, InterruptedException {
     List<Endpoint> seeds = new ArrayList<>(options.endpoints());
     if (options.urls().isEmpty()) {
       return seeds;
@@ -29,13 +30,15 @@ final class SeedResolver {
     List<String> failures = new ArrayList<>();
     for (String url : options.urls()) {
       URI uri = URI.create(url.replaceFirst("/+$", "") + "/v1/cluster");
-      HttpRequest request = options.credentials().createRequest(uri).timeout(REQUEST_TIMEOUT).build();
+      HttpRequest request =
+          options.credentials().createRequest(uri).timeout(REQUEST_TIMEOUT).build();
       try {
         seeds.addAll(readEndpoints(http.send(request, HttpResponse.BodyHandlers.ofString())));
         break;
       } catch (IOException | JacksonException | IllegalArgumentException exception) {
         String message = exception.getMessage();
-        failures.add(url + ": " + (message == null ? exception.getClass().getSimpleName() : message));
+        failures.add(
+            url + ": " + (message == null ? exception.getClass().getSimpleName() : message));
       }
     }
     if (seeds.isEmpty()) {
@@ -47,7 +50,8 @@ final class SeedResolver {
   private static List<Endpoint> readEndpoints(HttpResponse<String> response) throws IOException {
     if (response.statusCode() != 200) {
       boolean denied = response.statusCode() == 401 || response.statusCode() == 403;
-      throw new IOException("status " + response.statusCode() + (denied ? "; check the token" : ""));
+      throw new IOException(
+          "status " + response.statusCode() + (denied ? "; check the token" : ""));
     }
     JsonNode cluster = JsonMapper.shared().readTree(response.body());
     JsonNode self = cluster.path("node");

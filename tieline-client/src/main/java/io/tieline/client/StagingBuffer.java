@@ -43,7 +43,8 @@ final class StagingBuffer {
   private long drainingMarkNs = Long.MIN_VALUE;
   private long watermarkNs = Long.MIN_VALUE;
 
-  StagingBuffer(NettyLoop loop, IngestRouter router, IngestStream stream, int fieldCount, long feedMarkNs) {
+  StagingBuffer(
+      NettyLoop loop, IngestRouter router, IngestStream stream, int fieldCount, long feedMarkNs) {
     this.loop = loop;
     this.router = router;
     this.stream = stream;
@@ -52,7 +53,9 @@ final class StagingBuffer {
     draining = new EventBuffer(fieldCount);
   }
 
-  /** Adds an event of the source {@code id}, or of the registered {@code source} if that is null. */
+  /**
+   * Adds an event of the source {@code id}, or of the registered {@code source} if that is null.
+   */
   synchronized void addEvent(
       int source,
       @Nullable String id,
@@ -100,9 +103,10 @@ final class StagingBuffer {
   /** Offers what the stream takes, and returns whether that was all that had been written. */
   boolean transferEvents() {
     if (!offerDraining()) {
-return false;}
-swapBuffers();
-return offerDraining();
+      return false;
+    }
+    swapBuffers();
+    return offerDraining();
   }
 
   /** Returns the stream's watermark, after offering what has been written. */
@@ -127,7 +131,8 @@ return offerDraining();
   private void transferForRound() {
     boolean transferred = transferEvents();
     synchronized (this) {
-      roundRequested = !stream.isClosed() && (!transferred || draining.getCount() > 0 || filling.getCount() > 0);
+      roundRequested =
+          !stream.isClosed() && (!transferred || draining.getCount() > 0 || filling.getCount() > 0);
       if (roundRequested) {
         router.runBeforeRound(roundTask);
       }

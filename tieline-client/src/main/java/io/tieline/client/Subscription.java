@@ -17,7 +17,9 @@ public final class Subscription implements AutoCloseable {
   /** Receives updates on the client's thread. It must not block. */
   @FunctionalInterface
   public interface Listener {
-    /** The state changed, a higher version arrived, or the copy turned stale or stopped being so. */
+    /**
+     * The state changed, a higher version arrived, or the copy turned stale or stopped being so.
+     */
     void onUpdate(Subscription subscription);
   }
 

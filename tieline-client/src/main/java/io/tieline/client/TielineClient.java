@@ -40,20 +40,27 @@ public final class TielineClient implements AutoCloseable {
     directory.addMapListener(() -> map = Objects.requireNonNull(directory.getMap()));
     loop.getLoop().setClusterId(map.getSettings().clusterId());
     router = new IngestRouter(loop.getLoop(), directory, options.routerOptions());
-    links = new LinkClient(loop.getLoop(), directory);
+    links = new LinkClient(loop.getLoop(), directory, options.site());
   }
 
   /** Connects, and waits for the cluster's map. Afterwards the client outlives any failure. */
-  public static TielineClient connect(ClientOptions options) throws IOException, InterruptedException {
+  public static TielineClient connect(ClientOptions options)
+      throws IOException, InterruptedException {
     List<Endpoint> seeds = SeedResolver.resolveSeeds(options);
     ClientLoop loop = new ClientLoop(options);
     NettyLoop thread = loop.getLoop();
     try {
       RemoteDirectory directory =
-          loop.call(() -> new RemoteDirectory(thread, new ControlClient(thread), seeds, options.site()));
+          loop.call(
+              () -> new RemoteDirectory(thread, new ControlClient(thread), seeds, options.site()));
       if (!loop.waitUntil(() -> directory.getMap() != null, options.connectTimeout())) {
         throw new IOException(
-            "no cluster map from " + seeds + " within " + options.connectTimeout().toMillis() + " ms: " + loop.call(directory::getLastFailure));
+            "no cluster map from "
+                + seeds
+                + " within "
+                + options.connectTimeout().toMillis()
+                + " ms: "
+                + loop.call(directory::getLastFailure));
       }
       return loop.call(() -> new TielineClient(loop, directory, options));
     } catch (IOException | InterruptedException | RuntimeException exception) {
@@ -72,7 +79,8 @@ public final class TielineClient implements AutoCloseable {
     int typeIndex = findTypeIndex(options.type());
     EventSchema schema = settings.schemas().get(typeIndex).events();
     if (schema == null) {
-      throw new IllegalArgumentException("type " + options.type() + " is a view and accepts no events");
+      throw new IllegalArgumentException(
+          "type " + options.type() + " is a view and accepts no events");
     }
     return loop.call(() -> new EventWriter(loop, router, typeIndex, schema, options));
   }
@@ -110,13 +118,15 @@ public final class TielineClient implements AutoCloseable {
     loop.checkMayBlock();
     BlockingQueue<ViewSource.ReadResult> results = new ArrayBlockingQueue<>(1);
     loop.getLoop().execute(() -> links.read(address, minVersion, results::add));
-    ViewSource.ReadResult result = results.poll(2 * ViewSource.READ_TIMEOUT_NS, TimeUnit.NANOSECONDS);
+    ViewSource.ReadResult result =
+        results.poll(2 * ViewSource.READ_TIMEOUT_NS, TimeUnit.NANOSECONDS);
     if (result != null && result.notFound()) {
       throw new NoSuchElementException(address + " does not exist");
     }
     ViewSnapshot snapshot = result == null ? null : result.snapshot();
     if (snapshot == null) {
-      throw new IOException("no copy of " + address + " at version " + minVersion + " or higher is reachable");
+      throw new IOException(
+          "no copy of " + address + " at version " + minVersion + " or higher is reachable");
     }
     return new View(snapshot);
   }
@@ -128,6 +138,7 @@ public final class TielineClient implements AutoCloseable {
   @Override
   public void close() {
     loop.getLoop().execute(directory::close);
+    loop.getLoop().execute(links::close);
     loop.close();
   }
 

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  *     without one, the first failure of each kind is logged
  */
 public record WriterOptions(
-    String type, String feed, boolean manualFeed, boolean backfill, @Nullable ResultListener listener) {
+    String type,
+    String feed,
+    boolean manualFeed,
+    boolean backfill,
+    @Nullable ResultListener listener) {
   public WriterOptions {
     if (!feed.isEmpty() || manualFeed) {
       FeedToken.checkFeedName(feed);

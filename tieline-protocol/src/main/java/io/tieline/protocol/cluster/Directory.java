@@ -62,5 +62,8 @@ public interface Directory {
   interface LocationListener {
     /** {@code location} is a packed location, {@link #UNKNOWN} or {@link #UNREACHABLE}. */
     void onLocation(int idIndex, long location);
+
+    /** A site has answered that it lacks the id, whose location is still open. */
+    default void onAbsent(int idIndex, int siteIndex) {}
   }
 }

@@ -61,8 +61,8 @@ final class LocateBatch {
 
   private void startRound() {
     openRequestCount = sites.size();
-    for (SiteChannel site : sites) {
-      site.send(new SiteRequest(), ids.size() <= MAX_URGENT_ID_COUNT);
+    for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
+      sites.get(siteIndex).send(new SiteRequest(siteIndex), ids.size() <= MAX_URGENT_ID_COUNT);
     }
   }
 
@@ -90,6 +90,18 @@ final class LocateBatch {
       return;
     }
     openPositions.clear(position);
+    Segment segment = findSegment(position);
+    segment.listener().onLocation(segment.idIndex() + position - segment.offset(), location);
+  }
+
+  private void reportAbsence(int siteIndex) {
+    for (int position : openPositions.stream().toArray()) {
+      Segment segment = findSegment(position);
+      segment.listener().onAbsent(segment.idIndex() + position - segment.offset(), siteIndex);
+    }
+  }
+
+  private Segment findSegment(int position) {
     int low = 0;
     int high = segments.size() - 1;
     while (low < high) {
@@ -100,13 +112,17 @@ final class LocateBatch {
         high = middle - 1;
       }
     }
-    Segment segment = segments.get(low);
-    segment.listener().onLocation(segment.idIndex() + position - segment.offset(), location);
+    return segments.get(low);
   }
 
   /** Asks one site for the ids that are still open when its window has room. */
   private final class SiteRequest implements SiteChannel.Request {
+    private final int siteIndex;
     private int[] positions = {};
+
+    SiteRequest(int siteIndex) {
+      this.siteIndex = siteIndex;
+    }
 
     @Override
     public String getMethod() {
@@ -132,6 +148,9 @@ final class LocateBatch {
       boolean complete = reply.readBoolean();
       LookupCodec.readMatches(
           reply, positions.length, (index, location) -> resolve(positions[index], location));
+      if (complete) {
+        reportAbsence(siteIndex);
+      }
       finishRequest(complete);
       return complete;
     }

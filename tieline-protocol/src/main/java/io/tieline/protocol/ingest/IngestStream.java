@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.cluster.PartitionInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,9 +19,9 @@ public final class IngestStream {
     ACCEPTED,
     /** No space now, but a reachable owner is making some. */
     BUSY,
-REFUSED,
-UNREGISTERED
-}
+    REFUSED,
+    UNREGISTERED
+  }
 
   final IngestRouter router;
   final int typeIndex;
@@ -95,7 +96,9 @@ UNREGISTERED
       }
       pendingCount++;
       if (admission != Admission.ACCEPTED) {
-reportResult(tag, admission == Admission.REFUSED ? EventResult.OVERLOADED : EventResult.UNKNOWN_SOURCE);
+        reportResult(
+            tag,
+            admission == Admission.REFUSED ? EventResult.OVERLOADED : EventResult.UNKNOWN_SOURCE);
       }
     }
     return toIndex;
@@ -111,8 +114,8 @@ reportResult(tag, admission == Admission.REFUSED ? EventResult.OVERLOADED : Even
             ? (int) reference
             : sources.findSource(events.getIdBytes(), idOffset, idLength);
     if (source >= sources.getCount()) {
-return Admission.UNREGISTERED;
-}
+      return Admission.UNREGISTERED;
+    }
     long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
     if (route == SourceTable.NO_ROUTE) {
       String id =
@@ -149,7 +152,7 @@ return Admission.UNREGISTERED;
 
   /** Returns whether every event that was taken up to {@code timeNs} has its result. */
   public boolean hasResultsUpTo(long timeNs) {
-    return locator.findOldestNs(Long.MAX_VALUE) > timeNs
+    return locator.findOldestNs(SourceLocator.ANY_SITE) > timeNs
         && lanes.stream().allMatch(lane -> lane.findOldestNs() > timeNs);
   }
 
@@ -187,7 +190,7 @@ return Admission.UNREGISTERED;
   boolean isAcknowledged(PartitionQueue queue, long barrierNs) {
     Lane lane = findLane(queue.queueIndex);
     return (lane == null || lane.findOldestNs() > barrierNs)
-        && locator.findOldestNs(queue.route.getReachableSinceNs()) > barrierNs;
+        && locator.findOldestNs(PartitionInfo.getSiteIndex(queue.partitionId)) > barrierNs;
   }
 
   List<Lane> getLanes() {

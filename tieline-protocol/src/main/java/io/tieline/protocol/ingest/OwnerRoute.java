@@ -30,8 +30,6 @@ final class OwnerRoute {
   /** Since when an answer from the owner is due; 0 if none is. */
   private long waitingSinceNs;
 
-  private long reachableSinceNs = Long.MAX_VALUE;
-
   OwnerRoute(IngestRouter router, int partitionId) {
     this.router = router;
     this.partitionId = partitionId;
@@ -53,11 +51,6 @@ final class OwnerRoute {
     return hasWaited(STALL_DELAY_NS);
   }
 
-  /** Returns since when an owner has answered without a stall, or {@link Long#MAX_VALUE}. */
-  long getReachableSinceNs() {
-    return reachableSinceNs;
-  }
-
   private boolean hasWaited(long durationNs) {
     return waitingSinceNs != 0 && router.loop.getNowNs() - waitingSinceNs >= durationNs;
   }
@@ -69,9 +62,7 @@ final class OwnerRoute {
   }
 
   void recordProgress(boolean moreExpected) {
-    long nowNs = router.loop.getNowNs();
-    reachableSinceNs = isStalled() ? nowNs : Math.min(nowNs, reachableSinceNs);
-    waitingSinceNs = moreExpected ? nowNs : 0;
+    waitingSinceNs = moreExpected ? router.loop.getNowNs() : 0;
   }
 
   /** Stops sending until a node claims the partition. */

@@ -16,6 +16,8 @@ import java.util.function.LongConsumer;
  * the {@link SourceTable} only once it is found, so unknown ids leave nothing behind.
  */
 final class SourceLocator {
+  static final int ANY_SITE = Integer.MAX_VALUE;
+
   private static final int MAX_IDS_PER_CALL = 4096;
   private static final int MAX_UNANSWERED_IDS = 65_536;
   private static final int MAX_WAITING_EVENTS = 131_072;
@@ -32,8 +34,11 @@ final class SourceLocator {
     int eventCount;
     long oldestNs = Long.MAX_VALUE;
 
-    /** When the latest attempt started that found no reachable site with the id; 0 if none did. */
-    long unreachableNs;
+    /** A bit for each of the first 64 sites that has answered that it lacks the id. */
+    long absentSites;
+
+    /** Whether an attempt has ended without reaching a site that has the id. */
+    boolean unreachable;
 
     long retryNs;
 
@@ -50,12 +55,9 @@ final class SourceLocator {
   private final ArrayDeque<Lookup> newLookups = new ArrayDeque<>();
   private final ArrayDeque<Lookup> delayedLookups = new ArrayDeque<>();
 
-  /**
-   * Multisets over the lookups that have events: {@code oldestNs}, or else {@code unreachableNs}.
-   */
-  private final TreeMap<Long, Integer> oldestTimes = new TreeMap<>();
+  /** By {@code absentSites}: the multiset of {@code oldestNs} of the lookups that have events. */
+  private final Map<Long, TreeMap<Long, Integer>> oldestTimes = new HashMap<>();
 
-  private final TreeMap<Long, Integer> unreachableTimes = new TreeMap<>();
   private int waitingCount;
   private int unreachableCount;
   private int unansweredIdCount;
@@ -85,7 +87,7 @@ final class SourceLocator {
 
   IngestStream.Admission offerEvent(String id, long[] rows, int offset, long tag) {
     Lookup lookup = lookups.get(id);
-    if (lookup != null && lookup.unreachableNs != 0) {
+    if (lookup != null && lookup.unreachable) {
       if (unreachableCount >= router.getFreeCount() / 2) {
         return IngestStream.Admission.REFUSED;
       }
@@ -103,16 +105,19 @@ final class SourceLocator {
         getLookup(stream.sources.getId(source), true), row, 0, row[EventBuffer.TAG], acceptedNs);
   }
 
-  /**
-   * Returns when the oldest event was accepted that may belong to a partition which has been
-   * reachable since {@code reachableSinceNs}. An id that no reachable site had is not such an
-   * event.
-   */
-  long findOldestNs(long reachableSinceNs) {
-    if (!unreachableTimes.isEmpty() && unreachableTimes.firstKey() < reachableSinceNs) {
-      return Long.MIN_VALUE;
+  /** Returns when the oldest event was accepted whose source may be in the site. */
+  long findOldestNs(int siteIndex) {
+    long oldestNs = Long.MAX_VALUE;
+    for (Map.Entry<Long, TreeMap<Long, Integer>> times : oldestTimes.entrySet()) {
+      if ((times.getKey() & getSiteBit(siteIndex)) == 0 && !times.getValue().isEmpty()) {
+        oldestNs = Math.min(oldestNs, times.getValue().firstKey());
+      }
     }
-    return oldestTimes.isEmpty() ? Long.MAX_VALUE : oldestTimes.firstKey();
+    return oldestNs;
+  }
+
+  private static long getSiteBit(int siteIndex) {
+    return siteIndex < Long.SIZE ? 1L << siteIndex : 0;
   }
 
   void discardEvents(LongConsumer tagConsumer) {
@@ -166,14 +171,12 @@ final class SourceLocator {
     if (lookup.eventCount == 0) {
       return;
     }
-    boolean unreachable = lookup.unreachableNs != 0;
-    (unreachable ? unreachableTimes : oldestTimes)
+    oldestTimes
+        .computeIfAbsent(lookup.absentSites, key -> new TreeMap<>())
         .merge(
-            unreachable ? lookup.unreachableNs : lookup.oldestNs,
-            sign,
-            (first, second) -> first + second == 0 ? null : first + second);
-    unreachableCount += unreachable ? sign * lookup.eventCount : 0;
-    waitingCount += unreachable ? 0 : sign * lookup.eventCount;
+            lookup.oldestNs, sign, (first, second) -> first + second == 0 ? null : first + second);
+    unreachableCount += lookup.unreachable ? sign * lookup.eventCount : 0;
+    waitingCount += lookup.unreachable ? 0 : sign * lookup.eventCount;
     router.addBufferedEvents(sign * lookup.eventCount);
   }
 
@@ -206,11 +209,29 @@ final class SourceLocator {
       router.directory.locate(
           stream.typeIndex,
           started.stream().map(lookup -> lookup.id).toList(),
-          (index, location) -> onLocation(started.get(index), location, nowNs));
+          new Directory.LocationListener() {
+            @Override
+            public void onLocation(int idIndex, long location) {
+              completeLookup(started.get(idIndex), location, nowNs);
+            }
+
+            @Override
+            public void onAbsent(int idIndex, int siteIndex) {
+              excludeSite(started.get(idIndex), siteIndex);
+            }
+          });
     }
   }
 
-  private void onLocation(Lookup lookup, long location, long startNs) {
+  private void excludeSite(Lookup lookup, int siteIndex) {
+    if (!stream.isClosed()) {
+      countLookup(lookup, -1);
+      lookup.absentSites |= getSiteBit(siteIndex);
+      countLookup(lookup, 1);
+    }
+  }
+
+  private void completeLookup(Lookup lookup, long location, long startNs) {
     if (stream.isClosed()) {
       return;
     }
@@ -219,7 +240,7 @@ final class SourceLocator {
     if (location == Directory.UNREACHABLE
         && lookup.eventCount > 0
         && unreachableCount < router.getFreeCount() / 2) {
-      lookup.unreachableNs = startNs;
+      lookup.unreachable = true;
       countLookup(lookup, 1);
       delayLookup(lookup);
       return;

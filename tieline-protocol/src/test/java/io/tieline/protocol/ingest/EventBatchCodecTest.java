@@ -17,7 +17,8 @@ class EventBatchCodecTest {
   private static final long[] EDGE_VALUES = {NULL, NULL + 1, -1, 0, 255, 256, Long.MAX_VALUE};
 
   private static EventColumns createRandomEvents(SplittableRandom random) {
-    EventColumns events = new EventColumns().reset(random.nextInt(9), random.nextInt(5), random.nextInt(40));
+    EventColumns events =
+        new EventColumns().reset(random.nextInt(9), random.nextInt(5), random.nextInt(40));
     for (int column = 0; column < events.getColumnCount(); column++) {
       long base = random.nextBoolean() ? 0 : random.nextLong();
       int bitCount = random.nextInt(1, 65);
@@ -92,7 +93,8 @@ class EventBatchCodecTest {
   @Test
   void rejectsOnlyTheInvalidEvents() {
     EventValidator validator =
-        new EventValidator(new EventSchema("events", "id", List.of(new EventField("value", true, -5, 5))));
+        new EventValidator(
+            new EventSchema("events", "id", List.of(new EventField("value", true, -5, 5))));
     EventColumns events = new EventColumns().reset(0, 1, 0);
     events.addEvent(0, NULL, NULL, 61_000, new long[] {-5}, 0);
     events.addEvent(0, 0, NULL, 61_001, new long[] {0}, 0);
@@ -103,9 +105,12 @@ class EventBatchCodecTest {
     byte[] results = new byte[events.getCount()];
     assertThat(validator.validateBatch(events, 1000, results)).isFalse();
     int invalid = EventResult.INVALID_FIELD.ordinal();
-    assertThat(results).containsExactly(0, EventResult.TIMESTAMP_IN_FUTURE.ordinal(), 0, invalid, invalid, invalid);
+    assertThat(results)
+        .containsExactly(
+            0, EventResult.TIMESTAMP_IN_FUTURE.ordinal(), 0, invalid, invalid, invalid);
     assertThat(events.getSequences()[0]).isEqualTo(61_000);
     assertThat(events.getGenerations()[0]).isZero();
-    assertThat(validator.findViolation(0, 8, 0, new long[] {6}, 0)).isEqualTo("value must be between -5 and 5, got 6");
+    assertThat(validator.findViolation(0, 8, 0, new long[] {6}, 0))
+        .isEqualTo("value must be between -5 and 5, got 6");
   }
 }

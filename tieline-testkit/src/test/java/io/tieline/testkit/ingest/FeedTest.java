@@ -67,7 +67,7 @@ class FeedTest {
   void confirmsTheOwnSiteWhileSourcesCannotBeLocated() {
     cluster.crossSiteConditions = PathConditions.BLOCKED;
     ScriptedGateway gateway = startGateway();
-    gateway.writeFor(2500, "a1", "b1");
+    gateway.writeFor(300, "a1", "b1");
     for (int step = 0; step < 300; step++) {
       gateway.writeFor(10, "a1", "b1");
       assertThat(local.getFeedAgeMs()).isLessThan(200);
@@ -90,7 +90,10 @@ class FeedTest {
       partition.feeds.add("gateway");
       partition.confirmationListener =
           proofNs ->
-              assertThat(gateway.streamWrites(site).filter(write -> write.createdNs <= proofNs && write.result == null))
+              assertThat(
+                      gateway
+                          .streamWrites(site)
+                          .filter(write -> write.createdNs <= proofNs && write.result == null))
                   .as("seed %d", seed)
                   .isEmpty();
     }
@@ -101,9 +104,15 @@ class FeedTest {
     cluster.crossSiteConditions = PathConditions.withDelay(40 * MS);
     cluster.nodes.values().forEach(SimulatedLoop::resume);
     gateway.writeFor(5000);
-    assertThat(gateway.writes).as("seed %d", seed).allMatch(write -> write.result != null && write.result.isAcknowledged());
-    assertThat(cluster.partitions).as("seed %d", seed).allMatch(partition -> partition.getFeedAgeMs() < 400);
-    assertThat(cluster.partitions.stream().mapToInt(partition -> partition.savedEvents.size()).sum()).isEqualTo(gateway.writes.size());
+    assertThat(gateway.writes)
+        .as("seed %d", seed)
+        .allMatch(write -> write.result != null && write.result.isAcknowledged());
+    assertThat(cluster.partitions)
+        .as("seed %d", seed)
+        .allMatch(partition -> partition.getFeedAgeMs() < 400);
+    assertThat(
+            cluster.partitions.stream().mapToInt(partition -> partition.savedEvents.size()).sum())
+        .isEqualTo(gateway.writes.size());
   }
 
   private void injectFault(SplittableRandom random) {

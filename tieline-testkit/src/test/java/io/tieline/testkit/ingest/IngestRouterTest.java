@@ -35,7 +35,8 @@ class IngestRouterTest {
   void savesKnownSourcesAndRejectsUnknownOnes() {
     gateway.writeFor(200, "a1", "b2", "x3");
     gateway.writeFor(500);
-    assertThat(gateway.writes).allMatch(write -> write.result == (write.id.equals("x3") ? UNKNOWN_SOURCE : SAVED));
+    assertThat(gateway.writes)
+        .allMatch(write -> write.result == (write.id.equals("x3") ? UNKNOWN_SOURCE : SAVED));
     assertThat(local.savedEvents).hasSize(20);
     assertThat(remote.savedEvents).hasSize(20);
     assertThat(router.getBufferedCount()).isZero();
@@ -68,7 +69,9 @@ class IngestRouterTest {
     owner.resume();
     gateway.writeFor(100);
     assertThat(gateway.findMaxLatencyMs("a")).isLessThan(250 + 80);
-    assertThat(local.savedEvents.stream().map(SavedEvent::sequence).toList()).hasSize(125).isSorted();
+    assertThat(local.savedEvents.stream().map(SavedEvent::sequence).toList())
+        .hasSize(125)
+        .isSorted();
   }
 
   @Test
@@ -92,8 +95,11 @@ class IngestRouterTest {
     cluster.crossSiteConditions = healthy;
     limited.writeFor(1500);
     assertThat(limited.findMaxLatencyMs("a")).isLessThan(20);
-    assertThat(limited.streamWrites("b")).allMatch(write -> write.result != null).anyMatch(write -> write.result == OVERLOADED);
-    assertThat(limited.streamWrites("b").filter(write -> write.result != OVERLOADED)).hasSameSizeAs(remote.savedEvents);
+    assertThat(limited.streamWrites("b"))
+        .allMatch(write -> write.result != null)
+        .anyMatch(write -> write.result == OVERLOADED);
+    assertThat(limited.streamWrites("b").filter(write -> write.result != OVERLOADED))
+        .hasSameSizeAs(remote.savedEvents);
     assertThat(small.getBufferedCount()).isZero();
   }
 
@@ -148,7 +154,8 @@ class IngestRouterTest {
 
   @Test
   void refusesAViewer() {
-    IngestRouter viewer = cluster.createRouter(cluster.startClient(Role.VIEWER), RouterOptions.DEFAULT);
+    IngestRouter viewer =
+        cluster.createRouter(cluster.startClient(Role.VIEWER), RouterOptions.DEFAULT);
     new ScriptedGateway(cluster, viewer, "", false).writeFor(500, "a1");
     assertThat(local.savedEvents).isEmpty();
   }

@@ -46,26 +46,36 @@ final class ScriptedCluster {
 
   ScriptedCluster(long seed) {
     world = new SimulatedWorld(seed);
-    world.setConditions(
-        (from, to) -> from.getPeer().site().equals(to.getPeer().site()) ? PathConditions.LOCAL : crossSiteConditions);
+    world.setConditions((from, to) ->
+        from.getPeer().site().equals(to.getPeer().site())
+            ? PathConditions.LOCAL
+            : crossSiteConditions);
     List<SiteMap> sites = new ArrayList<>();
     for (String site : List.of("a", "b")) {
-      List<String> names = IntStream.rangeClosed(1, 3).mapToObj(number -> site + "-" + number).toList();
-      ScriptedPartition partition = new ScriptedPartition(world, PartitionInfo.createId(sites.size(), 1), names.getFirst());
+      List<String> names =
+          IntStream.rangeClosed(1, 3).mapToObj(number -> site + "-" + number).toList();
+      ScriptedPartition partition =
+          new ScriptedPartition(world, PartitionInfo.createId(sites.size(), 1), names.getFirst());
       partitions.add(partition);
       sites.add(
           new SiteMap(
               site,
               1,
-              names.stream().map(name -> new NodeInfo(name, site, SimulatedWorld.getEndpoint(name), "")).toList(),
+              names.stream()
+                  .map(name -> new NodeInfo(name, site, SimulatedWorld.getEndpoint(name), ""))
+                  .toList(),
               new PartitionInfo(PartitionInfo.createId(sites.size(), 0), names),
               List.of(new PartitionInfo(partition.id, names)),
               List.of()));
       names.forEach(this::startNode);
     }
-    EventSchema events = new EventSchema("events", "id", List.of(new EventField("value", true, 0, 99)));
-    ActorSchema schema = new ActorSchema("sensor", List.of("value"), LinkPriority.LOW, false, events);
-    map = new ClusterMap(new ClusterSettings(1, "test", Map.of(), List.of(schema), 1000, 6000), sites);
+    EventSchema events =
+        new EventSchema("events", "id", List.of(new EventField("value", true, 0, 99)));
+    ActorSchema schema =
+        new ActorSchema("sensor", List.of("value"), LinkPriority.LOW, false, events);
+    map =
+        new ClusterMap(
+            new ClusterSettings(1, "test", Map.of(), List.of(schema), 1000, 6000), sites);
   }
 
   SimulatedLoop getNode(String name) {
@@ -125,8 +135,12 @@ final class ScriptedCluster {
                 ? UNREACHABLE
                 : siteIndex > 1
                     ? UNKNOWN
-                    : Directory.createLocation(partitions.get(siteIndex).id, Integer.parseInt(id.substring(1)));
+                    : Directory.createLocation(
+                        partitions.get(siteIndex).id, Integer.parseInt(id.substring(1)));
         int idIndex = index;
+        if (siteIndex != 0) {
+          world.schedule(MS, () -> client.execute(() -> listener.onAbsent(idIndex, 0)));
+        }
         world.schedule(
             unreachable ? 900 * MS : siteIndex == 0 ? MS : 80 * MS,
             () -> client.execute(() -> listener.onLocation(idIndex, location)));
@@ -134,7 +148,8 @@ final class ScriptedCluster {
     }
 
     @Override
-    public void listIds(int typeIndex, String afterId, int limit, Consumer<@Nullable List<String>> callback) {
+    public void listIds(
+        int typeIndex, String afterId, int limit, Consumer<@Nullable List<String>> callback) {
       throw new UnsupportedOperationException("a router lists no ids");
     }
 

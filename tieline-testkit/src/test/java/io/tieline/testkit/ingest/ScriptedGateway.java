@@ -69,6 +69,10 @@ final class ScriptedGateway {
   }
 
   long findMaxLatencyMs(String idPrefix) {
-    return streamWrites(idPrefix).mapToLong(write -> write.answeredNs - write.createdNs).max().orElseThrow() / MS;
+    return streamWrites(idPrefix)
+            .mapToLong(write -> write.answeredNs - write.createdNs)
+            .max()
+            .orElseThrow()
+        / MS;
   }
 }

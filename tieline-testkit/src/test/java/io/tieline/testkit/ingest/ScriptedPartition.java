@@ -39,14 +39,16 @@ final class ScriptedPartition {
   IngestTarget createTarget(SimulatedLoop node) {
     return new IngestTarget() {
       @Override
-      public void submit(String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback) {
+      public void submit(
+          String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback) {
         if (backfill && refusesBackfill) {
           callback.onRefused(EventResult.OVERLOADED);
           return;
         }
         EventColumns events = new EventColumns();
         EventBatchCodec.decode(bytes, offset, length, events);
-        world.schedule(commitDelayNs, () -> node.execute(() -> commitBatch(node, feed, events, callback)));
+        world.schedule(
+            commitDelayNs, () -> node.execute(() -> commitBatch(node, feed, events, callback)));
       }
 
       @Override
@@ -67,7 +69,8 @@ final class ScriptedPartition {
     };
   }
 
-  private void commitBatch(SimulatedLoop node, String feed, EventColumns events, IngestTarget.Callback callback) {
+  private void commitBatch(
+      SimulatedLoop node, String feed, EventColumns events, IngestTarget.Callback callback) {
     if (!owner.equals(node.getHost())) {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);
       return;
