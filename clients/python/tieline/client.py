@@ -1,0 +1,179 @@
+"""Ingest over HTTP, and links over the WebSocket."""
+
+import asyncio
+import itertools
+import json
+import logging
+import ssl
+import urllib.error
+import urllib.parse
+import urllib.request
+from collections import defaultdict
+from dataclasses import dataclass, replace
+from typing import Any, Mapping, Sequence
+
+import websockets
+from websockets.exceptions import WebSocketException
+
+from tieline.subscription import Clock, Proof, Row, Subscription
+
+CONNECT_TIMEOUT_S = 2.0
+SILENCE_TIMEOUT_S = 1.0
+REQUEST_TIMEOUT_S = 10.0
+RECONNECT_DELAY_S = 0.1
+
+
+class TielineError(Exception):
+    """A node refused a request."""
+
+
+@dataclass(frozen=True)
+class IngestResult:
+    saved_count: int
+    duplicate_count: int
+    errors: Sequence[Mapping[str, Any]]
+
+
+class Client:
+    """Reads and writes through any of the given nodes, and moves to the next one when a node fails."""
+
+    def __init__(self, *urls: str, token: str | None = None, ca_file: str | None = None) -> None:
+        if not urls:
+            raise ValueError("urls must name at least one node")
+        self._urls = itertools.cycle(url.rstrip("/") for url in urls)
+        self._url = next(self._urls)
+        self._token = token
+        self._tls = ssl.create_default_context(cafile=ca_file)
+        self._clock = Clock()
+        self._link_ids = itertools.count(1)
+        self._subscriptions: dict[int, Subscription] = {}
+        self._task: asyncio.Task[None] | None = None
+        self._cluster_id: str | None = None
+        self._stale_after_ms = 1000
+
+    async def __aenter__(self) -> "Client":
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+    def subscribe(self, view: str) -> Subscription:
+        """Opens a link to view, such as "region/R1"."""
+        subscription = Subscription(next(self._link_ids), view, self._clock)
+        self._subscriptions[subscription.link_id] = subscription
+        self._task = self._task or asyncio.create_task(self._maintain_links())
+        return subscription
+
+    def unsubscribe(self, subscription: Subscription) -> None:
+        """Ends a link. Its copy stays readable and turns stale."""
+        subscription.proof = replace(subscription.proof)
+        self._subscriptions.pop(subscription.link_id, None)
+        if not self._subscriptions:
+            self.close()
+
+    def close(self) -> None:
+        self._subscriptions.clear()
+        if self._task:
+            self._task.cancel()
+            self._task = None
+
+    async def post_events(self, collection: str, events: Sequence[Mapping[str, object]]) -> IngestResult:
+        """Posts events once. Resending those with the result "retry", or all after an OSError, is always safe."""
+        headers = {"Content-Type": "application/json"}
+        if self._token:
+            headers["Authorization"] = f"Bearer {self._token}"
+        url = f"{self._url}/v1/{urllib.parse.quote(collection, safe='')}"
+        request = urllib.request.Request(url, json.dumps(events).encode(), headers)
+        try:
+            reply = await asyncio.to_thread(self._send_request, request)
+        except OSError:
+            self._url = next(self._urls)
+            raise
+        if "saved_count" not in reply:
+            raise TielineError(reply["detail"])
+        return IngestResult(reply["saved_count"], reply["duplicate_count"], reply["errors"])
+
+    def _send_request(self, request: urllib.request.Request) -> Any:
+        try:
+            with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S, context=self._tls) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            with error:
+                return json.load(error)
+
+    async def _maintain_links(self) -> None:
+        while True:
+            url = self._url
+            try:
+                await self._run_connection(url)
+            except (OSError, WebSocketException, TielineError) as error:
+                logging.getLogger(__name__).warning("link to %s failed: %r", url, error)
+            for subscription in self._subscriptions.values():
+                subscription.proof.reason = "owner_unreachable"
+            self._url = next(self._urls)
+            await asyncio.sleep(RECONNECT_DELAY_S)
+
+    async def _run_connection(self, url: str) -> None:
+        query = "?" + urllib.parse.urlencode({"access_token": self._token}) if self._token else ""
+        async with websockets.connect(  # type: ignore[attr-defined]
+            f"ws{url.removeprefix('http')}/v1/links{query}",
+            ssl=self._tls if url.startswith("https:") else None,
+            open_timeout=CONNECT_TIMEOUT_S,
+            close_timeout=0,
+            max_size=None,
+        ) as socket:
+            groups: defaultdict[str, Proof] = defaultdict(Proof)
+            sent_ids: set[int] = set()
+            outgoing: list[dict[str, object]] = [{"type": "credit"}]
+            while True:
+                outgoing += self._list_link_changes(sent_ids)
+                sent_ids = set(self._subscriptions)
+                for message in outgoing:
+                    await socket.send(json.dumps({**message, "token_ms": self._clock.read_ms()}))
+                async with asyncio.timeout(SILENCE_TIMEOUT_S):
+                    frame = await socket.recv()
+                outgoing = self._apply_frame(json.loads(frame), groups)
+
+    def _list_link_changes(self, sent_ids: set[int]) -> list[dict[str, object]]:
+        changes: list[dict[str, object]] = []
+        for link_id in self._subscriptions.keys() - sent_ids:
+            subscription = self._subscriptions[link_id]
+            held = {"version": subscription.row.version} if subscription.row else {}
+            changes.append({"type": "subscribe", "id": link_id, "view": subscription.view, **held})
+        changes += [{"type": "unsubscribe", "id": link_id} for link_id in sent_ids - self._subscriptions.keys()]
+        return changes
+
+    def _apply_frame(self, messages: list[dict[str, Any]], groups: Mapping[str, Proof]) -> list[dict[str, object]]:
+        """Applies a whole frame and returns the replies."""
+        replies: list[dict[str, object]] = []
+        for message in messages:
+            subscription = self._subscriptions.get(message.get("id", -1))
+            match message["type"]:
+                case "hello":
+                    self._accept_hello(message)
+                case "credit_request":
+                    replies.append({"type": "credit", "id": message["id"]})
+                case "proof":
+                    proof = groups[message["group"]]
+                    proof.time_ms, proof.reason = message["time_ms"], message["reason"]
+                    proof.estimated_unix_ms = message.get("estimated_unix_ms")
+                case "link" if subscription:
+                    group = message["group"]
+                    subscription.proof = replace(subscription.proof) if group is None else groups[group]
+                    subscription.stale_after_ms = self._stale_after_ms
+                case "row" if subscription:
+                    subscription.set_row(Row(message["version"], message["degraded"], message["value"]))
+                case "gone" | "error" if subscription:
+                    subscription.set_row(None, message.get("message", "not_found"))
+        return replies
+
+    def _accept_hello(self, hello: Mapping[str, Any]) -> None:
+        if hello["protocol_version"] != 1:
+            raise TielineError(f"unsupported protocol_version {hello['protocol_version']}")
+        previous_id, self._cluster_id = self._cluster_id, hello["cluster_id"]
+        self._stale_after_ms = hello["stale_after_ms"]
+        if previous_id not in (None, self._cluster_id):
+            for subscription in self._subscriptions.values():
+                subscription.proof = Proof()
+                subscription.set_row(None)
+            raise TielineError("cluster_id changed, so the held versions are void")
