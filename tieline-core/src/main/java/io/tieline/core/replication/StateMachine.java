@@ -17,6 +17,13 @@ public interface StateMachine {
   /** Replaces the state. Never called on a leader. */
   void restoreSnapshot(long index, WireReader input);
 
+  /**
+   * An operator forced the group to continue from this replica, so readers may hold versions whose
+   * entries are lost. Sets every version that readers see to {@code index}, which is above them
+   * all. Never called on a leader.
+   */
+  default void onHistoryReset(long index) {}
+
   /** {@link Replica#isLeader} became true. */
   void onLeadershipGained();
 

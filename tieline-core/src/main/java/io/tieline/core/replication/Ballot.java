@@ -1,0 +1,15 @@
+package io.tieline.core.replication;
+
+/** A member's answer in an election. */
+record Ballot(String name, long incarnation, JoinBarrier.State barrierState, boolean granted)
+    implements JoinBarrier.Participant {
+  /** Returns the ballot of a member that has not answered. */
+  static Ballot createUnanswered(String name) {
+    return new Ballot(name, Configuration.NO_INCARNATION, JoinBarrier.State.STARTED, false);
+  }
+
+  @Override
+  public JoinBarrier.State getBarrierState() {
+    return barrierState;
+  }
+}

@@ -1,0 +1,86 @@
+package io.tieline.core.replication;
+
+import io.tieline.core.storage.LogStore;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayDeque;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What the replicas of one node share, and the cycle in which they do their deferred work. */
+final class HostContext {
+  /** A sync that takes longer makes a leader give up leadership, and a follower not seek it. */
+  private static final long STALLED_SYNC_NS = 600_000_000;
+
+  private static final int MAX_SNAPSHOT_TRANSFERS = 2;
+
+  final EventLoop loop;
+  final String nodeName;
+  final LogStore store;
+  final ReplicationLimits limits;
+  final TimeoutClock clock;
+  final PeerNetwork network;
+
+  private final Timer cycleTimer;
+  private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
+  private boolean groupsRunning;
+  private int snapshotTransferCount;
+
+  HostContext(
+      EventLoop loop,
+      String nodeName,
+      LogStore store,
+      ReplicationLimits limits,
+      Function<String, @Nullable Endpoint> resolver,
+      PeerChannel.Listener listener) {
+    this.loop = loop;
+    this.nodeName = nodeName;
+    this.store = store;
+    this.limits = limits;
+    clock = new TimeoutClock(loop);
+    cycleTimer = loop.createTimer(this::runCycle);
+    network = new PeerNetwork(loop, clock, nodeName, resolver, listener, this::scheduleCycle);
+  }
+
+  /** Calls {@link RaftGroup#runCycle} after the frames that were already read. */
+  void enqueueGroup(RaftGroup group) {
+    pendingGroups.add(group);
+    scheduleCycle();
+  }
+
+  boolean isDiskStalled() {
+    return network.isDiskSlow() && store.getSyncDelayNs() > STALLED_SYNC_NS;
+  }
+
+  /** Reserves one of the outgoing transfers, each of which holds a snapshot in memory. */
+  boolean tryStartSnapshotTransfer() {
+    if (snapshotTransferCount == MAX_SNAPSHOT_TRANSFERS) {
+      return false;
+    }
+    snapshotTransferCount++;
+    return true;
+  }
+
+  void finishSnapshotTransfer() {
+    snapshotTransferCount--;
+  }
+
+  private void scheduleCycle() {
+    if (!groupsRunning) {
+      cycleTimer.scheduleBy(loop.getNowNs());
+    }
+  }
+
+  private void runCycle() {
+    groupsRunning = true;
+    for (int count = pendingGroups.size(); count > 0; count--) {
+      pendingGroups.remove().runCycle();
+    }
+    groupsRunning = false;
+    network.flush();
+    if (!pendingGroups.isEmpty()) {
+      scheduleCycle();
+    }
+  }
+}

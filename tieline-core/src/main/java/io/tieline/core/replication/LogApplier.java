@@ -1,0 +1,152 @@
+package io.tieline.core.replication;
+
+import io.tieline.core.storage.LogEntry;
+import io.tieline.core.storage.Snapshot;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Applies committed commands to the state machine, and saves and installs its snapshots. */
+final class LogApplier {
+  private static final int FORMAT_VERSION = 1;
+
+  /** Bounds the work of one cycle, so that a long replay does not delay heartbeats. */
+  private static final long MAX_CYCLE_BYTES = 256 << 10;
+
+  private final RaftGroup group;
+  private final HostContext context;
+  private final GroupLog log;
+  private @Nullable StateMachine stateMachine;
+
+  /** The state in the snapshot on disk, until the state machine exists. */
+  private @Nullable WireReader recoveredState;
+
+  private long appliedIndex;
+  private long bytesSinceSnapshot;
+  private int snapshotBytes;
+  private long snapshotThresholdBytes;
+  private boolean saving;
+  private boolean installing;
+
+  LogApplier(RaftGroup group, @Nullable Snapshot recovered) {
+    this.group = group;
+    context = group.context;
+    log = group.log;
+    if (recovered != null) {
+      recoveredState = resetLog(recovered);
+    }
+    recordSnapshot(recovered == null ? 0 : recovered.length());
+  }
+
+  void start(StateMachine created) {
+    stateMachine = created;
+    if (recoveredState != null) {
+      created.restoreSnapshot(appliedIndex, recoveredState);
+      recoveredState = null;
+    }
+  }
+
+  StateMachine getStateMachine() {
+    return Objects.requireNonNull(stateMachine);
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  long getBytesSinceSnapshot() {
+    return bytesSinceSnapshot;
+  }
+
+  boolean isSavingSnapshot() {
+    return saving;
+  }
+
+  boolean isInstallingSnapshot() {
+    return installing;
+  }
+
+  /** Applies a bounded run of entries, and returns whether there was any. */
+  boolean applyCommittedEntries() {
+    long startIndex = appliedIndex;
+    while (appliedIndex < log.getCommitIndex()
+        && log.getBytesBetween(startIndex, appliedIndex) < MAX_CYCLE_BYTES) {
+      LogEntry entry = log.getEntry(++appliedIndex);
+      if (entry.kind() == GroupLog.COMMAND) {
+        getStateMachine().apply(entry.index(), entry.payload());
+      }
+    }
+    bytesSinceSnapshot += log.getBytesBetween(startIndex, appliedIndex);
+    if (appliedIndex < log.getCommitIndex()) {
+      group.requestCycle();
+    }
+    return appliedIndex > startIndex;
+  }
+
+  boolean needsSnapshot() {
+    return !installing
+        && bytesSinceSnapshot > 0
+        && (bytesSinceSnapshot >= snapshotThresholdBytes
+            || context.store.needsSnapshot(group.getGroupId()));
+  }
+
+  void saveSnapshot() {
+    Snapshot snapshot = createSnapshot();
+    recordSnapshot(snapshot.length());
+    saving = true;
+    context.store.saveSnapshot(group.getGroupId(), snapshot, () -> saving = false);
+  }
+
+  Snapshot createSnapshot() {
+    return createSnapshot(log.getPosition(appliedIndex), log.getConfigurationAt(appliedIndex));
+  }
+
+  /** Returns the applied state as a snapshot at {@code position}. */
+  Snapshot createSnapshot(LogPosition position, Configuration configuration) {
+    WireWriter output = new WireWriter(snapshotBytes + snapshotBytes / 8 + 1024);
+    configuration.write(output.writeByte(FORMAT_VERSION));
+    getStateMachine().writeSnapshot(output);
+    snapshotBytes = output.getLength();
+    return new Snapshot(position.index(), position.term(), output.getArray(), output.getLength());
+  }
+
+  /** Makes {@code snapshot} durable, then replaces the log and the state with it. */
+  void installSnapshot(Snapshot snapshot, Runnable callback) {
+    installing = true;
+    context.store.saveSnapshot(
+        group.getGroupId(),
+        snapshot,
+        () -> {
+          installing = false;
+          if (!group.isStopped()) {
+            getStateMachine().restoreSnapshot(snapshot.index(), resetLog(snapshot));
+            recordSnapshot(snapshot.length());
+            group.follower.setLeaderContactNs(Replica.NO_TIME);
+            group.commitUpTo(snapshot.index());
+            group.logInfo("installed a snapshot at index " + snapshot.index());
+            callback.run();
+          }
+        });
+  }
+
+  /** Moves the log to the end of {@code snapshot}, and returns the state machine's part of it. */
+  private WireReader resetLog(Snapshot snapshot) {
+    WireReader input = new WireReader(snapshot.data(), 0, snapshot.length());
+    GroupMetadata.requireVersion("group snapshot", input.readByte(), FORMAT_VERSION);
+    log.reset(new LogPosition(snapshot.term(), snapshot.index()), Configuration.read(input));
+    appliedIndex = snapshot.index();
+    return input;
+  }
+
+  /**
+   * Sets the next snapshot's threshold. It grows with the state, which bounds the cost per logged
+   * byte, and is random, so that a group's replicas reach it at different times.
+   */
+  private void recordSnapshot(int length) {
+    snapshotBytes = length;
+    bytesSinceSnapshot = 0;
+    long minimumBytes = Math.max(context.limits.snapshotLogBytes(), 3L * length / 2);
+    snapshotThresholdBytes = context.loop.getRandom().nextLong(minimumBytes, minimumBytes * 3 / 2);
+  }
+}
