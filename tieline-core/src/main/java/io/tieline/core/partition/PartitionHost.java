@@ -1,11 +1,15 @@
 package io.tieline.core.partition;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
+import io.tieline.core.partition.explain.Explainer;
+import io.tieline.core.partition.explain.Explanation;
 import io.tieline.core.partition.owner.PartitionOwner;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.PartitionState;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.StateMachine;
+import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlServer;
 import io.tieline.protocol.ingest.EventColumns;
@@ -16,6 +20,7 @@ import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.RowTables;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Role;
+import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +56,23 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
         SUBMIT_METHOD,
         Role.ADMIN,
         (request, reply) -> submitCommand(request.readVarInt(), request.readBytes(), reply));
+    server.register(
+        Explainer.METHOD,
+        Role.VIEWER,
+        (request, reply) -> {
+          Explanation explanation = explain(request.readVarInt(), MapCodec.readAddress(request));
+          if (explanation == null) {
+            reply.onFailure("not the owner");
+          } else {
+            reply.onSuccess(explanation.write(new WireWriter()));
+          }
+        });
+  }
+
+  /** Returns this node's findings about an actor; null unless it owns the partition. */
+  public @Nullable Explanation explain(int partitionId, ActorAddress address) {
+    PartitionOwner owner = findOwner(partitionId);
+    return owner == null ? null : owner.explain(address);
   }
 
   /** Creates the state machine of a data partition's replica. */
@@ -114,7 +136,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     ownershipListeners.add(listener);
   }
 
-  @Nullable PartitionOwner findOwner(int partitionId) {
+  private @Nullable PartitionOwner findOwner(int partitionId) {
     Partition partition = partitions.get(partitionId);
     return partition == null ? null : partition.findOwner();
   }

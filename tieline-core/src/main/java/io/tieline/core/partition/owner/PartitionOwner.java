@@ -1,5 +1,7 @@
 package io.tieline.core.partition.owner;
 
+import io.tieline.api.ActorAddress;
+import io.tieline.core.partition.explain.Explanation;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.EventApplier;
@@ -91,6 +93,14 @@ public final class PartitionOwner implements IngestTarget {
 
   public RowTable getTable() {
     return table;
+  }
+
+  /**
+   * Returns what makes an actor stale or degraded here. Links to other partitions are not followed.
+   */
+  public Explanation explain(ActorAddress address) {
+    return new ViewInspector(replica.getGroupId(), graph, log, groups, feeds, inputs)
+        .explain(address);
   }
 
   @Override

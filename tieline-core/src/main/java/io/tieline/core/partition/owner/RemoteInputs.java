@@ -127,10 +127,7 @@ final class RemoteInputs {
 
   /** Returns the proof of one remote input at the last sweep. */
   Proof getInputProof(int view) {
-    Proof proof = groups[view].proof;
-    return proof.hasTime()
-        ? proof
-        : new Proof(Proof.NO_TIME, getLoggedProofWallClockMs(view), proof.reason());
+    return groups[view].proof;
   }
 
   void requestSweep() {

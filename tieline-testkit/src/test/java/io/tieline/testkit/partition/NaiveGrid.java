@@ -1,0 +1,137 @@
+package io.tieline.testkit.partition;
+
+import static io.tieline.testkit.partition.ScriptedCluster.NULL;
+
+import io.tieline.api.ViewDefinition;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.testkit.partition.ScriptedCluster.Reading;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** The grid's values by their definitions, computed from all meters at each read. */
+final class NaiveGrid {
+  static final class Meter {
+    private final Set<Long> sequences = new HashSet<>();
+    long sequence = -1;
+    long powerW;
+    long voltageMv = NULL;
+    long energyWh;
+    long reportedMs = Long.MIN_VALUE / 2;
+    String feed = "";
+  }
+
+  private final Map<String, ViewDefinition> views = new HashMap<>();
+  private final Map<String, ViewDefinition> transformersByMeter = new HashMap<>();
+  private final Map<String, Meter> meters = new HashMap<>();
+  private final Map<ViewDefinition, Long> overloadCounts = new HashMap<>();
+
+  NaiveGrid(List<ViewDefinition> definitions) {
+    for (ViewDefinition view : definitions) {
+      views.put(view.address().toString(), view);
+      view.sourceIds().forEach(id -> transformersByMeter.put(id, view));
+    }
+  }
+
+  Meter getMeter(String id) {
+    return meters.computeIfAbsent(id, unused -> new Meter());
+  }
+
+  EventResult save(Reading reading, String feed, long nowMs) {
+    Meter meter = getMeter(reading.id());
+    if (!meter.sequences.add(reading.sequence())) {
+      return EventResult.DUPLICATE;
+    }
+    if (reading.sequence() > meter.sequence) {
+      ViewDefinition transformer = Objects.requireNonNull(transformersByMeter.get(reading.id()));
+      boolean wasOverloaded = isOverloaded(transformer);
+      meter.sequence = reading.sequence();
+      meter.reportedMs = nowMs;
+      meter.feed = feed;
+      meter.powerW = reading.fields().get(0);
+      if (reading.fields().get(1) != NULL || meter.voltageMv == 0) {
+        meter.voltageMv = reading.fields().get(1);
+      }
+      if (reading.fields().get(2) != NULL) {
+        meter.energyWh = reading.fields().get(2);
+      }
+      overloadCounts.merge(
+          transformer, !wasOverloaded && isOverloaded(transformer) ? 1L : 0L, Long::sum);
+    }
+    return EventResult.SAVED;
+  }
+
+  Map<String, Long> computeValue(
+      String address, Predicate<Meter> silent, Predicate<Meter> feedLost) {
+    ViewDefinition view = Objects.requireNonNull(views.get(address));
+    List<Meter> all = listMeters(view);
+    List<Long> voltages =
+        all.stream()
+            .filter(silent.negate())
+            .map(meter -> meter.voltageMv)
+            .filter(voltage -> voltage > 0)
+            .sorted()
+            .toList();
+    List<List<Meter>> inputs =
+        view.inputs().isEmpty()
+            ? all.stream().map(List::of).toList()
+            : listInputs(view).stream().map(this::listMeters).toList();
+    List<List<Meter>> staleInputs =
+        inputs.stream()
+            .filter(input -> input.stream().anyMatch(feedLost.and(silent.negate())))
+            .toList();
+    Map<String, Long> value = new HashMap<>();
+    value.put("meter_count", (long) all.size());
+    value.put("reading_count", sum(all, meter -> meter.sequences.size()));
+    value.put("power_w", sum(all, meter -> meter.powerW));
+    value.put("energy_wh", sum(all, meter -> meter.energyWh));
+    value.put("silent_meter_count", all.stream().filter(silent).count());
+    value.put("silent_power_w", sum(all, meter -> silent.test(meter) ? meter.powerW : 0));
+    value.put("unreachable_meter_count", all.stream().filter(silent.and(feedLost)).count());
+    value.put("deenergized_meter_count", sum(all, meter -> meter.voltageMv == 0 ? 1 : 0));
+    value.put("min_voltage_mv", voltages.isEmpty() ? NULL : voltages.getFirst());
+    value.put("max_voltage_mv", voltages.isEmpty() ? NULL : voltages.getLast());
+    value.put(
+        "overloaded_transformer_count",
+        sum(listTransformers(view), transformer -> isOverloaded(transformer) ? 1 : 0));
+    value.put(
+        "overload_count",
+        sum(listTransformers(view), transformer -> overloadCounts.getOrDefault(transformer, 0L)));
+    value.put("stale_input_count", (long) staleInputs.size());
+    value.put("stale_power_w", sum(staleInputs, input -> sum(input, meter -> meter.powerW)));
+    return value;
+  }
+
+  private boolean isOverloaded(ViewDefinition transformer) {
+    long ratingVa = transformer.parameters().getFirst();
+    return ratingVa > 0 && Math.abs(sum(listMeters(transformer), meter -> meter.powerW)) > ratingVa;
+  }
+
+  private List<ViewDefinition> listInputs(ViewDefinition view) {
+    return view.inputs().stream()
+        .map(input -> Objects.requireNonNull(views.get(input.toString())))
+        .toList();
+  }
+
+  private List<ViewDefinition> listTransformers(ViewDefinition view) {
+    return view.address().type().equals("transformer")
+        ? List.of(view)
+        : listInputs(view).stream().flatMap(input -> listTransformers(input).stream()).toList();
+  }
+
+  private List<Meter> listMeters(ViewDefinition view) {
+    return listTransformers(view).stream()
+        .flatMap(transformer -> transformer.sourceIds().stream())
+        .map(this::getMeter)
+        .toList();
+  }
+
+  private static <T> long sum(List<T> elements, ToLongFunction<T> function) {
+    return elements.stream().mapToLong(function).sum();
+  }
+}

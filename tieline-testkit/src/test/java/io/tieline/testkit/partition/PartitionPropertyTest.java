@@ -1,0 +1,186 @@
+package io.tieline.testkit.partition;
+
+import static io.tieline.testkit.partition.ScriptedCluster.NULL;
+import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
+import static io.tieline.testkit.partition.ScriptedCluster.createView;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ViewDefinition;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.partition.ScriptedCluster.Read;
+import io.tieline.testkit.partition.ScriptedCluster.Reading;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/**
+ * Random graphs under random readings, feed outages, cuts, failovers and snapshots, compared with
+ * {@link NaiveGrid}. Each round lasts 1.7 s, so at its end no meter is near the silence timeout.
+ */
+class PartitionPropertyTest {
+  private static final int PARTITION_COUNT = 3;
+  private static final List<String> FEEDS = List.of("", "north", "south");
+
+  @TestFactory
+  List<DynamicTest> viewsEqualTheirRecomputation() {
+    return IntStream.range(0, 25)
+        .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> new Run(seed).run()))
+        .toList();
+  }
+
+  private static final class Run {
+    private final SplittableRandom random;
+    private final List<List<ViewDefinition>> definitions = new ArrayList<>();
+    private final List<ViewDefinition> views = new ArrayList<>();
+    private final ScriptedCluster cluster;
+    private final NaiveGrid grid;
+    private final Set<String> lostFeeds = new HashSet<>();
+    private final Map<String, Read> lastReads = new HashMap<>();
+
+    Run(long seed) {
+      random = new SplittableRandom(seed);
+      createGraph();
+      cluster = new ScriptedCluster(definitions);
+      grid = new NaiveGrid(views);
+    }
+
+    private void createGraph() {
+      IntStream.range(0, PARTITION_COUNT).forEach(id -> definitions.add(new ArrayList<>()));
+      List<String> regionInputs = new ArrayList<>();
+      for (int substation = 0; substation < 4; substation++) {
+        List<String> transformers = new ArrayList<>();
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+          String id = "T" + views.size();
+          String[] meterIds =
+              IntStream.range(0, random.nextInt(1, 7))
+                  .mapToObj(index -> id + "-" + index)
+                  .toArray(String[]::new);
+          addView(createTransformer(id, random.nextInt(3) * 60L, meterIds));
+          transformers.add("transformer/" + id);
+        }
+        addView(createView("substation/S" + substation, transformers.toArray(String[]::new)));
+        regionInputs.addAll(
+            random.nextBoolean() ? transformers : List.of("substation/S" + substation));
+      }
+      addView(createView("region/R1", regionInputs.toArray(String[]::new)));
+      addView(createView("region/R2", regionInputs.toArray(String[]::new)));
+    }
+
+    private void addView(ViewDefinition view) {
+      views.add(view);
+      definitions.get(random.nextInt(PARTITION_COUNT)).add(view);
+    }
+
+    void run() {
+      for (int round = 0; round < 20; round++) {
+        String toggledFeed = FEEDS.get(random.nextInt(1, FEEDS.size()));
+        if (random.nextInt(3) == 0 && !lostFeeds.remove(toggledFeed)) {
+          lostFeeds.add(toggledFeed);
+        }
+        cluster.cutPartitionIds.add(random.nextInt(2 * PARTITION_COUNT));
+        saveReadings(round);
+        injectFault(cluster.getPartition(random.nextInt(PARTITION_COUNT)));
+        for (int step = 0; step < 17; step++) {
+          cluster.runForMs(100);
+          confirmFeeds();
+          checkVersions();
+          if (step == 12) {
+            cluster.cutPartitionIds.clear();
+          }
+        }
+        checkValues();
+      }
+      for (int id = 0; id < PARTITION_COUNT; id++) {
+        assertThat(cluster.getPartition(id).writeFollowerSnapshot())
+            .isEqualTo(cluster.getPartition(id).writeLeaderSnapshot());
+      }
+    }
+
+    private void saveReadings(int round) {
+      for (ViewDefinition view : views) {
+        for (int batch = view.sourceIds().isEmpty() ? 0 : random.nextInt(4); batch > 0; batch--) {
+          String feed = FEEDS.get(random.nextInt(FEEDS.size()));
+          List<Reading> readings =
+              IntStream.range(0, random.nextInt(1, 5))
+                  .mapToObj(index -> createReading(view, round))
+                  .toList();
+          List<EventResult> expected =
+              readings.stream()
+                  .map(reading -> grid.save(reading, feed, cluster.loop.getWallClockMs()))
+                  .toList();
+          assertThat(cluster.save(feed, readings)).isEqualTo(expected);
+        }
+      }
+    }
+
+    private Reading createReading(ViewDefinition transformer, int round) {
+      long sequence = round + random.nextInt(6);
+      long voltageMv = random.nextInt(5) == 0 ? NULL : random.nextInt(6);
+      long energyWh = random.nextBoolean() ? NULL : random.nextInt(1_000);
+      String meterId = transformer.sourceIds().get(random.nextInt(transformer.sourceIds().size()));
+      return new Reading(
+          meterId, 0, sequence, sequence, List.of(random.nextLong(-80, 100), voltageMv, energyWh));
+    }
+
+    private void injectFault(ScriptedPartition partition) {
+      if (random.nextInt(4) == 0) {
+        partition.restartFollowerFromSnapshot();
+      }
+      if (random.nextInt(3) == 0) {
+        partition.failOver();
+      }
+    }
+
+    private void confirmFeeds() {
+      for (int id = 0; id < PARTITION_COUNT; id++) {
+        for (String feed : FEEDS.subList(1, FEEDS.size())) {
+          if (!lostFeeds.contains(feed)) {
+            cluster.confirmFeed(id, feed);
+          }
+        }
+      }
+    }
+
+    private void checkVersions() {
+      for (ViewDefinition view : views) {
+        Read read = cluster.read(view.address().toString());
+        Read previous =
+            Objects.requireNonNullElse(lastReads.put(view.address().toString(), read), read);
+        assertThat(read.version()).isGreaterThanOrEqualTo(previous.version());
+        if (read.version() == previous.version()) {
+          assertThat(read.value()).isEqualTo(previous.value());
+        }
+      }
+    }
+
+    private void checkValues() {
+      long nowMs = cluster.loop.getWallClockMs();
+      for (ViewDefinition view : views) {
+        String address = view.address().toString();
+        Map<String, Long> expected =
+            grid.computeValue(
+                address,
+                meter -> nowMs - meter.reportedMs > 6_000,
+                meter -> lostFeeds.contains(meter.feed));
+        ViewStatus expectedStatus = ViewStatus.FRESH;
+        if (expected.getOrDefault("stale_input_count", 0L) > 0) {
+          expectedStatus = ViewStatus.STALE;
+        } else if (10 * expected.getOrDefault("silent_meter_count", 0L)
+            > expected.getOrDefault("meter_count", 0L)) {
+          expectedStatus = ViewStatus.DEGRADED;
+        }
+        assertThat(cluster.read(address).value()).as(address).isEqualTo(expected);
+        assertThat(cluster.read(address).status()).as(address).isEqualTo(expectedStatus);
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.tieline.testkit.partition;
+
+import io.tieline.api.Application;
+import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.replication.Replica;
+import io.tieline.core.replication.StateMachine;
+import io.tieline.protocol.link.RowTables;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Two replicas of one partition on one loop, which commit the leader's proposals every 5 ms. */
+final class ScriptedPartition {
+  private static final long ROUND_PERIOD_NS = 5_000_000;
+
+  private record Member(PartitionHost host, ScriptedReplica replica, StateMachine machine) {}
+
+  /** While set, nothing commits and no proof is renewed. */
+  boolean stalled;
+
+  private final int id;
+  private final EventLoop loop;
+  private final Application application;
+  private final RowTables rowTables;
+  private final Timer roundTimer;
+  private final List<byte[]> log = new ArrayList<>();
+  private Member leader;
+  private Member follower;
+
+  ScriptedPartition(int id, EventLoop loop, Application application, RowTables rowTables) {
+    this.id = id;
+    this.loop = loop;
+    this.application = application;
+    this.rowTables = rowTables;
+    leader = createMember();
+    follower = createMember();
+    roundTimer = loop.createTimer(this::runRound);
+    roundTimer.scheduleBy(loop.getNowNs());
+    electLeader();
+  }
+
+  PartitionHost getHost() {
+    return leader.host();
+  }
+
+  ScriptedReplica getReplica() {
+    return leader.replica();
+  }
+
+  /** Deposes the leader and drops its proposals. The follower leads after {@link #electLeader}. */
+  void deposeLeader() {
+    Member deposed = leader;
+    deposed.replica().leading = false;
+    deposed.replica().proposals.clear();
+    deposed.machine().onLeadershipLost();
+    leader = follower;
+    follower = deposed;
+  }
+
+  void electLeader() {
+    leader.replica().leading = true;
+    leader.replica().proofNs = Replica.NO_TIME;
+    leader.replica().committedIndex = log.size();
+    leader.machine().onLeadershipGained();
+  }
+
+  void failOver() {
+    deposeLeader();
+    electLeader();
+  }
+
+  /** Replaces both replicas, while there is no leader, by new ones that replay the log. */
+  void restartReplicas() {
+    leader = createMember();
+    follower = createMember();
+    for (int index = 0; index < log.size(); index++) {
+      applyEntry(index + 1, log.get(index));
+    }
+  }
+
+  /** Replaces the follower by a new replica that loads the follower's snapshot. */
+  void restartFollowerFromSnapshot() {
+    byte[] snapshot = writeSnapshot(follower);
+    follower = createMember();
+    follower.machine().restoreSnapshot(log.size(), new WireReader(snapshot));
+    follower.replica().confirmRound();
+  }
+
+  byte[] writeLeaderSnapshot() {
+    return writeSnapshot(leader);
+  }
+
+  byte[] writeFollowerSnapshot() {
+    return writeSnapshot(follower);
+  }
+
+  void commitProposals() {
+    List<byte[]> commands = List.copyOf(leader.replica().proposals);
+    leader.replica().proposals.clear();
+    leader.replica().committedIndex += commands.size();
+    for (byte[] command : commands) {
+      log.add(command);
+      applyEntry(log.size(), command);
+    }
+    leader.replica().confirmRound();
+    follower.replica().confirmRound();
+    leader.machine().onProgress();
+  }
+
+  private void applyEntry(long index, byte[] command) {
+    follower.machine().apply(index, command);
+    leader.machine().apply(index, command);
+  }
+
+  private void runRound() {
+    roundTimer.scheduleBy(loop.getNowNs() + ROUND_PERIOD_NS);
+    if (leader.replica().leading && !stalled) {
+      commitProposals();
+    }
+  }
+
+  private Member createMember() {
+    PartitionHost host = new PartitionHost(loop, application);
+    host.setRowTables(rowTables);
+    ScriptedReplica replica = new ScriptedReplica(id, loop);
+    return new Member(host, replica, host.createStateMachine(replica));
+  }
+
+  private static byte[] writeSnapshot(Member member) {
+    WireWriter output = new WireWriter();
+    member.machine().writeSnapshot(output);
+    return output.toByteArray();
+  }
+}

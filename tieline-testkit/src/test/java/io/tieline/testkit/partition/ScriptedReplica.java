@@ -1,0 +1,89 @@
+package io.tieline.testkit.partition;
+
+import io.tieline.core.replication.Replica;
+import io.tieline.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A replica whose leadership a test sets, and whose proposals a test commits. */
+final class ScriptedReplica implements Replica {
+  final List<byte[]> proposals = new ArrayList<>();
+  boolean leading;
+  boolean transferring;
+  long proofNs = NO_TIME;
+  long previousLeaderContactNs = NO_TIME;
+  long committedIndex;
+
+  private final int groupId;
+  private final EventLoop loop;
+
+  ScriptedReplica(int groupId, EventLoop loop) {
+    this.groupId = groupId;
+    this.loop = loop;
+  }
+
+  /** Records a round with a leader, which is this replica or another. */
+  void confirmRound() {
+    previousLeaderContactNs = loop.getNowNs();
+    proofNs = leading ? loop.getNowNs() : NO_TIME;
+  }
+
+  @Override
+  public int getGroupId() {
+    return groupId;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leading;
+  }
+
+  @Override
+  public boolean hasJoined() {
+    return true;
+  }
+
+  @Override
+  public String getLeaderName() {
+    return "";
+  }
+
+  @Override
+  public long propose(byte[] command) {
+    if (!leading || transferring) {
+      return -1;
+    }
+    proposals.add(command);
+    return committedIndex + proposals.size();
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return proposals.stream().mapToLong(command -> command.length).sum();
+  }
+
+  @Override
+  public long getProofNs() {
+    return proofNs;
+  }
+
+  @Override
+  public long getPreviousLeaderContactNs() {
+    return previousLeaderContactNs;
+  }
+
+  @Override
+  public List<String> getVoters() {
+    return List.of();
+  }
+
+  @Override
+  public void transferLeadership(String nodeName) {
+    throw new UnsupportedOperationException("a partition never transfers its own leadership");
+  }
+
+  @Override
+  public void changeVoters(List<String> voters) {
+    throw new UnsupportedOperationException("a partition never changes its own voters");
+  }
+}

@@ -1,0 +1,167 @@
+package io.tieline.testkit.partition;
+
+import static io.tieline.protocol.link.ViewStatus.DEGRADED;
+import static io.tieline.protocol.link.ViewStatus.FRESH;
+import static io.tieline.protocol.link.ViewStatus.STALE;
+import static io.tieline.testkit.partition.ScriptedCluster.NULL;
+import static io.tieline.testkit.partition.ScriptedCluster.createReading;
+import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
+import static io.tieline.testkit.partition.ScriptedCluster.createView;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.link.StaleReason;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SilenceAndFeedTest {
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(
+          List.of(
+              List.of(
+                  createTransformer("T1", 0, "M1"),
+                  createTransformer("T2", 0, "M2"),
+                  createView("substation/S", "transformer/T1", "transformer/T2"))));
+  private final ScriptedPartition partition = cluster.getPartition(0);
+  private long sequence;
+
+  @Test
+  void meterIsSilentUntilItReportsAndAfterTheTimeout() {
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(DEGRADED);
+    cluster.save(createReading("M1", 5, 100));
+    cluster.runForMs(5_900);
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(FRESH);
+    cluster.save(createReading("M1", 4, 1), createReading("M1", 5, 100));
+    cluster.runForMs(500);
+    assertThat(cluster.read("meter/M1").status()).isEqualTo(DEGRADED);
+    assertThat(cluster.read("transformer/T1").value())
+        .containsEntry("power_w", 100L)
+        .containsEntry("silent_power_w", 100L)
+        .containsEntry("min_voltage_mv", NULL);
+  }
+
+  @Test
+  void failoversMarkNoMeterSilent() {
+    for (int restart = 0; restart < 10; restart++) {
+      cluster.save(createReading("M1", ++sequence, 100));
+      partition.restartFollowerFromSnapshot();
+      partition.deposeLeader();
+      cluster.runForMs(1_500);
+      partition.electLeader();
+      cluster.runForMs(500);
+      assertThat(cluster.read("transformer/T1").status()).isEqualTo(FRESH);
+    }
+  }
+
+  @Test
+  void timeWithoutAnOwnerCountsTowardSilence() {
+    cluster.save(createReading("M1", 1, 100));
+    partition.deposeLeader();
+    cluster.runForMs(7_000);
+    electLeaderAndWait();
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(DEGRADED);
+  }
+
+  @Test
+  void leaderThatLoggedNoTimeDoesNotHideAnOutage() {
+    cluster.save(createReading("M1", 1, 100));
+    partition.deposeLeader();
+    cluster.runForMs(600_000);
+    partition.restartReplicas();
+    partition.getReplica().confirmRound();
+    electLeaderAndWait();
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(DEGRADED);
+  }
+
+  @Test
+  void restartOfAllReplicasMarksEveryMeterSilentAndUnreachable() {
+    runFeed("gateway", "M1", 200);
+    partition.deposeLeader();
+    partition.restartReplicas();
+    electLeaderAndWait();
+    assertThat(cluster.read("transformer/T1").value())
+        .containsEntry("silent_power_w", 100L)
+        .containsEntry("unreachable_meter_count", 1L);
+  }
+
+  @Test
+  void lostFeedMakesOnlyItsViewsStaleUntilItsMetersAreSilent() {
+    runFeed("lost", "M1", 200);
+    runFeed("healthy", "M2", 1_200);
+    assertThat(cluster.read("transformer/T2").status()).isEqualTo(FRESH);
+    assertThat(cluster.read("meter/M1").status()).isEqualTo(STALE);
+    assertThat(cluster.read("substation/S").proof().reason()).isEqualTo(StaleReason.FEED_BEHIND);
+    assertThat(cluster.read("substation/S").value())
+        .containsEntry("stale_input_count", 1L)
+        .containsEntry("stale_power_w", 100L);
+    runFeed("healthy", "M2", 5_200);
+    assertThat(cluster.read("substation/S").status()).isEqualTo(DEGRADED);
+    assertThat(cluster.read("substation/S").value())
+        .containsEntry("stale_input_count", 0L)
+        .containsEntry("unreachable_meter_count", 1L);
+    runFeed("lost", "M1", 100);
+    assertThat(cluster.read("substation/S").status()).isEqualTo(FRESH);
+  }
+
+  @Test
+  void meterThatIsSilentBehindAHealthyFeedIsNotUnreachable() {
+    runFeed("gateway", "M1", 100);
+    runFeed("gateway", "M2", 30_000);
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(DEGRADED);
+    assertThat(cluster.read("transformer/T1").value()).containsEntry("unreachable_meter_count", 0L);
+  }
+
+  @Test
+  void newOwnerHasNoFeedProofUntilTheFeedEchoesItsOwnToken() {
+    runFeed("gateway", "M1", 200);
+    long oldToken = cluster.getTarget(0).createFeedToken();
+    long version = cluster.read("transformer/T1").version();
+    partition.failOver();
+    cluster.runForMs(300);
+    cluster.getTarget(0).confirmFeed("gateway", oldToken);
+    cluster.runForMs(20);
+    assertThat(cluster.read("transformer/T1").proof().hasTime()).isFalse();
+    cluster.confirmFeed(0, "gateway");
+    cluster.runForMs(20);
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(FRESH);
+    assertThat(cluster.read("transformer/T1").version()).isEqualTo(version);
+  }
+
+  @Test
+  void restoredFeedIsFreshOnlyWithTheRowThatSaysSo() {
+    runFeed("gateway", "M1", 100);
+    cluster.runForMs(2_000);
+    partition.stalled = true;
+    cluster.confirmFeed(0, "gateway");
+    cluster.runForMs(20);
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(STALE);
+    partition.commitProposals();
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(FRESH);
+    assertThat(cluster.read("transformer/T1").value()).containsEntry("stale_input_count", 0L);
+  }
+
+  @Test
+  void meterFollowsItsLastWriter() {
+    runFeed("old", "M1", 100);
+    runFeed("new", "M1", 2_000);
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(FRESH);
+    assertThat(cluster.getTarget(0).hasFeed("old")).isFalse();
+    assertThat(cluster.getTarget(0).hasFeed("new")).isTrue();
+  }
+
+  private void runFeed(String feed, String meterId, long durationMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      cluster.save(feed, List.of(createReading(meterId, ++sequence, 100)));
+      cluster.confirmFeed(0, feed);
+      cluster.runForMs(100);
+    }
+  }
+
+  /** Returns at the first moment at which the new owner serves rows. */
+  private void electLeaderAndWait() {
+    partition.electLeader();
+    assertThat(
+            cluster.world.runUntil(
+                () -> partition.getHost().findOwnedTable(0) != null, 1_000_000_000))
+        .isTrue();
+  }
+}
