@@ -14,6 +14,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       io.tieline.cli.local.LocalCommand.class,
       io.tieline.cli.topology.TopologyCommand.class,
+      io.tieline.cli.bench.LoadCommand.class,
+      io.tieline.cli.bench.BenchCommand.class,
       SecurityCommand.class,
       CommandLine.HelpCommand.class,
     })

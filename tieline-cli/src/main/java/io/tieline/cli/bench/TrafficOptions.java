@@ -1,0 +1,41 @@
+package io.tieline.cli.bench;
+
+import io.tieline.testkit.load.Shard;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that {@code load} and {@code bench} share. */
+final class TrafficOptions {
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Readings per second over the whole grid (default: each meter every 2 s).")
+  private @Nullable Double rate;
+
+  @Option(
+      names = "--gateways-per-site",
+      paramLabel = "N",
+      description = "Feeds per site and shard, each with its own client (default: by rate).")
+  private int gatewaysPerSite;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      defaultValue = "0/1",
+      description =
+          "Send only part I of N, counted from 0. N is a multiple of the sites; run part I in site I modulo their number.")
+  private String shard;
+
+  double getRate(long meterCount) {
+    return rate == null ? Math.max(1, meterCount / 2.0) : rate;
+  }
+
+  /** Returns 0 for the default. */
+  int getGatewaysPerSite() {
+    return gatewaysPerSite;
+  }
+
+  Shard getShard() {
+    return Shard.parse(shard);
+  }
+}

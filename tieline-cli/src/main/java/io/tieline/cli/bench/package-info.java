@@ -1,0 +1,2 @@
+/** The {@code bench} and {@code load} commands. */
+package io.tieline.cli.bench;

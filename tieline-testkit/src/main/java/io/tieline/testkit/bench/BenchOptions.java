@@ -1,0 +1,111 @@
+package io.tieline.testkit.bench;
+
+import io.tieline.grid.topology.GridShape;
+import io.tieline.testkit.load.ClusterAccess;
+import io.tieline.testkit.load.MarkerPlan;
+import io.tieline.testkit.load.Shard;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a benchmark runs, and where.
+ *
+ * @param gatewaysPerSite 0 for the scenario's default
+ * @param subscriberCount the subscribers of all shards and sites together; 0 for the scenario's
+ *     default
+ * @param progress receives a line at each step
+ */
+public record BenchOptions(
+    GridShape shape,
+    double readingsPerSecond,
+    Duration duration,
+    Duration warmUp,
+    int gatewaysPerSite,
+    int subscriberCount,
+    Target target,
+    Consumer<String> progress) {
+  /** The cluster to measure. */
+  public sealed interface Target {}
+
+  /**
+   * A new local cluster.
+   *
+   * @param directory kept afterwards; null for a temporary one
+   */
+  public record Local(
+      int nodesPerSite,
+      @Nullable Path directory,
+      Map<String, String> settings,
+      boolean tls,
+      List<String> jvmOptions)
+      implements Target {}
+
+  /**
+   * A running cluster that has the generated grid.
+   *
+   * @param coordinator the host:port on which shard 0 serves the common clock; empty for one shard
+   */
+  public record Remote(ClusterAccess access, Shard shard, String coordinator) implements Target {}
+
+  public BenchOptions {
+    long maxSeconds = Duration.ofNanos(MarkerPlan.MAX_DURATION_NS).toSeconds() - 300;
+    if (!duration.isPositive()
+        || warmUp.isNegative()
+        || duration.plus(warmUp).toSeconds() > maxSeconds) {
+      throw new IllegalArgumentException(
+          "the duration must be positive and, with the warm-up, at most "
+              + maxSeconds
+              + " s; got "
+              + duration.toSeconds()
+              + " s and "
+              + warmUp.toSeconds()
+              + " s");
+    }
+    if (gatewaysPerSite < 0 || subscriberCount < 0) {
+      throw new IllegalArgumentException(
+          "the numbers of gateways and subscribers must not be negative, got "
+              + gatewaysPerSite
+              + " and "
+              + subscriberCount);
+    }
+  }
+
+  public Shard getShard() {
+    return target instanceof Remote remote ? remote.shard() : Shard.WHOLE_GRID;
+  }
+
+  /** Returns the local target, or fails for {@code scenario}, which needs one. */
+  public Local requireLocal(String scenario) {
+    if (target instanceof Local local) {
+      return local;
+    }
+    throw new IllegalArgumentException(
+        scenario + " controls the cluster's processes, so it cannot take --url");
+  }
+
+  public BenchOptions withGrid(GridShape newShape, double rate) {
+    return new BenchOptions(
+        newShape, rate, duration, warmUp, gatewaysPerSite, subscriberCount, target, progress);
+  }
+
+  public BenchOptions withClients(int gateways, int subscribers) {
+    return new BenchOptions(
+        shape, readingsPerSecond, duration, warmUp, gateways, subscribers, target, progress);
+  }
+
+  public BenchOptions withTarget(Target newTarget) {
+    return new BenchOptions(
+        shape,
+        readingsPerSecond,
+        duration,
+        warmUp,
+        gatewaysPerSite,
+        subscriberCount,
+        newTarget,
+        progress);
+  }
+}

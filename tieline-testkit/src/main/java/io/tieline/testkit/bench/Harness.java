@@ -1,0 +1,208 @@
+package io.tieline.testkit.bench;
+
+import io.tieline.client.TielineClient;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.TopologyGenerator;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.testkit.load.ClusterAccess;
+import io.tieline.testkit.load.LoadCheck;
+import io.tieline.testkit.load.LoadDriver;
+import io.tieline.testkit.load.LoadOptions;
+import io.tieline.testkit.load.MarkerPlan;
+import io.tieline.testkit.local.LocalCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster under load, with subscribers in every site. A scenario calls {@link #start}, measures
+ * one or more {@link Window}s, and calls {@link #finish}, which checks every view.
+ */
+public final class Harness implements AutoCloseable {
+  /** How long a marker may be outstanding after its window before it counts as never seen. */
+  public static final Duration MARKER_TIMEOUT = Duration.ofSeconds(15);
+
+  static final Duration CHECK_TIMEOUT = Duration.ofSeconds(60);
+
+  private final BenchOptions options;
+  private final Topology topology;
+
+  /** What {@link #close} releases, newest first. */
+  private final Deque<Runnable> closeActions;
+
+  private final @Nullable LocalTestbed testbed;
+  private final ClusterAccess access;
+  private final List<NodeInfo> nodes;
+  private final ServerProbe probe;
+  private final LoadCheck check;
+  private final LoadDriver driver;
+  private final RegionObservers observers;
+  private final ShardClock.Start start;
+
+  private Harness(
+      BenchOptions options, Topology topology, boolean burst, Deque<Runnable> closeActions)
+      throws IOException, InterruptedException {
+    this.options = options;
+    this.topology = topology;
+    this.closeActions = closeActions;
+    LoadOptions load =
+        new LoadOptions(
+            topology,
+            options.readingsPerSecond(),
+            options.shape().seed(),
+            options.getShard(),
+            burst,
+            options.gatewaysPerSite());
+    List<String> sites = load.shard().selectSites(topology);
+    ShardClock clock = ShardClock.open(options);
+    closeActions.push(clock::close);
+    switch (options.target()) {
+      case BenchOptions.Local local -> {
+        testbed = LocalTestbed.start(options, local, topology);
+        closeActions.push(testbed::close);
+        access = testbed.createAccess();
+      }
+      case BenchOptions.Remote remote -> {
+        testbed = null;
+        access = remote.access();
+      }
+    }
+    try (TielineClient client = access.connect(sites.getFirst())) {
+      nodes = client.getMap().getSites().stream().flatMap(site -> site.nodes().stream()).toList();
+    }
+    check = new LoadCheck(access, load, CHECK_TIMEOUT);
+    if (testbed == null) {
+      check.readInitialCounts();
+      probe =
+          load.shard().index() == 0 ? ServerProbe.forMetrics(nodes, access.credentials()) : Map::of;
+    } else {
+      probe = ServerProbe.forProcesses(testbed.getCluster());
+    }
+    options.progress().accept("sending the first reading of each meter");
+    MarkerPlan markers = MarkerPlan.create(topology, burst ? load.getCycleNs() : 0);
+    driver = LoadDriver.connect(access, load, markers);
+    closeActions.push(driver::close);
+    start = clock.waitForStart();
+    driver.start(start.timeNs());
+    observers = new RegionObservers(topology.listRegionIds(), markers, start.timeNs());
+    closeActions.push(observers::close);
+    int groupCount = sites.size() * load.shard().count();
+    for (String site : sites) {
+      observers.addSubscribers(
+          createSubscriberGroup(site),
+          Math.max(1, Math.ceilDiv(options.subscriberCount(), groupCount)));
+    }
+    options.progress().accept("warming up for " + options.warmUp().toSeconds() + " s");
+    TimeUnit.NANOSECONDS.sleep(start.timeNs() + options.warmUp().toNanos() - System.nanoTime());
+  }
+
+  /** Starts the cluster and a steady load on the generated grid, and returns after the warm-up. */
+  public static Harness start(BenchOptions options) throws IOException, InterruptedException {
+    return start(options, TopologyGenerator.generate(options.shape()), false);
+  }
+
+  public static Harness start(BenchOptions options, Topology topology, boolean burst)
+      throws IOException, InterruptedException {
+    Deque<Runnable> closeActions = new ArrayDeque<>();
+    try {
+      return new Harness(options, topology, burst, closeActions);
+    } catch (IOException | InterruptedException | RuntimeException exception) {
+      closeActions.forEach(Runnable::run);
+      throw exception;
+    }
+  }
+
+  /** Creates an empty group of subscribers, which closes with the harness. */
+  public SubscriberGroup createSubscriberGroup(String site) {
+    SubscriberGroup group = new SubscriberGroup(site, nodes, access.credentials());
+    closeActions.push(group::close);
+    return group;
+  }
+
+  public Window openWindow() throws IOException {
+    LocalTestbed local = testbed;
+    return new Window(
+        driver,
+        observers,
+        probe,
+        () -> local == null ? Double.NaN : local.getCluster().getNetwork().getCrossSiteBytes());
+  }
+
+  /** Measures the next {@code duration}. */
+  public Measurement measureWindow(Duration duration) throws IOException, InterruptedException {
+    options.progress().accept("measuring for " + duration.toSeconds() + " s");
+    Window window = openWindow();
+    window.waitUntilElapsed(duration);
+    return window.close(MARKER_TIMEOUT);
+  }
+
+  /** Stops the load, checks every view, and reports {@code measurement}. */
+  public Report finish(Measurement measurement) throws IOException, InterruptedException {
+    Report report = new Report(measurement);
+    options
+        .progress()
+        .accept(
+            String.format(
+                Locale.ROOT,
+                "%.0f readings/s, lag p99 %.1f ms; checking every view",
+                measurement.readingsPerSecond(),
+                measurement.getLagMs(99)));
+    LoadCheck.Outcome outcome = check.checkViews(driver);
+    report
+        .addErrors(outcome.mismatches())
+        .putNumber("checked_view_count", outcome.checkedViewCount());
+    if (testbed != null) {
+      report
+          .addErrors(testbed.describeStoppedNodes())
+          .putNumber("cluster_start_s", testbed.getStartSeconds());
+      if (report.getErrors().isEmpty()) {
+        testbed.discardLogs();
+      }
+    }
+    if (options.getShard().count() > 1) {
+      report.putValue(ShardResult.KEY, ShardResult.create(options, start, measurement, outcome));
+    }
+    return report;
+  }
+
+  /** Returns the cluster of a {@link BenchOptions.Local} target. */
+  public LocalCluster getLocalCluster() {
+    return Objects.requireNonNull(testbed).getCluster();
+  }
+
+  public double getClusterStartSeconds() {
+    return Objects.requireNonNull(testbed).getStartSeconds();
+  }
+
+  public ClusterAccess getAccess() {
+    return access;
+  }
+
+  public List<NodeInfo> getNodes() {
+    return nodes;
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public LoadDriver getDriver() {
+    return driver;
+  }
+
+  public RegionObservers getObservers() {
+    return observers;
+  }
+
+  @Override
+  public void close() {
+    closeActions.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,125 @@
+package io.tieline.testkit.bench;
+
+import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
+import io.tieline.testkit.load.ClusterAccess;
+import io.tieline.testkit.local.LocalCluster;
+import io.tieline.testkit.local.LocalClusterOptions;
+import io.tieline.testkit.local.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A local cluster that exists for one benchmark. A failed run leaves the logs behind. */
+final class LocalTestbed implements AutoCloseable {
+  private final LocalCluster cluster;
+  private final boolean temporary;
+  private final BenchOptions options;
+  private final Thread shutdownHook = new Thread(this::removeCluster, "remove-benchmark-cluster");
+  private double startSeconds;
+  private volatile boolean keepsLogs = true;
+
+  private LocalTestbed(LocalCluster cluster, boolean temporary, BenchOptions options) {
+    this.cluster = cluster;
+    this.temporary = temporary;
+    this.options = options;
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  static LocalTestbed start(BenchOptions options, BenchOptions.Local target, Topology topology)
+      throws IOException, InterruptedException {
+    Path directory =
+        target.directory() == null
+            ? Files.createTempDirectory("tieline-bench-")
+            : target.directory();
+    options
+        .progress()
+        .accept(
+            "starting "
+                + topology.listSites().size() * target.nodesPerSite()
+                + " nodes in "
+                + directory);
+    long startNs = System.nanoTime();
+    LocalClusterOptions clusterOptions =
+        LocalClusterOptions.create(GridApplication.NAME, topology.listSites())
+            .withNodesPerSite(target.nodesPerSite())
+            .withApplicationSettings(target.settings())
+            .withJvmOptions(target.jvmOptions())
+            .withTls(target.tls())
+            .withEmulatedInSite(false);
+    LocalTestbed testbed =
+        new LocalTestbed(
+            LocalCluster.start(
+                directory, clusterOptions, GridGraph.build(topology, target.settings())),
+            target.directory() == null,
+            options);
+    testbed.startSeconds = (System.nanoTime() - startNs) / 1e9;
+    return testbed;
+  }
+
+  LocalCluster getCluster() {
+    return cluster;
+  }
+
+  /** Returns the time from the first process's start until every node was ready. */
+  double getStartSeconds() {
+    return startSeconds;
+  }
+
+  ClusterAccess createAccess() throws IOException {
+    return new ClusterAccess(
+        cluster.getNodes().stream().map(LocalNode::httpUrl).toList(), cluster.getCredentials());
+  }
+
+  List<String> describeStoppedNodes() throws IOException {
+    List<String> descriptions = new ArrayList<>();
+    for (LocalNode node : cluster.getNodes()) {
+      if (!node.toProcess().isRunning()) {
+        descriptions.add("node " + node.name() + " has stopped; see " + node.logFile());
+      }
+    }
+    return descriptions;
+  }
+
+  void discardLogs() {
+    keepsLogs = false;
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    removeCluster();
+  }
+
+  private void removeCluster() {
+    cluster.close();
+    try {
+      if (temporary && keepsLogs) {
+        for (LocalNode node : cluster.getNodes()) {
+          deleteTree(Path.of(node.dataDirectory()));
+        }
+        options.progress().accept("the logs are in " + cluster.getDirectory());
+      } else if (temporary) {
+        deleteTree(cluster.getDirectory());
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void deleteTree(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.tieline.testkit.bench;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.grid.actors.GridTypes;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.protocol.link.ViewSnapshot;
+import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.testkit.load.MarkerPlan;
+import io.tieline.testkit.load.ViewChecker;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+
+/** The subscribers whose lag and staleness a benchmark reports. Each links every region. */
+public final class RegionObservers implements AutoCloseable {
+  private static final long SAMPLE_INTERVAL_MS = 10;
+
+  private final List<String> regionIds;
+  private final MarkerPlan markers;
+  private final long startNs;
+
+  /** By {@code region/R1 in site-a}. */
+  private final Map<String, LagRecorder> recorders = new TreeMap<>();
+
+  private final List<ViewSubscription> regions = new CopyOnWriteArrayList<>();
+  private final List<ViewSubscription> localRegions = new CopyOnWriteArrayList<>();
+  private final AtomicLong readCount = new AtomicLong();
+  private final AtomicLong staleReadCount = new AtomicLong();
+  private final ScheduledExecutorService sampler =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("staleness-sampler").daemon().factory());
+  private volatile boolean sitesConnected = true;
+
+  RegionObservers(List<String> regionIds, MarkerPlan markers, long startNs) {
+    this.regionIds = regionIds;
+    this.markers = markers;
+    this.startNs = startNs;
+    sampler.scheduleAtFixedRate(
+        this::sampleStaleness, 0, SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Adds {@code count} subscribers to {@code group}. The first also links its site's local views.
+   */
+  void addSubscribers(SubscriberGroup group, int count) {
+    for (int index = 0; index < count; index++) {
+      Map<ActorAddress, LagRecorder.Cursor> cursors = new HashMap<>();
+      List<ActorAddress> addresses = new ArrayList<>();
+      for (String regionId : regionIds) {
+        addresses.add(new ActorAddress(GridTypes.REGION, regionId));
+        cursors.put(addresses.getLast(), addCursor(regionId, group.getSite()));
+        if (index == 0) {
+          addresses.add(GridGraph.createLocalRegionAddress(regionId, group.getSite()));
+        }
+      }
+      for (ViewSubscription subscription :
+          group.addSubscriber(addresses, updated -> recordView(updated, cursors))) {
+        (cursors.containsKey(subscription.getAddress()) ? regions : localRegions).add(subscription);
+      }
+    }
+  }
+
+  /** Adds a subscriber that reports its own views of a region. Call it outside a window. */
+  public LagRecorder.Cursor addCursor(String regionId, String location) {
+    return recorders
+        .computeIfAbsent(
+            new ActorAddress(GridTypes.REGION, regionId) + " in " + location,
+            key -> new LagRecorder(markers.createSchedule(regionId, startNs)))
+        .addCursor();
+  }
+
+  private static void recordView(
+      ViewSubscription subscription, Map<ActorAddress, LagRecorder.Cursor> cursors) {
+    LagRecorder.Cursor cursor = cursors.get(subscription.getAddress());
+    ViewSnapshot view = subscription.getSnapshot();
+    if (cursor != null && view != null) {
+      cursor.recordView(
+          view.getField("min_voltage_mv"), view.getField("silent_meter_count"), System.nanoTime());
+    }
+  }
+
+  private void sampleStaleness() {
+    for (List<ViewSubscription> sampled :
+        sitesConnected ? List.of(localRegions, regions) : List.of(localRegions)) {
+      for (ViewSubscription subscription : sampled) {
+        readCount.incrementAndGet();
+        staleReadCount.addAndGet(ViewChecker.isStale(subscription.getSnapshot()) ? 1 : 0);
+      }
+    }
+  }
+
+  /** While sites are cut off from each other, a stale region is right and is not counted. */
+  public void setSitesConnected(boolean connected) {
+    sitesConnected = connected;
+  }
+
+  public boolean areAllRegionsStale() {
+    return regions.stream()
+        .allMatch(subscription -> ViewChecker.isStale(subscription.getSnapshot()));
+  }
+
+  /** Returns whether every subscriber has seen the markers that were due by {@code timeNs}. */
+  public boolean hasSeenMarkers(long timeNs) {
+    return recorders.values().stream().allMatch(recorder -> recorder.hasSeenMarkers(timeNs));
+  }
+
+  void openWindow(long windowStartNs) {
+    recorders.values().forEach(recorder -> recorder.openWindow(windowStartNs));
+  }
+
+  void closeWindow(long windowEndNs) {
+    recorders.values().forEach(recorder -> recorder.closeWindow(windowEndNs));
+  }
+
+  Map<String, Histogram> takeLags() {
+    Map<String, Histogram> lags = new TreeMap<>();
+    recorders.forEach((name, recorder) -> lags.put(name, recorder.takeLags()));
+    return lags;
+  }
+
+  long getReadCount() {
+    return readCount.get();
+  }
+
+  long getStaleReadCount() {
+    return staleReadCount.get();
+  }
+
+  @Override
+  public void close() {
+    sampler.shutdownNow();
+  }
+}

@@ -1,0 +1,95 @@
+package io.tieline.testkit.bench;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** A benchmark's result, by JSON key. A figure that could not be measured is null. */
+public final class Report {
+  private static final int MAX_LISTED_ERROR_COUNT = 10;
+
+  private final Map<String, @Nullable Object> figures = new LinkedHashMap<>();
+  private final List<String> errors = new ArrayList<>();
+
+  /** Starts with the figures that every result has. */
+  Report(Measurement measurement) {
+    putNumber("readings_per_s", measurement.readingsPerSecond());
+    putNumber("lag_p50_ms", measurement.getLagMs(50));
+    putNumber("lag_p99_ms", measurement.getLagMs(99));
+    putNumber("lag_p999_ms", measurement.getLagMs(99.9));
+    putNumber("lag_max_ms", measurement.getLagMs(100));
+    putNumber("ack_p50_ms", measurement.getAckLatencyMs(50));
+    putNumber("ack_p99_ms", measurement.getAckLatencyMs(99));
+    ServerUsage servers = measurement.servers();
+    putNumber("server_cpu_cores", servers.sumCores());
+    putNumber("server_rss_mib", servers.sumRssMib());
+    putNumber(
+        "false_stale_fraction", (double) measurement.staleReadCount() / measurement.readCount());
+    putNumber("cross_site_mbit_s", measurement.crossSiteMbitS());
+    putNumber("readings_per_cpu_s", measurement.readingsPerSecond() / servers.sumCores());
+    putNumber(
+        "max_node_cpu_cores",
+        servers.coresByNode().values().stream().max(Double::compare).orElse(Double.NaN));
+    putNumber(
+        "max_node_rss_mib",
+        servers.rssMibByNode().values().stream().max(Double::compare).orElse(Double.NaN));
+    putNumber("measured_node_count", servers.coresByNode().size());
+    putNumber("generator_cpu_cores", measurement.generatorCores());
+    putNumber("window_s", measurement.seconds());
+    Map.Entry<String, Histogram> worst =
+        Collections.max(
+            measurement.lagsUs().entrySet(),
+            Comparator.comparingLong(entry -> entry.getValue().getValueAtPercentile(99)));
+    figures.put("worst_view", worst.getKey());
+    putNumber("worst_view_sample_count", worst.getValue().getTotalCount());
+  }
+
+  /** Adds a figure, rounded to four digits or to an integer. Infinity is written as a string. */
+  public Report putNumber(String key, double value) {
+    Object figure;
+    if (Double.isNaN(value)) {
+      figure = null;
+    } else if (Double.isInfinite(value)) {
+      figure = value;
+    } else if (Math.abs(value) >= 1_000 || value == Math.rint(value)) {
+      figure = Math.round(value);
+    } else {
+      figure =
+          BigDecimal.valueOf(value).round(new MathContext(4, RoundingMode.HALF_EVEN)).doubleValue();
+    }
+    figures.put(key, figure);
+    return this;
+  }
+
+  public Report putValue(String key, Object value) {
+    figures.put(key, value);
+    return this;
+  }
+
+  /** Each error makes the result incorrect. */
+  public Report addErrors(List<String> newErrors) {
+    errors.addAll(newErrors);
+    return this;
+  }
+
+  public List<String> getErrors() {
+    return List.copyOf(errors);
+  }
+
+  public Map<String, @Nullable Object> toMap() {
+    Map<String, @Nullable Object> result = new LinkedHashMap<>();
+    result.put("correct", errors.isEmpty());
+    result.putAll(figures);
+    result.put("error_count", errors.size());
+    result.put("errors", errors.stream().limit(MAX_LISTED_ERROR_COUNT).toList());
+    return result;
+  }
+}

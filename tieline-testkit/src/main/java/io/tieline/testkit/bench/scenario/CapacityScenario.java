@@ -1,0 +1,109 @@
+package io.tieline.testkit.bench.scenario;
+
+import io.tieline.testkit.bench.BenchOptions;
+import io.tieline.testkit.bench.Harness;
+import io.tieline.testkit.bench.Measurement;
+import io.tieline.testkit.bench.Report;
+import io.tieline.testkit.bench.Window;
+import io.tieline.testkit.process.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Finds the highest rate whose p99 lag is under a second. Short steps double the rate and then
+ * bisect it; the result is a full window at that rate, or at the first lower one that passes.
+ */
+final class CapacityScenario implements Scenario {
+  private static final double MAX_LAG_P99_MS = 1_000;
+  private static final double MIN_SAVED_SHARE = 0.97;
+  private static final double SEARCH_PRECISION = 1.2;
+  private static final double BACKOFF_FACTOR = 0.85;
+  private static final int MAX_STEP_COUNT = 16;
+  private static final int MAX_WINDOW_COUNT = 6;
+  private static final int GATEWAY_COUNT = 6;
+  private static final Duration STEP_DURATION = Duration.ofSeconds(3);
+  private static final Duration SETTLE_DURATION = Duration.ofSeconds(1);
+  private static final Duration STEP_MARKER_TIMEOUT = Duration.ofMillis(1_500);
+
+  @Override
+  public Report run(BenchOptions options) throws IOException, InterruptedException {
+    if (options.getShard().count() > 1) {
+      throw new IllegalArgumentException("capacity changes the rate, so it cannot take --shard");
+    }
+    int gatewaysPerSite =
+        options.gatewaysPerSite() > 0
+            ? options.gatewaysPerSite()
+            : Math.ceilDiv(GATEWAY_COUNT, options.shape().siteCount());
+    try (Harness harness =
+        Harness.start(options.withClients(gatewaysPerSite, options.subscriberCount()))) {
+      double rate = searchRate(harness, options);
+      Measurement measurement = measureRate(harness, options, rate, options.duration());
+      for (int count = 1; count < MAX_WINDOW_COUNT && !isSustained(measurement, rate); count++) {
+        rate *= BACKOFF_FACTOR;
+        measurement = measureRate(harness, options, rate, options.duration());
+      }
+      harness.getDriver().changeRate(Math.min(rate, options.readingsPerSecond()));
+      return harness
+          .finish(measurement)
+          .putNumber("offered_readings_per_s", rate)
+          .addErrors(
+              isSustained(measurement, rate)
+                  ? List.of()
+                  : List.of("no rate had a p99 lag under 1,000 ms"));
+    }
+  }
+
+  private static double searchRate(Harness harness, BenchOptions options)
+      throws IOException, InterruptedException {
+    double passedRate = 0;
+    double failedRate = Double.POSITIVE_INFINITY;
+    double rate = 2 * options.readingsPerSecond();
+    for (int step = 0;
+        step < MAX_STEP_COUNT && failedRate > passedRate * SEARCH_PRECISION;
+        step++) {
+      if (isSustained(measureRate(harness, options, rate, STEP_DURATION), rate)) {
+        passedRate = rate;
+      } else {
+        failedRate = rate;
+      }
+      rate =
+          Math.clamp(
+              Double.isInfinite(failedRate) ? 2 * rate : (passedRate + failedRate) / 2, 10, 1e9);
+    }
+    return passedRate > 0 ? passedRate : rate;
+  }
+
+  /** Lets the previous step's backlog drain at a low rate, and then measures {@code rate}. */
+  private static Measurement measureRate(
+      Harness harness, BenchOptions options, double rate, Duration duration)
+      throws IOException, InterruptedException {
+    harness.getDriver().changeRate(Math.min(rate, options.readingsPerSecond()));
+    long drainStartNs = System.nanoTime();
+    Polling.waitUntil(
+        () -> harness.getObservers().hasSeenMarkers(drainStartNs), Harness.MARKER_TIMEOUT);
+    harness.getDriver().changeRate(rate);
+    Thread.sleep(SETTLE_DURATION);
+    Window window = harness.openWindow();
+    window.waitUntilElapsed(duration);
+    Measurement measurement = window.close(STEP_MARKER_TIMEOUT);
+    options
+        .progress()
+        .accept(
+            String.format(
+                Locale.ROOT,
+                "offered %.0f/s: saved %.0f/s, lag p99 %.0f ms, servers %.2f cores, generator %.2f cores",
+                rate,
+                measurement.readingsPerSecond(),
+                measurement.getLagMs(99),
+                measurement.servers().sumCores(),
+                measurement.generatorCores()));
+    return measurement;
+  }
+
+  private static boolean isSustained(Measurement measurement, double rate) {
+    return measurement.getLagMs(99) < MAX_LAG_P99_MS
+        && measurement.readingsPerSecond() >= MIN_SAVED_SHARE * rate;
+  }
+}

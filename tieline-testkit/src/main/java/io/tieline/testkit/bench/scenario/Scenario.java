@@ -1,0 +1,27 @@
+package io.tieline.testkit.bench.scenario;
+
+import io.tieline.testkit.bench.BenchOptions;
+import io.tieline.testkit.bench.Report;
+import java.io.IOException;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** One benchmark, from starting its cluster to checking its views. */
+public interface Scenario {
+  Report run(BenchOptions options) throws IOException, InterruptedException;
+
+  /** Returns every scenario by its name on the command line. */
+  static SortedMap<String, Scenario> listScenarios() {
+    return new TreeMap<>(
+        Map.of(
+            "steady", new SteadyScenario(false),
+            "burst", new SteadyScenario(true),
+            "capacity", new CapacityScenario(),
+            "crash", new CrashScenario(),
+            "fan-in", new FanInScenario(),
+            "partition", new PartitionScenario(),
+            "slow-subscriber", new SlowSubscriberScenario(),
+            "startup", new StartupScenario()));
+  }
+}

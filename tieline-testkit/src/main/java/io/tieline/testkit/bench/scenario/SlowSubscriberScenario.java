@@ -1,0 +1,104 @@
+package io.tieline.testkit.bench.scenario;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.grid.actors.GridTypes;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.Transformer;
+import io.tieline.testkit.bench.BenchOptions;
+import io.tieline.testkit.bench.Harness;
+import io.tieline.testkit.bench.Measurement;
+import io.tieline.testkit.bench.Report;
+import io.tieline.testkit.bench.SubscriberGroup;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * Subscribers that each link all regions and some substations stop reading, and later resume. The
+ * result's lag is that of the other subscribers meanwhile. Memory is read between windows, because
+ * reading it forces a full collection.
+ */
+final class SlowSubscriberScenario implements Scenario {
+  private static final int DEFAULT_SUBSCRIBER_COUNT = 1_000;
+  private static final int SUBSTATIONS_PER_SUBSCRIBER = 14;
+
+  @Override
+  public Report run(BenchOptions options) throws IOException, InterruptedException {
+    BenchOptions.Local local = options.requireLocal("slow-subscriber");
+    BenchOptions.Local tracked =
+        new BenchOptions.Local(
+            local.nodesPerSite(),
+            local.directory(),
+            local.settings(),
+            local.tls(),
+            List.of(LiveMemory.JVM_OPTION));
+    int subscriberCount =
+        options.subscriberCount() > 0 ? options.subscriberCount() : DEFAULT_SUBSCRIBER_COUNT;
+    try (Harness harness =
+        Harness.start(options.withTarget(tracked).withClients(options.gatewaysPerSite(), 0))) {
+      Measurement before = harness.measureWindow(options.duration().dividedBy(2));
+      long initialBytes = LiveMemory.measureBytes(harness.getLocalCluster());
+
+      List<SubscriberGroup> groups =
+          options.shape().listSites().stream().map(harness::createSubscriberGroup).toList();
+      int linkCount =
+          addSubscribers(
+              groups, subscriberCount, harness.getTopology(), new Random(options.shape().seed()));
+      double connectMs = measureUntilCurrent(groups);
+      groups.forEach(SubscriberGroup::pauseReading);
+      long earlyBytes = LiveMemory.measureBytes(harness.getLocalCluster());
+      Stopwatch collection = new Stopwatch();
+      collection.measureUntil(() -> harness.getObservers().hasSeenMarkers(collection.getStartNs()));
+      Measurement measurement = harness.measureWindow(options.duration());
+      long lateBytes = LiveMemory.measureBytes(harness.getLocalCluster());
+      Stopwatch lastCollection = new Stopwatch();
+      lastCollection.measureUntil(
+          () -> harness.getObservers().hasSeenMarkers(lastCollection.getStartNs()));
+
+      groups.forEach(SubscriberGroup::resumeReading);
+      double resumeMs = measureUntilCurrent(groups);
+      groups.forEach(SubscriberGroup::close);
+      return harness
+          .finish(measurement)
+          .putNumber(
+              "bytes_per_slow_subscriber",
+              Math.max(0, Math.max(earlyBytes, lateBytes) - initialBytes) / subscriberCount)
+          .putNumber("growth_bytes_per_slow_subscriber", (lateBytes - earlyBytes) / subscriberCount)
+          .putNumber("resume_ms", resumeMs)
+          .putNumber("slow_subscriber_count", subscriberCount)
+          .putNumber("links_per_slow_subscriber", linkCount)
+          .putNumber("lag_p99_before_ms", before.getLagMs(99))
+          .addErrors(Stopwatch.describeTimeout(connectMs, "the subscribers did not all connect"))
+          .addErrors(Stopwatch.describeTimeout(resumeMs, "the subscribers did not all resume"));
+    }
+  }
+
+  /** Returns the number of links of each subscriber. */
+  private static int addSubscribers(
+      List<SubscriberGroup> groups, int count, Topology topology, Random random) {
+    List<String> regionIds = topology.listRegionIds();
+    List<String> substationIds =
+        new ArrayList<>(
+            topology.transformers().stream().map(Transformer::substationId).distinct().toList());
+    int substationCount = Math.min(SUBSTATIONS_PER_SUBSCRIBER, substationIds.size());
+    for (int index = 0; index < count; index++) {
+      Collections.shuffle(substationIds, random);
+      List<ActorAddress> addresses = new ArrayList<>();
+      regionIds.forEach(id -> addresses.add(new ActorAddress(GridTypes.REGION, id)));
+      substationIds
+          .subList(0, substationCount)
+          .forEach(id -> addresses.add(new ActorAddress(GridTypes.SUBSTATION, id)));
+      groups.get(index % groups.size()).addSubscriber(addresses, subscription -> {});
+    }
+    return regionIds.size() + substationCount;
+  }
+
+  /** Returns the time until no copy is stale. */
+  private static double measureUntilCurrent(List<SubscriberGroup> groups)
+      throws InterruptedException {
+    return new Stopwatch()
+        .measureUntil(() -> groups.stream().noneMatch(SubscriberGroup::hasStaleCopy));
+  }
+}

@@ -1,0 +1,200 @@
+package io.tieline.testkit.load;
+
+import io.tieline.client.EventWriter;
+import io.tieline.client.TielineClient;
+import io.tieline.client.WriterOptions;
+import io.tieline.grid.actors.GridTypes;
+import io.tieline.grid.topology.Transformer;
+import io.tieline.testkit.load.MarkerPlan.MarkerMeter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.HdrHistogram.Recorder;
+
+/**
+ * A named feed that sends the readings of some of one site's transformers when they are due. If the
+ * client blocks, readings and markers queue up in the order of their schedule, and the wait counts
+ * toward their latency. One thread at a time may use it.
+ */
+final class Gateway implements AutoCloseable {
+  private static final long TICK_NS = 1_000_000;
+  private static final int MAX_LATENCY_SAMPLES_PER_TICK = 4;
+
+  /** A marker meter and its next marker. */
+  private static final class PendingMarker {
+    final int meter;
+    final MarkerMeter role;
+    long markerIndex;
+    long dueNs;
+
+    PendingMarker(int meter, MarkerMeter role) {
+      this.meter = meter;
+      this.role = role;
+      markerIndex = role.slot();
+    }
+  }
+
+  private final MeterStates states;
+  private final ResultCounters counters;
+  private final MarkerPlan markerPlan;
+  private final List<PendingMarker> markers = new ArrayList<>();
+  private final BitSet markerMeters = new BitSet();
+  private final ReadingGenerator generator;
+  private final TielineClient client;
+  private final EventWriter writer;
+  private final int[] sources;
+  private final long wallClockOffsetMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+  private long nextTag = ResultCounters.NOT_SAMPLED;
+
+  Gateway(
+      ClusterAccess cluster,
+      List<Transformer> transformers,
+      MarkerPlan markerPlan,
+      long seed,
+      Recorder latenciesUs)
+      throws IOException, InterruptedException {
+    this.markerPlan = markerPlan;
+    String firstId = transformers.getFirst().id();
+    SplittableRandom random = new SplittableRandom(seed * 31 + firstId.hashCode());
+    states = new MeterStates(transformers, random);
+    counters = new ResultCounters(latenciesUs);
+    List<String> meterIds = states.listIds();
+    for (int meter = 0; meter < states.count; meter++) {
+      MarkerMeter role = markerPlan.findMeter(meterIds.get(meter));
+      if (role != null) {
+        markers.add(new PendingMarker(meter, role));
+        markerMeters.set(meter);
+      }
+    }
+    client = cluster.connect(transformers.getFirst().site());
+    try {
+      String feed = "load-" + Integer.toHexString(firstId.hashCode());
+      writer =
+          client.openWriter(
+              WriterOptions.forType(GridTypes.METER).withFeed(feed).withListener(counters));
+      sources = writer.registerSources(meterIds);
+    } catch (InterruptedException | RuntimeException exception) {
+      client.close();
+      throw exception;
+    }
+    // Microseconds are above the sequences of earlier runs, and above timestamps used as sequences.
+    generator =
+        new ReadingGenerator(
+            states, markerMeters, System.currentTimeMillis() * 1_000, random, this::writeReading);
+  }
+
+  private void writeReading(int meter, long sequence, long timestampMs, long[] fields)
+      throws InterruptedException {
+    writer.write(sources[meter], 0, sequence, timestampMs, fields, nextTag);
+    nextTag = ResultCounters.NOT_SAMPLED;
+  }
+
+  /** Sends one reading for every meter, as fast as the cluster takes them. */
+  void sendFirstReadings() throws InterruptedException {
+    generator.setTimestamp(System.currentTimeMillis());
+    for (int meter = markerMeters.nextClearBit(0);
+        meter < states.count;
+        meter = markerMeters.nextClearBit(meter + 1)) {
+      generator.sendReading(meter);
+    }
+    for (PendingMarker marker : markers) {
+      String regionId = marker.role.regionId();
+      generator.sendReading(
+          marker.meter,
+          markerPlan.getVoltageMv(
+              regionId, marker.role.slot() - markerPlan.getMeterCount(regionId)));
+    }
+  }
+
+  /**
+   * Sends the traffic mix on {@code schedule}, and the markers of a load that started at {@code
+   * markerStartNs}.
+   */
+  void sendTraffic(Schedule schedule, long markerStartNs, BooleanSupplier stopped)
+      throws InterruptedException {
+    PriorityQueue<PendingMarker> queue =
+        new PriorityQueue<>(Comparator.comparingLong(marker -> marker.dueNs));
+    for (PendingMarker marker : markers) {
+      marker.dueNs =
+          markerPlan
+              .createSchedule(marker.role.regionId(), markerStartNs)
+              .getDueTimeNs(marker.markerIndex);
+      queue.add(marker);
+    }
+    long sentCount = 0;
+    for (long tickNs = schedule.startNs(); !stopped.getAsBoolean(); tickNs = waitForTick(tickNs)) {
+      if (tickNs > System.nanoTime()) {
+        continue;
+      }
+      long dueCount = schedule.countDueEvents(tickNs);
+      long sampleStride = 1 + (dueCount - sentCount) / MAX_LATENCY_SAMPLES_PER_TICK;
+      for (long nextSample = sentCount; sentCount < dueCount; sentCount++) {
+        if (sentCount == nextSample) {
+          nextTag = schedule.getDueTimeNs(sentCount);
+          nextSample += sampleStride;
+        }
+        generator.sendNextReading();
+      }
+      while (!queue.isEmpty() && queue.element().dueNs <= tickNs) {
+        PendingMarker marker = queue.remove();
+        Schedule markerSchedule = markerPlan.createSchedule(marker.role.regionId(), markerStartNs);
+        generator.sendReading(
+            marker.meter, markerPlan.getVoltageMv(marker.role.regionId(), marker.markerIndex));
+        marker.markerIndex += markerSchedule.eventsPerCycle();
+        marker.dueNs = markerSchedule.getDueTimeNs(marker.markerIndex);
+        queue.add(marker);
+      }
+    }
+  }
+
+  /** Keeps every meter from falling silent, and changes no value. */
+  void repeatReadings(Schedule schedule, BooleanSupplier stopped) throws InterruptedException {
+    long sentCount = 0;
+    for (long tickNs = schedule.startNs(); !stopped.getAsBoolean(); tickNs = waitForTick(tickNs)) {
+      for (long dueCount = schedule.countDueEvents(tickNs); sentCount < dueCount; sentCount++) {
+        generator.repeatNextReading();
+      }
+    }
+  }
+
+  /**
+   * Waits for the tick after {@code tickNs}, and returns its time, which is in the past under
+   * backlog.
+   */
+  private long waitForTick(long tickNs) throws InterruptedException {
+    long nextTickNs = tickNs + TICK_NS;
+    for (long waitNs; (waitNs = nextTickNs - System.nanoTime()) > 0; ) {
+      LockSupport.parkNanos(waitNs);
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+    }
+    generator.setTimestamp(wallClockOffsetMs + nextTickNs / 1_000_000);
+    return nextTickNs;
+  }
+
+  /** Returns whether every reading had its result within {@code timeout}. */
+  boolean flush(Duration timeout) throws InterruptedException {
+    return writer.flush(timeout);
+  }
+
+  MeterStates getStates() {
+    return states;
+  }
+
+  ResultCounters getCounters() {
+    return counters;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

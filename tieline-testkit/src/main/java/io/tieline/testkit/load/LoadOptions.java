@@ -1,0 +1,62 @@
+package io.tieline.testkit.load;
+
+import io.tieline.grid.topology.Topology;
+
+/**
+ * What traffic to send.
+ *
+ * @param topology the whole grid, also for a shard
+ * @param readingsPerSecond the rate of current readings over the whole grid; late ones and
+ *     duplicates are extra
+ * @param burst whether all meters report within {@link #BURST_SPREAD_NS} of the same instant
+ * @param gatewaysPerSite each gateway is a named feed with its own thread and client; 0 for as many
+ *     as the rate needs
+ */
+public record LoadOptions(
+    Topology topology,
+    double readingsPerSecond,
+    long seed,
+    Shard shard,
+    boolean burst,
+    int gatewaysPerSite) {
+  public static final long BURST_SPREAD_NS = 200_000_000;
+
+  private static final double READINGS_PER_SECOND_PER_GATEWAY = 1_500_000;
+
+  public LoadOptions {
+    if (!(readingsPerSecond >= 1 && readingsPerSecond <= 1e9) || gatewaysPerSite < 0) {
+      throw new IllegalArgumentException(
+          "expected a rate from 1 to 1e9 and no negative gateway count, got "
+              + readingsPerSecond
+              + " and "
+              + gatewaysPerSite);
+    }
+    if (gatewaysPerSite == 0) {
+      double peakRate =
+          burst
+              ? Math.max(readingsPerSecond, topology.countMeters() * 1e9 / BURST_SPREAD_NS)
+              : readingsPerSecond;
+      gatewaysPerSite =
+          (int)
+              Math.ceil(
+                  peakRate
+                      / Math.max(topology.listSites().size(), shard.count())
+                      / READINGS_PER_SECOND_PER_GATEWAY);
+    }
+  }
+
+  /** Returns steady traffic for the whole grid, in which each meter reports every 2 s. */
+  public static LoadOptions create(Topology topology) {
+    return new LoadOptions(
+        topology, Math.max(1, topology.countMeters() / 2.0), 1, Shard.WHOLE_GRID, false, 0);
+  }
+
+  public LoadOptions withRate(double rate) {
+    return new LoadOptions(topology, rate, seed, shard, burst, gatewaysPerSite);
+  }
+
+  /** Returns the mean time between two readings of a meter. */
+  public long getCycleNs() {
+    return Math.max(1, (long) (topology.countMeters() * 1e9 / readingsPerSecond));
+  }
+}

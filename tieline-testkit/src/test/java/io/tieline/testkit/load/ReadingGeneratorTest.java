@@ -1,0 +1,86 @@
+package io.tieline.testkit.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.grid.topology.GridShape;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.TopologyGenerator;
+import io.tieline.grid.topology.Transformer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ReadingGeneratorTest {
+  private static final Topology TOPOLOGY =
+      TopologyGenerator.generate(GridShape.create(2_000, 2, 3));
+
+  private int duplicateCount;
+  private int lateCount;
+
+  @Test
+  void recordsExactlyWhatItSends() throws InterruptedException {
+    SplittableRandom random = new SplittableRandom(5);
+    MeterStates states = new MeterStates(TOPOLOGY.transformers(), random);
+    List<TreeMap<Long, long[]>> received = new ArrayList<>();
+    states.listIds().forEach(id -> received.add(new TreeMap<>()));
+    ReadingGenerator generator =
+        new ReadingGenerator(
+            states,
+            new BitSet(),
+            100,
+            random,
+            (meter, sequence, timestampMs, fields) -> {
+              long[] previous = received.get(meter).put(sequence, fields.clone());
+              if (previous != null) {
+                assertThat(fields).isEqualTo(previous);
+                duplicateCount++;
+              } else if (sequence < received.get(meter).lastKey()) {
+                lateCount++;
+              }
+            });
+    for (int count = 0; count < 100_000; count++) {
+      generator.sendNextReading();
+    }
+
+    assertThat(states.listIds()).doesNotHaveDuplicates().hasSize(2_000);
+    for (int meter = 0; meter < states.count; meter++) {
+      assertThat(received.get(meter)).hasSize(states.readingCounts[meter]);
+      assertThat(received.get(meter).lastEntry().getValue())
+          .containsExactly(
+              states.powersW[meter], states.voltagesMv[meter], states.energiesWh[meter]);
+    }
+    assertThat(duplicateCount).isBetween(800, 1_200);
+    assertThat(lateCount).isBetween(400, 600);
+    assertThat(Arrays.stream(states.readingCounts).max().orElseThrow()).isGreaterThan(5 * 50);
+    assertThat(Arrays.stream(states.powersW).filter(powerW -> powerW < -300).count())
+        .isBetween(100L, 300L);
+  }
+
+  @Test
+  void givesEachTransformerToOneGatewayInItsSite() {
+    List<Transformer> covered = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      Shard shard = new Shard(index, 6);
+      for (List<Transformer> gateway : shard.selectGateways(TOPOLOGY, 2)) {
+        assertThat(gateway)
+            .allMatch(transformer -> shard.selectSites(TOPOLOGY).contains(transformer.site()));
+        covered.addAll(gateway);
+      }
+    }
+    assertThat(covered).containsExactlyInAnyOrderElementsOf(TOPOLOGY.transformers());
+  }
+
+  @Test
+  void countsEventAsDueFromItsDueTime() {
+    Schedule burst = new Schedule(1_000, 2_000_000_000, 200_000_000, 7);
+    for (long index = 0; index < 30; index++) {
+      assertThat(burst.countDueEvents(burst.getDueTimeNs(index))).isEqualTo(index + 1);
+      assertThat(burst.countDueEvents(burst.getDueTimeNs(index) - 1)).isEqualTo(index);
+    }
+    assertThat(burst.getDueTimeNs(7)).isEqualTo(2_000_001_000);
+  }
+}
