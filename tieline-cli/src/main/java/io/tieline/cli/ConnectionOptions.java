@@ -55,11 +55,12 @@ public final class ConnectionOptions {
         (token != null ? token : System.getenv().getOrDefault("TIELINE_TOKEN", "")).strip());
   }
 
-  private static String checkUrl(String text) {
+  /** Returns {@code text} without a trailing slash, if it is an HTTP URL. */
+  public static String checkUrl(String text) {
     String url = text.strip().replaceFirst("/+$", "");
     if (!url.matches("https?://[^\\s?#]+") || URI.create(url).getHost() == null) {
       throw new IllegalArgumentException(
-          "--url must have the form http://host:port or https://host:port, got '" + text + "'");
+          "a node's URL must have the form http://host:port or https://host:port, got '" + text + "'");
     }
     return url;
   }

@@ -12,7 +12,8 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
-      io.tieline.cli.local.LocalCommand.class,
+      io.tieline.cli.cluster.ClusterCommand.class,
+io.tieline.cli.local.LocalCommand.class,
       io.tieline.cli.topology.TopologyCommand.class,
       io.tieline.cli.bench.LoadCommand.class,
       io.tieline.cli.bench.BenchCommand.class,

@@ -32,6 +32,9 @@ final class CatalogStateMachine implements StateMachine {
   private final Map<Long, ControlCallback> pendingUpdates = new TreeMap<>();
   private @Nullable SiteMap site;
 
+  /** After a forced recovery: this node's cached map, if it has changes that the log has lost. */
+  private @Nullable SiteMap recoveredSite;
+
   CatalogStateMachine(EventLoop loop, Replica replica, NodeDirectory directory) {
     this.loop = loop;
     this.replica = replica;
@@ -73,6 +76,7 @@ final class CatalogStateMachine implements StateMachine {
     SiteMap updated = delta.applyTo(site);
     if (updated != null) {
       site = updated;
+recoveredSite = null;
       publishTimer.scheduleBy(loop.getNowNs());
     }
     ControlCallback reply = pendingUpdates.remove(index);
@@ -94,6 +98,17 @@ final class CatalogStateMachine implements StateMachine {
   @Override
   public void restoreSnapshot(long index, WireReader input) {
     site = checkFormat(input).readBoolean() ? MapCodec.readSite(input) : null;
+recoveredSite = null;
+    publishTimer.scheduleBy(loop.getNowNs());
+  }
+
+  @Override
+  public void onHistoryReset(long index) {
+    SiteMap cached = directory.getOwnSite();
+    if (cached != null && cached.version() < index && (site == null || site.version() < cached.version())) {
+      recoveredSite = cached.withVersion(index + 1);
+    }
+    site = site == null ? null : site.withVersion(index);
     publishTimer.scheduleBy(loop.getNowNs());
   }
 
@@ -114,7 +129,7 @@ final class CatalogStateMachine implements StateMachine {
 
   @Override
   public void onProgress() {
-    SiteMap cached = directory.getOwnSite();
+    SiteMap cached = recoveredSite != null ? recoveredSite : directory.getOwnSite();
     if (cached != null
         && pendingUpdates.isEmpty()
         && (site == null || site.version() < cached.version())) {
@@ -130,8 +145,8 @@ final class CatalogStateMachine implements StateMachine {
 
   /** Runs from a timer, because map listeners call into replication. */
   private void publishSite() {
-    if (site != null) {
-      directory.acceptCommittedSite(site, replica.isLeader());
+    if (site != null && recoveredSite == null) {
+ directory.acceptCommittedSite(site, replica.isLeader());
     }
   }
 

@@ -14,7 +14,9 @@ import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
+import io.tieline.protocol.cluster.PartitionInfo;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -119,6 +121,16 @@ public final class AdminClient {
     return call(node, AdminMethods.GET_STATUS, new WireWriter(0), NodeStatus::read);
   }
 
+  public CompletableFuture<NodeStatus> waitUntilReady(NodeInfo node) {
+    return retryStep("see node " + node.name() + " ready", attempt ->
+        getStatus(node.endpoint()).thenApply(status -> {
+          if (!status.readinessProblem().isEmpty()) {
+            throw new AdminException(status.readinessProblem());
+          }
+          return status;
+        }));
+  }
+
   /** Returns the node's copy of the map. */
   public CompletableFuture<ClusterMap> getMap(Endpoint node) {
     return call(
@@ -134,6 +146,26 @@ public final class AdminClient {
           }
           return map;
         });
+  }
+
+  /** Asks the replicas of {@code group} which of them owns it. Fails with their reasons if none does. */
+  public CompletableFuture<NodeInfo> findOwner(ClusterMap map, PartitionInfo group) {
+    CompletableFuture<NodeInfo> result = new CompletableFuture<>();
+    List<String> reasons = new ArrayList<>();
+    for (String name : group.replicas()) {
+      NodeInfo node = Objects.requireNonNull(map.findNode(name));
+      getStatus(node.endpoint()).whenComplete((status, failure) -> {
+        ReplicaStatus replica = failure == null ? status.findReplica(group.id()) : null;
+        if (replica != null && replica.owner()) {
+          result.complete(node);
+        }
+        reasons.add(name + ": " + (failure != null ? failure.getMessage() : replica == null ? "no replica" : replica.waitReason()));
+        if (reasons.size() == group.replicas().size()) {
+          result.completeExceptionally(new AdminException("group " + group.id() + " has no owner " + reasons));
+        }
+      });
+    }
+    return result;
   }
 
   /** Offers the whole map to a node. */

@@ -14,5 +14,8 @@ public final class AdminMethods {
   /** Applies a delta to the site's map if the map still has the delta's base version. */
   public static final String UPDATE_CATALOG = "catalog.update";
 
+  /** Succeeds if the given topology version is the catalog's current one and is stable. */
+  public static final String CHECK_TOPOLOGY = "catalog.check-topology";
+
   private AdminMethods() {}
 }

@@ -40,6 +40,16 @@ public record NodeStatus(
         .writeList(replicas, (writer, replica) -> replica.write(writer));
   }
 
+  /** Throws {@link IllegalArgumentException} unless this is the node and application expected. */
+  public void checkIdentity(NodeInfo expected, String expectedApplication) {
+    if (!node.name().equals(expected.name()) || !node.site().equals(expected.site())) {
+      throw new IllegalArgumentException("expected node " + expected.name() + " of site " + expected.site() + " at " + expected.endpoint() + ", but found " + node.name() + " of site " + node.site() + "; check advertised_address");
+    }
+    if (!application.equals(expectedApplication)) {
+      throw new IllegalArgumentException("node " + node.name() + " runs the application '" + application + "', not '" + expectedApplication + "'");
+    }
+  }
+
   public @Nullable ReplicaStatus findReplica(int groupId) {
     return replicas.stream()
         .filter(replica -> replica.groupId() == groupId)

@@ -34,6 +34,11 @@ public final class ClusterMap {
     return sites;
   }
 
+  /** Returns this map with another version of one site. */
+  public ClusterMap withSite(SiteMap site) {
+    return new ClusterMap(settings, sites.stream().map(other -> other.getIndex() == site.getIndex() ? site : other).toList());
+  }
+
   /** Returns every node, site by site. */
   public List<NodeInfo> listNodes() {
     return sites.stream().flatMap(site -> site.nodes().stream()).toList();

@@ -1,5 +1,9 @@
 package io.tieline.testkit.local;
 
+import io.tieline.api.Application;
+import io.tieline.core.catalog.operation.ClusterDefinition;
+import io.tieline.server.admin.AdminSession;
+
 import io.tieline.api.Graph;
 import io.tieline.client.transport.Credentials;
 import io.tieline.testkit.process.JavaProcess;
@@ -102,6 +106,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs {@code cluster init} with {@code graph}. */
   public void initialize(Graph graph) throws IOException, InterruptedException {
+    LocalClusterOptions options = getOptions();
+    initialize(ClusterDefinition.create(getNodes().stream().map(LocalNode::toNodeInfo).toList(), graph, Application.find(options.application()), options.applicationSettings()));
+  }
+
+  /** Runs {@code cluster init} with chosen nodes, thresholds or partition sizes. */
+  public void initialize(ClusterDefinition definition) throws IOException, InterruptedException {
+    try (AdminSession session = new AdminSession(getCredentials(), START_TIMEOUT)) {
+      session.initializeCluster(definition, message -> {});
+    }
     update(ClusterFile::withInitialized);
   }
 

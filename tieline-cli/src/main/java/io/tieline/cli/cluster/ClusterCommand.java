@@ -1,0 +1,92 @@
+package io.tieline.cli.cluster;
+
+import io.tieline.cli.ConnectionOptions;
+import io.tieline.cli.OutputOptions;
+import io.tieline.core.catalog.operation.MembershipEditor;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.server.admin.AdminSession;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Administers a deployment. Every subcommand prints the resulting status. */
+@Command(
+    name = "cluster",
+    description = "Create, inspect and resize a cluster.",
+    subcommands = {
+      InitCommand.class,
+      ClusterCommand.Status.class,
+      ClusterCommand.AddNode.class,
+      ClusterCommand.DrainNode.class,
+      ClusterCommand.RemoveNode.class
+    })
+public final class ClusterCommand {
+  @Command(name = "status", description = "Show each node, and each group's owner, replicas and problems.")
+  static final class Status extends ClusterSubcommand {
+    @Option(names = "--check", description = "Exit with 1 unless the cluster is healthy.")
+    boolean check;
+
+    @Override
+    ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
+      return session.fetchMap(connection.getUrls());
+    }
+
+    @Override
+    int getExitCode(ClusterStatus status) {
+      return check && !status.healthy() ? 1 : 0;
+    }
+  }
+
+  @Command(name = "add-node", description = "Add started nodes, or end their drain. The catalog then moves load to them.")
+  static final class AddNode extends ClusterSubcommand {
+    @Parameters(arity = "1..*", paramLabel = "NODE_URL", description = "The HTTP URL of a node to add.")
+    List<String> nodeUrls;
+
+    @Override
+    ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
+      ClusterMap map = session.fetchMap(connection.getUrls());
+      for (NodeInfo node : session.fetchNodes(nodeUrls.stream().map(ConnectionOptions::checkUrl).toList())) {
+        ClusterMap known = map;
+        map = map.withSite(session.runOperation(admin -> new MembershipEditor(admin, known, this::printProgress).addNode(node)));
+        printProgress("added node " + node.name() + " to site " + node.site());
+      }
+      return map;
+    }
+  }
+
+  abstract static class NodeSubcommand extends ClusterSubcommand {
+    @Parameters(paramLabel = "NAME", description = "The node's name. It may be down.")
+    String nodeName;
+
+    abstract CompletableFuture<SiteMap> editMembership(MembershipEditor editor);
+
+    @Override
+    final ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
+      ClusterMap map = session.fetchMap(connection.getUrls());
+      return map.withSite(session.runOperation(admin -> editMembership(new MembershipEditor(admin, map, this::printProgress))));
+    }
+  }
+
+  @Command(name = "drain-node", description = "Move every replica off a node, and assign it no new one.")
+  static final class DrainNode extends NodeSubcommand {
+    @Override
+    CompletableFuture<SiteMap> editMembership(MembershipEditor editor) {
+      return editor.drainNode(nodeName);
+    }
+  }
+
+  @Command(name = "remove-node", description = "Drain a node and take it out of the cluster.")
+  static final class RemoveNode extends NodeSubcommand {
+    @Override
+    CompletableFuture<SiteMap> editMembership(MembershipEditor editor) {
+      return editor.removeNode(nodeName);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.tieline.cli.cluster;
+
+import io.tieline.cli.ConnectionOptions;
+import io.tieline.cli.OutputOptions;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.server.admin.AdminSession;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs one operation in a session, then prints the cluster's status. */
+abstract class ClusterSubcommand implements Callable<Integer> {
+  @Mixin ConnectionOptions connection;
+  @Mixin OutputOptions output;
+  @Spec CommandSpec command;
+
+  @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to retry each step. Default: ${DEFAULT-VALUE}.")
+  int timeoutSeconds = 120;
+
+  /** Runs the operation, and returns the map after it. */
+  abstract ClusterMap execute(AdminSession session) throws IOException, InterruptedException;
+
+  int getExitCode(ClusterStatus status) {
+    return 0;
+  }
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    if (timeoutSeconds < 1) {
+      throw new IllegalArgumentException("--timeout-seconds must be at least 1, got " + timeoutSeconds);
+    }
+    try (AdminSession session = new AdminSession(connection.getCredentials(), Duration.ofSeconds(timeoutSeconds))) {
+      ClusterMap map = execute(session);
+      ClusterStatus status = session.runOperation(admin -> ClusterStatus.collect(admin, map));
+      output.printResult(status, formatStatus(status));
+      return getExitCode(status);
+    }
+  }
+
+  final void printProgress(String message) {
+    PrintWriter errorOutput = command.commandLine().getErr();
+    errorOutput.println(message);
+    errorOutput.flush();
+  }
+
+  private static String formatStatus(ClusterStatus status) {
+    List<String> lines = new ArrayList<>();
+    for (ClusterStatus.Site site : status.sites()) {
+      lines.add("site " + site.name() + " (map version " + site.mapVersion() + ", topology version " + site.topologyVersion() + ")");
+      for (ClusterStatus.Node node : site.nodes()) {
+        lines.add(
+            String.format(
+                "  node %-14s %-26s owns %d of %d  %s%s",
+                node.name(),
+                node.httpUrl(),
+                node.ownedCount(),
+                node.replicaCount(),
+                node.problem().isEmpty() ? "ready" : node.problem(),
+                node.draining() ? ", draining" : ""));
+      }
+      for (ClusterStatus.Group group : site.groups()) {
+        lines.add(
+            String.format(
+                "  %-9s %-9d owner %-14s replicas %s%s",
+                group.catalog() ? "catalog" : "partition",
+                group.id(),
+                group.owner() == null ? "-" : group.owner(),
+                String.join(",", group.replicas()),
+                group.catalog() ? "" : "  " + group.sourceCount() + " sources"));
+        group.problems().forEach(problem -> lines.add("    " + problem));
+      }
+    }
+    lines.add("cluster " + status.clusterId() + " (" + status.application() + ") is " + (status.healthy() ? "healthy" : "not healthy"));
+    return String.join("\n", lines);
+  }
+}

@@ -1,0 +1,116 @@
+package io.tieline.core.catalog.balance;
+
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.admin.ReplicaStatus;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one leader of the catalog has seen of its site. It starts empty with each term, so a new
+ * leader waits the full timeouts before it calls a node dead or stable.
+ */
+final class SiteObserver {
+  /** A node gets ownership or balancing moves only after it was ready for this long. */
+  static final long STABLE_AFTER_NS = 10_000_000_000L;
+
+  /** Each partition counts as this many events a second, so that idle ones are spread by number. */
+  private static final double BASE_LOAD = 2_000;
+
+  /** The weight of the newest one-second sample. */
+  private static final double SMOOTHING_FACTOR = 0.1;
+
+  /** The replica that owns a group, as it last reported. */
+  record Owner(String nodeName, ReplicaStatus replica) {}
+
+  private final long replaceAfterNs;
+  private final Map<String, Long> lastAnswersNs = new HashMap<>();
+  private final Map<String, Long> readyStartsNs = new HashMap<>();
+  private final Map<Integer, Double> eventRates = new HashMap<>();
+  private Map<String, NodeStatus> statuses = Map.of();
+  private Map<Integer, Owner> owners = Map.of();
+  private long roundTimeNs;
+
+  SiteObserver(long replaceAfterNs) {
+    this.replaceAfterNs = replaceAfterNs;
+  }
+
+  void recordRound(SiteMap site, Map<String, NodeStatus> newStatuses, long nowNs) {
+    Set<String> nodeNames = new HashSet<>();
+    for (NodeInfo node : site.nodes()) {
+      nodeNames.add(node.name());
+      NodeStatus status = newStatuses.get(node.name());
+      if (status != null || !lastAnswersNs.containsKey(node.name())) {
+        lastAnswersNs.put(node.name(), nowNs);
+      }
+      if (status != null && status.readinessProblem().isEmpty()) {
+        readyStartsNs.putIfAbsent(node.name(), nowNs);
+      } else {
+        readyStartsNs.remove(node.name());
+      }
+    }
+    lastAnswersNs.keySet().retainAll(nodeNames);
+    readyStartsNs.keySet().retainAll(nodeNames);
+    Map<Integer, Owner> newOwners = new HashMap<>();
+    newStatuses.forEach((name, status) ->
+        status.replicas().stream().filter(ReplicaStatus::owner).forEach(replica -> newOwners.put(replica.groupId(), new Owner(name, replica))));
+    for (PartitionInfo partition : site.partitions()) {
+      recordRate(owners.get(partition.id()), newOwners.get(partition.id()), nowNs);
+    }
+    statuses = newStatuses;
+    owners = newOwners;
+    roundTimeNs = nowNs;
+  }
+
+  @Nullable Owner findOwner(int groupId) {
+    return owners.get(groupId);
+  }
+
+  /** Returns whether the node answered in the latest round and was ready. */
+  boolean isReady(String nodeName) {
+    return readyStartsNs.containsKey(nodeName);
+  }
+
+  boolean isStable(String nodeName) {
+    return roundTimeNs - readyStartsNs.getOrDefault(nodeName, roundTimeNs) >= STABLE_AFTER_NS;
+  }
+
+  boolean isDead(String nodeName) {
+    return roundTimeNs - lastAnswersNs.getOrDefault(nodeName, roundTimeNs) >= replaceAfterNs;
+  }
+
+  /** Returns whether the node's replica of the group has joined and waits for nothing. */
+  boolean isServing(String nodeName, int groupId) {
+    NodeStatus status = statuses.get(nodeName);
+    ReplicaStatus replica = status == null ? null : status.findReplica(groupId);
+    return replica != null && replica.joined() && replica.waitReason().isEmpty();
+  }
+
+  /** Returns whether the group has an owner, whose voters are the map's replicas. */
+  boolean hasMappedVoters(PartitionInfo group) {
+    Owner owner = owners.get(group.id());
+    return owner != null && Set.copyOf(owner.replica().voters()).equals(Set.copyOf(group.replicas()));
+  }
+
+  /** Returns the group's load in events a second; 0 for the catalog. */
+  double getLoad(int groupId) {
+    return PartitionInfo.isCatalog(groupId) ? 0 : BASE_LOAD + eventRates.getOrDefault(groupId, 0.0);
+  }
+
+  private void recordRate(@Nullable Owner previous, @Nullable Owner current, long nowNs) {
+    if (previous == null || current == null || !previous.nodeName().equals(current.nodeName()) || nowNs <= roundTimeNs) {
+      return;
+    }
+    long eventCount = current.replica().eventCount() - previous.replica().eventCount();
+    if (eventCount >= 0) {
+      int groupId = current.replica().groupId();
+      double oldRate = eventRates.getOrDefault(groupId, 0.0);
+      eventRates.put(groupId, oldRate + SMOOTHING_FACTOR * (eventCount * 1e9 / (nowNs - roundTimeNs) - oldRate));
+    }
+  }
+}

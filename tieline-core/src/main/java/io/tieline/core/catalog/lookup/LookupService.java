@@ -1,0 +1,135 @@
+package io.tieline.core.catalog.lookup;
+
+import io.tieline.core.catalog.NodeDirectory;
+import io.tieline.core.catalog.ProofWaiter;
+import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.replication.ReplicationHost;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.control.ControlServer;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Answers the look-ups of {@link LookupCodec} for this node's whole site.
+ *
+ * <p>To confirm that ids are absent, it asks the proven owner of every partition. In a site with an
+ * id index it first asks the catalog whether the indexed topology version is still current; the
+ * index can then confirm absence by itself. Without an answer from the catalog it asks the owners.
+ */
+public final class LookupService {
+  private static final long CATALOG_TIMEOUT_NS = 250_000_000;
+
+  private final NodeDirectory directory;
+  private final SitePeers peers;
+  private final IdIndex index;
+
+  public LookupService(
+      EventLoop loop,
+      NodeDirectory directory,
+      ControlServer server,
+      ControlClient control,
+      ReplicationHost replication,
+      PartitionHost partitions,
+      ProofWaiter proofWaiter) {
+    this.directory = directory;
+    peers = new SitePeers(loop, control, directory);
+    index = new IdIndex(directory, server, peers);
+    new ReplicaQueryServer(directory, server, replication, partitions, proofWaiter);
+    server.register(LookupCodec.LOCATE_METHOD, requireMap(this::handleLocate));
+    server.register(LookupCodec.LIST_METHOD, Role.VIEWER, requireMap(this::handleList));
+  }
+
+  private ControlServer.Handler requireMap(ControlServer.Handler handler) {
+    return (request, reply) -> {
+      if (directory.getMap() == null) {
+        reply.onFailure("node " + directory.getSelf().name() + " has no cluster map");
+      } else {
+        handler.handle(request, reply);
+      }
+    };
+  }
+
+  private void handleLocate(WireReader request, ControlCallback reply) {
+    boolean confirming = request.readBoolean();
+    int typeIndex = readTypeIndex(request);
+    List<String> ids = request.readList(WireReader::readString);
+    if (ids.isEmpty() || ids.size() > LookupCodec.MAX_ID_COUNT) {
+      throw new MalformedDataException("expected 1 to " + LookupCodec.MAX_ID_COUNT + " ids, got " + ids.size());
+    }
+    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    SiteSearch search = new SiteSearch(peers, site, typeIndex, ids, confirming, reply);
+    if (index.getShardCount() == 0) {
+      search.searchPartitions();
+    } else if (confirming) {
+      searchAfterCatalogCheck(site, search);
+    } else {
+      search.searchIndex(index);
+    }
+  }
+
+  private void searchAfterCatalogCheck(SiteMap site, SiteSearch search) {
+    boolean[] started = {false};
+    Timer fallbackTimer = peers.getLoop().createTimer(() -> {
+      started[0] = true;
+      search.searchPartitions();
+    });
+    fallbackTimer.scheduleBy(peers.getLoop().getNowNs() + CATALOG_TIMEOUT_NS);
+    for (String replica : site.catalog().replicas()) {
+      peers.call(replica, AdminMethods.CHECK_TOPOLOGY, new WireWriter().writeVarLong(site.topologyVersion()), ControlCallback.of(
+          confirmation -> {
+            if (!started[0] && index.getShardCount() > 0) {
+              started[0] = true;
+              fallbackTimer.cancel();
+              search.searchIndex(index);
+            }
+          },
+          message -> {}));
+    }
+  }
+
+  private void handleList(WireReader request, ControlCallback reply) {
+    int typeIndex = readTypeIndex(request);
+    String afterId = request.readString();
+    int limit = request.readIndex(LookupCodec.MAX_ID_COUNT + 1);
+    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    List<String> ids = new ArrayList<>();
+    new ReplicaQuery(
+            peers,
+            ReplicaQueryServer.LIST_METHOD,
+            ReplicaQuery.ANY_VERSION,
+            (partitionIds, output) -> {
+              output.writeVarLong(typeIndex).writeString(afterId).writeVarLong(limit);
+              return (covered, result) -> {
+                ids.addAll(result.readList(WireReader::readString));
+                List<String> first = LookupCodec.selectFirstIds(ids, limit);
+                ids.clear();
+                ids.addAll(first);
+              };
+            },
+            complete -> {
+              if (complete) {
+                reply.onSuccess(new WireWriter().writeList(ids, WireWriter::writeString));
+              } else {
+                reply.onFailure("a partition of site " + site.name() + " did not answer");
+              }
+            })
+        .start(site.partitions());
+  }
+
+  private int readTypeIndex(WireReader request) {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    return request.readIndex(map.getSettings().schemas().size());
+  }
+}

@@ -1,0 +1,209 @@
+package io.tieline.core.catalog.operation;
+
+import io.tieline.api.ViewDefinition;
+import io.tieline.core.catalog.placement.Placement;
+import io.tieline.core.catalog.placement.PlacementPlanner;
+import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.partition.TopologyCommands;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Turns started nodes and a graph into a running cluster.
+ *
+ * <ol>
+ *   <li>Every node must answer, as the node that the input describes.
+ *   <li>If a node has a map, this run continues that cluster, and the input must be the same.
+ *       Otherwise the cluster gets a random id. One node gets the map before the others, so that of
+ *       two concurrent runs one is refused at once.
+ *   <li>In each site that is not loaded, the nodes create their replicas, each partition gets its
+ *       definition, and the catalog marks the site as loaded.
+ *   <li>Every node must report that it is ready.
+ * </ol>
+ *
+ * <p>Each step is idempotent, so a run that was interrupted is finished by repeating it. A loaded
+ * site is never touched: its replicas are not created again, whatever its disks hold.
+ */
+public final class ClusterInitializer {
+  private static final long FIRST_TOPOLOGY_VERSION = 1;
+
+  /** With commands of up to 1 MiB, this bounds the bytes in flight to one site. */
+  private static final int PARALLEL_PARTITION_COUNT = 8;
+
+  /** After this many failed attempts at a command, its group is created again. */
+  private static final int RECREATION_INTERVAL = 15;
+
+  /** A whole map must fit one catalog command, with room to grow. */
+  private static final int MAX_MAP_BYTES = 3 << 19;
+
+  private final AdminClient admin;
+  private final ClusterDefinition definition;
+  private final Consumer<String> progressListener;
+  private final Placement placement;
+  private final long inputChecksum;
+  private int loadedCount;
+
+  /**
+   * Plans the placement.
+   *
+   * @throws IllegalArgumentException if the definition is inconsistent
+   */
+  public ClusterInitializer(AdminClient admin, ClusterDefinition definition, Consumer<String> progressListener) {
+    this.admin = admin;
+    this.definition = definition;
+    this.progressListener = progressListener;
+    placement = PlacementPlanner.planPlacement(definition.graph(), definition.nodes(), definition.settings(), definition.limits());
+    inputChecksum = computeChecksum();
+  }
+
+  /** Runs an initializer with the default timeouts and no progress reports. */
+  public static CompletableFuture<ClusterMap> initialize(EventLoop loop, ClusterDefinition definition) {
+    AdminClient admin = new AdminClient(loop, new ControlClient(loop), AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+    return new ClusterInitializer(admin, definition, message -> {}).start();
+  }
+
+  /** Starts the run. The result is the map that one of the nodes has at the end. */
+  public CompletableFuture<ClusterMap> start() {
+    List<NodeInfo> nodes = definition.nodes();
+    return AdminClient.runForEach(nodes, this::checkNode)
+        .thenCompose(statuses ->
+            selectMap(statuses)
+                .thenCompose(map -> AdminClient.runForEach(map.getSites(), site -> loadSite(map, site, statuses))))
+        .thenCompose(ignored -> {
+          progressListener.accept("waiting for " + nodes.size() + " nodes to become ready");
+          return AdminClient.runForEach(nodes, admin::waitUntilReady);
+        })
+        .thenCompose(ignored -> admin.retryStep("read the map", attempt -> admin.getMap(nodes.getFirst().endpoint())));
+  }
+
+  private CompletableFuture<NodeStatus> checkNode(NodeInfo node) {
+    return admin
+        .retryStep("reach node " + node.name(), attempt -> admin.getStatus(node.endpoint()))
+        .thenApply(status -> {
+status.checkIdentity(node, definition.settings().application());
+return status;
+        });
+  }
+
+  /** Returns the first version of the map, with the id of the cluster that the nodes are in. */
+  private CompletableFuture<ClusterMap> selectMap(List<NodeStatus> statuses) {
+    List<NodeStatus> members = statuses.stream().filter(status -> status.mapVersions().clusterId() != 0).toList();
+    if (members.isEmpty()) {
+      ClusterMap map = createMap(admin.getLoop().getRandom().nextLong() | 1);
+      return admin.pushMap(map.listNodes().getFirst().endpoint(), map).thenApply(ignored -> map);
+    }
+    NodeInfo first = members.getFirst().node();
+    for (NodeStatus member : members) {
+      if (member.mapVersions().conflictsWith(members.getFirst().mapVersions())) {
+        throw new IllegalArgumentException("the nodes " + first.name() + " and " + member.node().name() + " belong to different clusters");
+      }
+    }
+    NodeInfo source = definition.nodes().get(statuses.indexOf(members.getFirst()));
+    return admin
+        .retryStep("read the map of node " + source.name(), attempt -> admin.getMap(source.endpoint()))
+        .thenApply(existing -> {
+          if (existing.getSettings().inputChecksum() != inputChecksum) {
+            throw new IllegalArgumentException(
+                "node " + source.name() + " belongs to a cluster that was initialized with other nodes, topology or settings;"
+                    + " nothing was changed. Use 'cluster add-node' or 'topology apply' to change that cluster, or"
+                    + " empty the data directories to replace it");
+          }
+          return createMap(existing.getSettings().clusterId());
+        });
+  }
+
+  private CompletableFuture<Boolean> loadSite(ClusterMap map, SiteMap site, List<NodeStatus> statuses) {
+    if (statuses.stream().anyMatch(status -> status.siteLoaded() && status.node().site().equals(site.name()))) {
+      progressListener.accept("site " + site.name() + " is already loaded");
+      return CompletableFuture.completedFuture(true);
+    }
+    ArrayDeque<PartitionInfo> queue = new ArrayDeque<>(site.partitions());
+    NodeInfo firstNode = site.nodes().getFirst();
+    return admin
+        .retryStep("send the map to node " + firstNode.name(), attempt -> admin.pushMap(firstNode.endpoint(), map))
+        .thenCompose(ignored -> AdminClient.runForEach(site.nodes(), node -> createGroups(map, node.name())))
+        .thenCompose(ignored -> AdminClient.runForEach(Collections.nCopies(PARALLEL_PARTITION_COUNT, queue), work -> loadPartitions(map, work)))
+        .thenCompose(ignored -> AdminClient.runForEach(site.catalog().replicas(), name -> createGroups(map, name)))
+        .thenCompose(ignored ->
+            admin.updateSite(site, current -> current.isLoaded() ? current : current.withTopology(FIRST_TOPOLOGY_VERSION, true)))
+        .thenApply(loaded -> true);
+  }
+
+  private CompletableFuture<Boolean> createGroups(ClusterMap map, String nodeName) {
+    return admin.retryStep(
+        "create the replicas of node " + nodeName,
+        attempt ->
+            admin.call(
+                Objects.requireNonNull(map.findNode(nodeName)).endpoint(),
+                AdminMethods.CREATE_GROUPS,
+                new WireWriter().writeLong(map.getSettings().clusterId())));
+  }
+
+  private CompletableFuture<Boolean> loadPartitions(ClusterMap map, ArrayDeque<PartitionInfo> queue) {
+    PartitionInfo partition = queue.poll();
+    if (partition == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
+    for (byte[] command : encodeDefinition(map.getSettings(), partition.id())) {
+      result = result.thenCompose(ignored -> submitCommand(map, partition, command));
+    }
+    return result.thenCompose(ignored -> {
+      progressListener.accept("loaded " + ++loadedCount + " of " + placement.viewsByPartition().size() + " partitions");
+      return loadPartitions(map, queue);
+    });
+  }
+
+  private CompletableFuture<Boolean> submitCommand(ClusterMap map, PartitionInfo partition, byte[] command) {
+    WireWriter body = new WireWriter(command.length + 16).writeVarLong(partition.id()).writeBytes(command);
+    return admin.retryStep("load partition " + partition.id() + " on " + partition.replicas(), attempt -> {
+      // A node that lost its disk since the groups were created would block the first election.
+      List<String> recreated = attempt % RECREATION_INTERVAL == RECREATION_INTERVAL - 1 ? partition.replicas() : List.of();
+      return AdminClient.runForEach(recreated, name -> createGroups(map, name))
+          .thenCompose(ignored -> admin.findOwner(map, partition))
+          .thenCompose(owner -> admin.call(owner.endpoint(), PartitionHost.SUBMIT_METHOD, body));
+    });
+  }
+
+  private ClusterMap createMap(long clusterId) {
+    return new ClusterMap(definition.settings().withIdentity(clusterId, inputChecksum), placement.sites());
+  }
+
+  private List<byte[]> encodeDefinition(ClusterSettings settings, int partitionId) {
+    List<ViewDefinition> views = Objects.requireNonNull(placement.viewsByPartition().get(partitionId));
+    return TopologyCommands.encodeDefinition(
+        settings, FIRST_TOPOLOGY_VERSION, views, input -> Objects.requireNonNull(placement.partitionsByView().get(input)));
+  }
+
+  /** Returns the CRC-32C of everything that a run sends, without the cluster's identity. */
+  private long computeChecksum() {
+    ClusterSettings settings = definition.settings().withIdentity(0, 0);
+    WireWriter map = MapCodec.writeMap(new WireWriter(), new ClusterMap(settings, placement.sites()));
+    if (map.getLength() > MAX_MAP_BYTES) {
+      throw new IllegalArgumentException(
+          "the cluster map has " + map.getLength() + " bytes; the limit is " + MAX_MAP_BYTES + ", so the topology has too many pinned views");
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(map.getArray(), 0, map.getLength());
+    placement.viewsByPartition().keySet().forEach(id -> encodeDefinition(settings, id).forEach(checksum::update));
+    return checksum.getValue();
+  }
+}

@@ -1,0 +1,84 @@
+package io.tieline.core.node;
+
+import io.tieline.api.Application;
+import io.tieline.core.catalog.CatalogService;
+import io.tieline.core.catalog.NodeDirectory;
+import io.tieline.core.ingest.IngestService;
+import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.relay.LinkService;
+import io.tieline.core.replication.Replica;
+import io.tieline.core.replication.ReplicationHost;
+import io.tieline.core.replication.StateMachine;
+import io.tieline.core.storage.Disk;
+import io.tieline.core.storage.WriteAheadLog;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.control.ControlServer;
+import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.protocol.runtime.EventLoop;
+
+/**
+ * One node, as both the server and the simulator run it. Construct and use it on its event loop.
+ *
+ * <p>Replication starts with the first cluster map, which comes from the disk, from {@code cluster init} or from a peer.
+ */
+public final class Node {
+  private final ControlServer controlServer;
+  private final ControlClient controlClient;
+  private final NodeDirectory directory;
+  private final PartitionHost partitionHost;
+  private final ReplicationHost replicationHost;
+  private final CatalogService catalogService;
+  private final LinkService linkService;
+  private final IngestRouter ingestRouter;
+  private boolean replicating;
+
+  public Node(EventLoop loop, Disk disk, NodeInfo self, Application application) {
+    controlServer = new ControlServer(loop);
+    controlClient = new ControlClient(loop);
+    directory = new NodeDirectory(loop, disk, self, application.getName(), controlServer, controlClient);
+    directory.addMapListener(this::startReplication);
+    partitionHost = new PartitionHost(loop, application);
+    partitionHost.registerControlMethods(controlServer);
+    replicationHost = new ReplicationHost(loop, self.name(), new WriteAheadLog(loop, disk), directory::findEndpoint, this::createStateMachine);
+    catalogService = new CatalogService(loop, directory, controlServer, controlClient, replicationHost, partitionHost);
+    linkService = new LinkService(loop, self, directory, partitionHost);
+    partitionHost.setRowTables(linkService);
+    linkService.start();
+    new IngestService(loop, partitionHost);
+    ingestRouter = new IngestRouter(loop, directory);
+  }
+
+  private void startReplication() {
+    if (!replicating) {
+      replicating = true;
+      replicationHost.start();
+    }
+  }
+
+  private StateMachine createStateMachine(Replica replica) {
+    return PartitionInfo.isCatalog(replica.getGroupId()) ? catalogService.createStateMachine(replica) : partitionHost.createStateMachine(replica);
+  }
+
+  /** Returns why the node is not ready; empty if it is. */
+  public String getReadinessProblem() {
+    return catalogService.getReadinessProblem();
+  }
+
+  /**
+   * Hands over every group that this node leads, so that stopping it causes no failover. {@code callback} runs when that is done, or after 3 s.
+   */
+  public void prepareShutdown(Runnable callback) {
+    catalogService.prepareShutdown(callback);
+  }
+
+  public ControlServer getControlServer() { return controlServer; }
+  public ControlClient getControlClient() { return controlClient; }
+  public NodeDirectory getDirectory() { return directory; }
+  public PartitionHost getPartitionHost() { return partitionHost; }
+  public ReplicationHost getReplicationHost() { return replicationHost; }
+  public CatalogService getCatalogService() { return catalogService; }
+  public LinkService getLinkService() { return linkService; }
+  public IngestRouter getIngestRouter() { return ingestRouter; }
+}

@@ -1,0 +1,122 @@
+package io.tieline.protocol.admin;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the nodes themselves report, beside what the map assigns to them. It needs no catalog.
+ *
+ * @param healthy whether every node is ready and no group has a problem
+ */
+public record ClusterStatus(String clusterId, String application, boolean healthy, List<Site> sites) {
+  /** One site; its first group is the catalog. */
+  public record Site(String name, long mapVersion, long topologyVersion, List<Node> nodes, List<Group> groups) {
+    boolean isHealthy() {
+      return nodes.stream().allMatch(node -> node.problem().isEmpty()) && groups.stream().allMatch(group -> group.problems().isEmpty());
+    }
+  }
+
+  /**
+   * One node. The counts are of data partitions.
+   *
+   * @param problem why it is not ready; empty if it is
+   */
+  public record Node(
+      String name, String address, String httpUrl, boolean reachable, boolean draining, String problem, long ownedCount, long replicaCount) {}
+
+  /**
+   * One replicated group.
+   *
+   * @param owner null if no reachable replica owns it
+   * @param replicas what the map assigns, preferred owner first
+   * @param voters the owner's voters; without an owner, those that any replica knows
+   */
+  public record Group(
+      int id, boolean catalog, @Nullable String owner, List<String> replicas, List<String> voters, long sourceCount, List<String> problems) {}
+
+  /** Asks every node once. */
+  public static CompletableFuture<ClusterStatus> collect(AdminClient admin, ClusterMap map) {
+    return AdminClient.runForEach(map.getSites(), site -> collectSite(admin, site))
+        .thenApply(sites ->
+            new ClusterStatus(
+                Long.toHexString(map.getSettings().clusterId()),
+                map.getSettings().application(),
+                sites.stream().allMatch(Site::isHealthy),
+                sites));
+  }
+
+  /** Asks every node of a site once. */
+  public static CompletableFuture<Site> collectSite(AdminClient admin, SiteMap site) {
+    Map<String, NodeStatus> statuses = new LinkedHashMap<>();
+    return AdminClient.runForEach(site.nodes(), node ->
+            admin.getStatus(node.endpoint()).handle((status, failure) -> {
+              if (failure != null) {
+                return createNode(site, node, false, "unreachable: " + failure.getMessage(), List.of());
+              }
+              if (!status.node().name().equals(node.name())) {
+                return createNode(site, node, false, "the node " + status.node().name() + " answers at its address", List.of());
+              }
+              statuses.put(node.name(), status);
+              return createNode(site, node, true, status.readinessProblem(), status.replicas());
+            }))
+        .thenApply(nodes ->
+            new Site(
+                site.name(),
+                site.version(),
+                site.topologyVersion(),
+                nodes,
+                site.listGroups().stream().map(group -> createGroup(group, statuses)).toList()));
+  }
+
+  private static Node createNode(SiteMap site, NodeInfo node, boolean reachable, String problem, List<ReplicaStatus> replicas) {
+    List<ReplicaStatus> partitions = replicas.stream().filter(replica -> !PartitionInfo.isCatalog(replica.groupId())).toList();
+    return new Node(
+        node.name(),
+        node.endpoint().toString(),
+        node.httpUrl(),
+        reachable,
+        site.drainingNodes().contains(node.name()),
+        problem,
+        partitions.stream().filter(ReplicaStatus::owner).count(),
+        partitions.size());
+  }
+
+  private static Group createGroup(PartitionInfo group, Map<String, NodeStatus> statuses) {
+    String owner = null;
+    long sourceCount = 0;
+    List<String> voters = new ArrayList<>();
+    for (NodeStatus status : statuses.values()) {
+      ReplicaStatus replica = status.findReplica(group.id());
+      if (replica != null && (owner == null || replica.owner())) {
+        if (replica.owner()) {
+          owner = status.node().name();
+          voters.clear();
+        }
+        voters.addAll(replica.voters());
+        sourceCount = Math.max(sourceCount, replica.sourceCount());
+      }
+    }
+    List<String> sortedVoters = voters.stream().distinct().sorted().toList();
+    List<String> problems = new ArrayList<>(owner == null ? List.of("no owner") : List.of());
+    if (owner != null && !sortedVoters.equals(group.replicas().stream().sorted().toList())) {
+      problems.add("moving from " + sortedVoters);
+    }
+    for (String name : group.replicas()) {
+      NodeStatus status = statuses.get(name);
+      ReplicaStatus replica = status == null ? null : status.findReplica(group.id());
+      String problem = status == null ? "unreachable" : replica == null ? "no replica yet" : replica.waitReason();
+      if (!problem.isEmpty()) {
+        problems.add(name + ": " + problem);
+      }
+    }
+    return new Group(group.id(), PartitionInfo.isCatalog(group.id()), owner, group.replicas(), sortedVoters, sourceCount, problems);
+  }
+}
