@@ -60,7 +60,9 @@ public final class ConnectionOptions {
     String url = text.strip().replaceFirst("/+$", "");
     if (!url.matches("https?://[^\\s?#]+") || URI.create(url).getHost() == null) {
       throw new IllegalArgumentException(
-          "a node's URL must have the form http://host:port or https://host:port, got '" + text + "'");
+          "a node's URL must have the form http://host:port or https://host:port, got '"
+              + text
+              + "'");
     }
     return url;
   }

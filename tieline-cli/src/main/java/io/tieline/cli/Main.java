@@ -13,7 +13,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       io.tieline.cli.cluster.ClusterCommand.class,
-io.tieline.cli.local.LocalCommand.class,
+      io.tieline.cli.local.LocalCommand.class,
       io.tieline.cli.topology.TopologyCommand.class,
       io.tieline.cli.bench.LoadCommand.class,
       io.tieline.cli.bench.BenchCommand.class,

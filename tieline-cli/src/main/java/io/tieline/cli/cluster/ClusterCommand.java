@@ -1,7 +1,6 @@
 package io.tieline.cli.cluster;
 
 import io.tieline.cli.ConnectionOptions;
-import io.tieline.cli.OutputOptions;
 import io.tieline.core.catalog.operation.MembershipEditor;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,7 +26,9 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.RemoveNode.class
     })
 public final class ClusterCommand {
-  @Command(name = "status", description = "Show each node, and each group's owner, replicas and problems.")
+  @Command(
+      name = "status",
+      description = "Show each node, and each group's owner, replicas and problems.")
   static final class Status extends ClusterSubcommand {
     @Option(names = "--check", description = "Exit with 1 unless the cluster is healthy.")
     boolean check;
@@ -44,17 +44,26 @@ public final class ClusterCommand {
     }
   }
 
-  @Command(name = "add-node", description = "Add started nodes, or end their drain. The catalog then moves load to them.")
+  @Command(
+      name = "add-node",
+      description = "Add started nodes, or end their drain. The catalog then moves load to them.")
   static final class AddNode extends ClusterSubcommand {
-    @Parameters(arity = "1..*", paramLabel = "NODE_URL", description = "The HTTP URL of a node to add.")
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "NODE_URL",
+        description = "The HTTP URL of a node to add.")
     List<String> nodeUrls;
 
     @Override
     ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
       ClusterMap map = session.fetchMap(connection.getUrls());
-      for (NodeInfo node : session.fetchNodes(nodeUrls.stream().map(ConnectionOptions::checkUrl).toList())) {
+      for (NodeInfo node :
+          session.fetchNodes(nodeUrls.stream().map(ConnectionOptions::checkUrl).toList())) {
         ClusterMap known = map;
-        map = map.withSite(session.runOperation(admin -> new MembershipEditor(admin, known, this::printProgress).addNode(node)));
+        map =
+            map.withSite(
+                session.runOperation(admin ->
+                    new MembershipEditor(admin, known, this::printProgress).addNode(node)));
         printProgress("added node " + node.name() + " to site " + node.site());
       }
       return map;
@@ -70,11 +79,15 @@ public final class ClusterCommand {
     @Override
     final ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
       ClusterMap map = session.fetchMap(connection.getUrls());
-      return map.withSite(session.runOperation(admin -> editMembership(new MembershipEditor(admin, map, this::printProgress))));
+      return map.withSite(
+          session.runOperation(
+              admin -> editMembership(new MembershipEditor(admin, map, this::printProgress))));
     }
   }
 
-  @Command(name = "drain-node", description = "Move every replica off a node, and assign it no new one.")
+  @Command(
+      name = "drain-node",
+      description = "Move every replica off a node, and assign it no new one.")
   static final class DrainNode extends NodeSubcommand {
     @Override
     CompletableFuture<SiteMap> editMembership(MembershipEditor editor) {

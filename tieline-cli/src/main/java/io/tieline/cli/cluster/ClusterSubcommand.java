@@ -22,7 +22,10 @@ abstract class ClusterSubcommand implements Callable<Integer> {
   @Mixin OutputOptions output;
   @Spec CommandSpec command;
 
-  @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to retry each step. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--timeout-seconds",
+      paramLabel = "N",
+      description = "How long to retry each step. Default: ${DEFAULT-VALUE}.")
   int timeoutSeconds = 120;
 
   /** Runs the operation, and returns the map after it. */
@@ -35,9 +38,11 @@ abstract class ClusterSubcommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     if (timeoutSeconds < 1) {
-      throw new IllegalArgumentException("--timeout-seconds must be at least 1, got " + timeoutSeconds);
+      throw new IllegalArgumentException(
+          "--timeout-seconds must be at least 1, got " + timeoutSeconds);
     }
-    try (AdminSession session = new AdminSession(connection.getCredentials(), Duration.ofSeconds(timeoutSeconds))) {
+    try (AdminSession session =
+        new AdminSession(connection.getCredentials(), Duration.ofSeconds(timeoutSeconds))) {
       ClusterMap map = execute(session);
       ClusterStatus status = session.runOperation(admin -> ClusterStatus.collect(admin, map));
       output.printResult(status, formatStatus(status));
@@ -54,7 +59,14 @@ abstract class ClusterSubcommand implements Callable<Integer> {
   private static String formatStatus(ClusterStatus status) {
     List<String> lines = new ArrayList<>();
     for (ClusterStatus.Site site : status.sites()) {
-      lines.add("site " + site.name() + " (map version " + site.mapVersion() + ", topology version " + site.topologyVersion() + ")");
+      lines.add(
+          "site "
+              + site.name()
+              + " (map version "
+              + site.mapVersion()
+              + ", topology version "
+              + site.topologyVersion()
+              + ")");
       for (ClusterStatus.Node node : site.nodes()) {
         lines.add(
             String.format(
@@ -78,7 +90,13 @@ abstract class ClusterSubcommand implements Callable<Integer> {
         group.problems().forEach(problem -> lines.add("    " + problem));
       }
     }
-    lines.add("cluster " + status.clusterId() + " (" + status.application() + ") is " + (status.healthy() ? "healthy" : "not healthy"));
+    lines.add(
+        "cluster "
+            + status.clusterId()
+            + " ("
+            + status.application()
+            + ") is "
+            + (status.healthy() ? "healthy" : "not healthy"));
     return String.join("\n", lines);
   }
 }

@@ -23,36 +23,62 @@ import picocli.CommandLine.Option;
 /** Creates a cluster from nodes that are already running. */
 @Command(
     name = "init",
-    description = "Create a cluster of the nodes in --url and --nodes, and load a topology. Repeat the same command to finish an interrupted run.")
+    description =
+        "Create a cluster of the nodes in --url and --nodes, and load a topology. Repeat the same command to finish an interrupted run.")
 final class InitCommand extends ClusterSubcommand {
-  @Option(names = "--nodes", arity = "1..*", paramLabel = "FILE", description = "A file with one node's HTTP URL on each line; # starts a comment.")
+  @Option(
+      names = "--nodes",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "A file with one node's HTTP URL on each line; # starts a comment.")
   List<Path> nodeFiles = List.of();
 
-  @Option(names = "--topology", required = true, paramLabel = "FILE", description = "The topology file.")
+  @Option(
+      names = "--topology",
+      required = true,
+      paramLabel = "FILE",
+      description = "The topology file.")
   Path topology;
 
-  @Option(names = "--setting", paramLabel = "KEY=VALUE", description = "An application setting, such as degraded_percent=10.")
+  @Option(
+      names = "--setting",
+      paramLabel = "KEY=VALUE",
+      description = "An application setting, such as degraded_percent=10.")
   Map<String, String> settings = new LinkedHashMap<>();
 
-  @Option(names = "--stale-after-ms", paramLabel = "N", description = "The age above which a copy is stale. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--stale-after-ms",
+      paramLabel = "N",
+      description = "The age above which a copy is stale. Default: ${DEFAULT-VALUE}.")
   long staleAfterMs = ClusterSettings.DEFAULT_STALE_AFTER_MS;
 
-  @Option(names = "--silent-after-ms", paramLabel = "N", description = "The time without a new event after which a source is silent. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--silent-after-ms",
+      paramLabel = "N",
+      description =
+          "The time without a new event after which a source is silent. Default: ${DEFAULT-VALUE}.")
   long silentAfterMs = ClusterSettings.DEFAULT_SILENT_AFTER_MS;
 
-  @Option(names = "--replace-after-ms", paramLabel = "N", description = "The time without an answer after which a node's replicas are replaced. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--replace-after-ms",
+      paramLabel = "N",
+      description =
+          "The time without an answer after which a node's replicas are replaced. Default: ${DEFAULT-VALUE}.")
   long replaceAfterMs = ClusterSettings.DEFAULT_REPLACE_AFTER_MS;
 
   @Override
   ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
     List<NodeInfo> nodes = session.fetchNodes(listNodeUrls()).stream().distinct().toList();
-    NodeStatus firstStatus = session.runOperation(admin -> admin.getStatus(nodes.getFirst().endpoint()));
+    NodeStatus firstStatus =
+        session.runOperation(admin -> admin.getStatus(nodes.getFirst().endpoint()));
     Application application = Application.find(firstStatus.application());
     List<String> sites = nodes.stream().map(NodeInfo::site).distinct().sorted().toList();
-    printProgress("found " + nodes.size() + " nodes in the sites " + sites + "; reading " + topology);
+    printProgress(
+        "found " + nodes.size() + " nodes in the sites " + sites + "; reading " + topology);
     Graph graph = application.readTopology(topology, sites, settings);
     ClusterDefinition definition =
-        ClusterDefinition.create(nodes, graph, application, settings).withThresholds(staleAfterMs, silentAfterMs, replaceAfterMs);
+        ClusterDefinition.create(nodes, graph, application, settings)
+            .withThresholds(staleAfterMs, silentAfterMs, replaceAfterMs);
     return session.initializeCluster(definition, this::printProgress);
   }
 
@@ -65,12 +91,14 @@ final class InitCommand extends ClusterSubcommand {
         try {
           urls.addAll(text.isEmpty() ? List.of() : List.of(ConnectionOptions.checkUrl(text)));
         } catch (IllegalArgumentException exception) {
-          throw new IllegalArgumentException(file + " line " + (index + 1) + ": " + exception.getMessage(), exception);
+          throw new IllegalArgumentException(
+              file + " line " + (index + 1) + ": " + exception.getMessage(), exception);
         }
       }
     }
     if (urls.isEmpty()) {
-      throw new IllegalArgumentException("name every node of the new cluster with --url or --nodes");
+      throw new IllegalArgumentException(
+          "name every node of the new cluster with --url or --nodes");
     }
     return urls;
   }

@@ -50,11 +50,21 @@ public final class CatalogService implements SiteController.Catalog {
     statusReporter = new StatusReporter(directory, replication, partitions);
     new LookupService(loop, directory, server, control, replication, partitions, proofWaiter);
     new SiteController(loop, directory, server, control, replication, this);
-    server.register(AdminMethods.GET_STATUS, Role.VIEWER, (request, reply) -> reply.onSuccess(getStatus().write(new WireWriter())));
+    server.register(
+        AdminMethods.GET_STATUS,
+        Role.VIEWER,
+        (request, reply) -> reply.onSuccess(getStatus().write(new WireWriter())));
     server.register(AdminMethods.CREATE_GROUPS, Role.ADMIN, this::handleCreateGroups);
-    server.register(AdminMethods.READ_CATALOG, Role.ADMIN, (request, reply) ->
-        readCurrentSite(reply, site -> reply.onSuccess(MapCodec.writeSite(new WireWriter(), site))));
-    server.register(AdminMethods.UPDATE_CATALOG, Role.ADMIN, (request, reply) -> proposeUpdate(SiteMapDelta.read(request), reply));
+    server.register(
+        AdminMethods.READ_CATALOG,
+        Role.ADMIN,
+        (request, reply) ->
+            readCurrentSite(
+                reply, site -> reply.onSuccess(MapCodec.writeSite(new WireWriter(), site))));
+    server.register(
+        AdminMethods.UPDATE_CATALOG,
+        Role.ADMIN,
+        (request, reply) -> proposeUpdate(SiteMapDelta.read(request), reply));
     server.register(AdminMethods.CHECK_TOPOLOGY, Role.NODE, this::handleCheckTopology);
   }
 
@@ -79,7 +89,8 @@ public final class CatalogService implements SiteController.Catalog {
    */
   public void prepareShutdown(Runnable callback) {
     statusReporter.markStopping();
-    new LeadershipHandover(loop, directory.getSelf().name(), statusReporter::listReplicas, callback);
+    new LeadershipHandover(
+        loop, directory.getSelf().name(), statusReporter::listReplicas, callback);
   }
 
   @Override
@@ -95,7 +106,10 @@ public final class CatalogService implements SiteController.Catalog {
       return;
     }
     SiteMap updated = delta.baseVersion() == site.version() ? delta.applyTo(site) : null;
-    String problem = updated == null ? "the catalog changed after version " + delta.baseVersion() : findInconsistency(site, updated);
+    String problem =
+        updated == null
+            ? "the catalog changed after version " + delta.baseVersion()
+            : findInconsistency(site, updated);
     if (problem.isEmpty()) {
       catalog.proposeUpdate(delta, reply);
     } else {
@@ -109,8 +123,14 @@ public final class CatalogService implements SiteController.Catalog {
     }
     List<String> nodeNames = updated.nodes().stream().map(node -> node.name()).toList();
     for (PartitionInfo group : updated.listGroups()) {
-      if (PartitionInfo.getSiteIndex(group.id()) != site.getIndex() || !nodeNames.containsAll(group.replicas())) {
-        return "group " + group.id() + " with the replicas " + group.replicas() + " is not inside site " + site.name();
+      if (PartitionInfo.getSiteIndex(group.id()) != site.getIndex()
+          || !nodeNames.containsAll(group.replicas())) {
+        return "group "
+            + group.id()
+            + " with the replicas "
+            + group.replicas()
+            + " is not inside site "
+            + site.name();
       }
     }
     return "";
@@ -134,25 +154,29 @@ public final class CatalogService implements SiteController.Catalog {
 
   private void handleCheckTopology(WireReader request, ControlCallback reply) {
     long topologyVersion = request.readVarLong();
-    readCurrentSite(reply, site -> {
-      if (site.topologyStable() && site.topologyVersion() == topologyVersion) {
-        reply.onSuccess(new WireWriter(0));
-      } else {
-        reply.onFailure("topology version " + topologyVersion + " is not the stable one");
-      }
-    });
+    readCurrentSite(
+        reply,
+        site -> {
+          if (site.topologyStable() && site.topologyVersion() == topologyVersion) {
+            reply.onSuccess(new WireWriter(0));
+          } else {
+            reply.onFailure("topology version " + topologyVersion + " is not the stable one");
+          }
+        });
   }
 
   /** Gives {@code handler} a map that is at least as new as this call, or fails {@code reply}. */
   private void readCurrentSite(ControlCallback reply, Consumer<SiteMap> handler) {
-    proofWaiter.waitForProofs(catalog == null ? List.of() : List.of(catalog.getReplica()), proven -> {
-      SiteMap site = findLeaderSite();
-      if (proven.isEmpty() || site == null) {
-        reply.onFailure(describeNotLeader());
-      } else {
-        handler.accept(site);
-      }
-    });
+    proofWaiter.waitForProofs(
+        catalog == null ? List.of() : List.of(catalog.getReplica()),
+        proven -> {
+          SiteMap site = findLeaderSite();
+          if (proven.isEmpty() || site == null) {
+            reply.onFailure(describeNotLeader());
+          } else {
+            handler.accept(site);
+          }
+        });
   }
 
   private String describeNotLeader() {

@@ -76,7 +76,7 @@ final class CatalogStateMachine implements StateMachine {
     SiteMap updated = delta.applyTo(site);
     if (updated != null) {
       site = updated;
-recoveredSite = null;
+      recoveredSite = null;
       publishTimer.scheduleBy(loop.getNowNs());
     }
     ControlCallback reply = pendingUpdates.remove(index);
@@ -98,14 +98,16 @@ recoveredSite = null;
   @Override
   public void restoreSnapshot(long index, WireReader input) {
     site = checkFormat(input).readBoolean() ? MapCodec.readSite(input) : null;
-recoveredSite = null;
+    recoveredSite = null;
     publishTimer.scheduleBy(loop.getNowNs());
   }
 
   @Override
   public void onHistoryReset(long index) {
     SiteMap cached = directory.getOwnSite();
-    if (cached != null && cached.version() < index && (site == null || site.version() < cached.version())) {
+    if (cached != null
+        && cached.version() < index
+        && (site == null || site.version() < cached.version())) {
       recoveredSite = cached.withVersion(index + 1);
     }
     site = site == null ? null : site.withVersion(index);
@@ -146,7 +148,7 @@ recoveredSite = null;
   /** Runs from a timer, because map listeners call into replication. */
   private void publishSite() {
     if (site != null && recoveredSite == null) {
- directory.acceptCommittedSite(site, replica.isLeader());
+      directory.acceptCommittedSite(site, replica.isLeader());
     }
   }
 

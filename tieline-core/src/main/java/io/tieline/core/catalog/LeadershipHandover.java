@@ -20,7 +20,8 @@ final class LeadershipHandover {
   private int pollCount;
 
   /** Starts the handover. {@code callback} runs once this node leads no group, or after 3 s. */
-  LeadershipHandover(EventLoop loop, String nodeName, Supplier<List<Replica>> replicas, Runnable callback) {
+  LeadershipHandover(
+      EventLoop loop, String nodeName, Supplier<List<Replica>> replicas, Runnable callback) {
     this.loop = loop;
     this.nodeName = nodeName;
     this.replicas = replicas;
@@ -30,14 +31,18 @@ final class LeadershipHandover {
   }
 
   private void pollGroups() {
-    List<Replica> leaders = replicas.get().stream().filter(replica -> replica.isLeader() && replica.getVoters().size() > 1).toList();
+    List<Replica> leaders =
+        replicas.get().stream()
+            .filter(replica -> replica.isLeader() && replica.getVoters().size() > 1)
+            .toList();
     if (leaders.isEmpty() || pollCount == MAX_POLL_COUNT) {
       callback.run();
       return;
     }
     // A replica ignores the request while a transfer runs, and if the target is not caught up.
     for (Replica leader : leaders) {
-      List<String> others = leader.getVoters().stream().filter(name -> !name.equals(nodeName)).toList();
+      List<String> others =
+          leader.getVoters().stream().filter(name -> !name.equals(nodeName)).toList();
       leader.transferLeadership(others.get((leader.getGroupId() + pollCount) % others.size()));
     }
     pollCount++;

@@ -39,7 +39,9 @@ final class StatusReporter {
   }
 
   List<Replica> listReplicas() {
-    return replication.getStatuses().stream().map(status -> Objects.requireNonNull(replication.findReplica(status.groupId()))).toList();
+    return replication.getStatuses().stream()
+        .map(status -> Objects.requireNonNull(replication.findReplica(status.groupId())))
+        .toList();
   }
 
   NodeStatus createStatus() {
@@ -86,7 +88,9 @@ final class StatusReporter {
     if (!status.joined()) {
       return status.waitReason().isEmpty() ? "the replica has not joined yet" : status.waitReason();
     }
-    return PartitionInfo.isCatalog(groupId) || partitions.findActorIndex(groupId) != null ? "" : "the replica has not loaded its actors yet";
+    return PartitionInfo.isCatalog(groupId) || partitions.findActorIndex(groupId) != null
+        ? ""
+        : "the replica has not loaded its actors yet";
   }
 
   private ReplicaStatus createReplicaStatus(GroupStatus status) {

@@ -21,7 +21,8 @@ import io.tieline.protocol.runtime.EventLoop;
 /**
  * One node, as both the server and the simulator run it. Construct and use it on its event loop.
  *
- * <p>Replication starts with the first cluster map, which comes from the disk, from {@code cluster init} or from a peer.
+ * <p>Replication starts with the first cluster map, which comes from the disk, from {@code cluster
+ * init} or from a peer.
  */
 public final class Node {
   private final ControlServer controlServer;
@@ -37,12 +38,21 @@ public final class Node {
   public Node(EventLoop loop, Disk disk, NodeInfo self, Application application) {
     controlServer = new ControlServer(loop);
     controlClient = new ControlClient(loop);
-    directory = new NodeDirectory(loop, disk, self, application.getName(), controlServer, controlClient);
+    directory =
+        new NodeDirectory(loop, disk, self, application.getName(), controlServer, controlClient);
     directory.addMapListener(this::startReplication);
     partitionHost = new PartitionHost(loop, application);
     partitionHost.registerControlMethods(controlServer);
-    replicationHost = new ReplicationHost(loop, self.name(), new WriteAheadLog(loop, disk), directory::findEndpoint, this::createStateMachine);
-    catalogService = new CatalogService(loop, directory, controlServer, controlClient, replicationHost, partitionHost);
+    replicationHost =
+        new ReplicationHost(
+            loop,
+            self.name(),
+            new WriteAheadLog(loop, disk),
+            directory::findEndpoint,
+            this::createStateMachine);
+    catalogService =
+        new CatalogService(
+            loop, directory, controlServer, controlClient, replicationHost, partitionHost);
     linkService = new LinkService(loop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
     linkService.start();
@@ -58,7 +68,9 @@ public final class Node {
   }
 
   private StateMachine createStateMachine(Replica replica) {
-    return PartitionInfo.isCatalog(replica.getGroupId()) ? catalogService.createStateMachine(replica) : partitionHost.createStateMachine(replica);
+    return PartitionInfo.isCatalog(replica.getGroupId())
+        ? catalogService.createStateMachine(replica)
+        : partitionHost.createStateMachine(replica);
   }
 
   /** Returns why the node is not ready; empty if it is. */
@@ -67,18 +79,42 @@ public final class Node {
   }
 
   /**
-   * Hands over every group that this node leads, so that stopping it causes no failover. {@code callback} runs when that is done, or after 3 s.
+   * Hands over every group that this node leads, so that stopping it causes no failover. {@code
+   * callback} runs when that is done, or after 3 s.
    */
   public void prepareShutdown(Runnable callback) {
     catalogService.prepareShutdown(callback);
   }
 
-  public ControlServer getControlServer() { return controlServer; }
-  public ControlClient getControlClient() { return controlClient; }
-  public NodeDirectory getDirectory() { return directory; }
-  public PartitionHost getPartitionHost() { return partitionHost; }
-  public ReplicationHost getReplicationHost() { return replicationHost; }
-  public CatalogService getCatalogService() { return catalogService; }
-  public LinkService getLinkService() { return linkService; }
-  public IngestRouter getIngestRouter() { return ingestRouter; }
+  public ControlServer getControlServer() {
+    return controlServer;
+  }
+
+  public ControlClient getControlClient() {
+    return controlClient;
+  }
+
+  public NodeDirectory getDirectory() {
+    return directory;
+  }
+
+  public PartitionHost getPartitionHost() {
+    return partitionHost;
+  }
+
+  public ReplicationHost getReplicationHost() {
+    return replicationHost;
+  }
+
+  public CatalogService getCatalogService() {
+    return catalogService;
+  }
+
+  public LinkService getLinkService() {
+    return linkService;
+  }
+
+  public IngestRouter getIngestRouter() {
+    return ingestRouter;
+  }
 }

@@ -5,6 +5,7 @@ import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.MapCopy;
 import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
 import io.tieline.protocol.control.ControlCallback;
@@ -16,7 +17,6 @@ import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
-import io.tieline.protocol.cluster.PartitionInfo;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -122,13 +122,16 @@ public final class AdminClient {
   }
 
   public CompletableFuture<NodeStatus> waitUntilReady(NodeInfo node) {
-    return retryStep("see node " + node.name() + " ready", attempt ->
-        getStatus(node.endpoint()).thenApply(status -> {
-          if (!status.readinessProblem().isEmpty()) {
-            throw new AdminException(status.readinessProblem());
-          }
-          return status;
-        }));
+    return retryStep(
+        "see node " + node.name() + " ready",
+        attempt ->
+            getStatus(node.endpoint())
+                .thenApply(status -> {
+                  if (!status.readinessProblem().isEmpty()) {
+                    throw new AdminException(status.readinessProblem());
+                  }
+                  return status;
+                }));
   }
 
   /** Returns the node's copy of the map. */
@@ -148,22 +151,32 @@ public final class AdminClient {
         });
   }
 
-  /** Asks the replicas of {@code group} which of them owns it. Fails with their reasons if none does. */
+  /**
+   * Asks the replicas of {@code group} which of them owns it. Fails with their reasons if none
+   * does.
+   */
   public CompletableFuture<NodeInfo> findOwner(ClusterMap map, PartitionInfo group) {
     CompletableFuture<NodeInfo> result = new CompletableFuture<>();
     List<String> reasons = new ArrayList<>();
     for (String name : group.replicas()) {
       NodeInfo node = Objects.requireNonNull(map.findNode(name));
-      getStatus(node.endpoint()).whenComplete((status, failure) -> {
-        ReplicaStatus replica = failure == null ? status.findReplica(group.id()) : null;
-        if (replica != null && replica.owner()) {
-          result.complete(node);
-        }
-        reasons.add(name + ": " + (failure != null ? failure.getMessage() : replica == null ? "no replica" : replica.waitReason()));
-        if (reasons.size() == group.replicas().size()) {
-          result.completeExceptionally(new AdminException("group " + group.id() + " has no owner " + reasons));
-        }
-      });
+      getStatus(node.endpoint())
+          .whenComplete((status, failure) -> {
+            ReplicaStatus replica = failure == null ? status.findReplica(group.id()) : null;
+            if (replica != null && replica.owner()) {
+              result.complete(node);
+            }
+            reasons.add(
+                name
+                    + ": "
+                    + (failure != null
+                        ? failure.getMessage()
+                        : replica == null ? "no replica" : replica.waitReason()));
+            if (reasons.size() == group.replicas().size()) {
+              result.completeExceptionally(
+                  new AdminException("group " + group.id() + " has no owner " + reasons));
+            }
+          });
     }
     return result;
   }

@@ -16,11 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param healthy whether every node is ready and no group has a problem
  */
-public record ClusterStatus(String clusterId, String application, boolean healthy, List<Site> sites) {
+public record ClusterStatus(
+    String clusterId, String application, boolean healthy, List<Site> sites) {
   /** One site; its first group is the catalog. */
-  public record Site(String name, long mapVersion, long topologyVersion, List<Node> nodes, List<Group> groups) {
+  public record Site(
+      String name, long mapVersion, long topologyVersion, List<Node> nodes, List<Group> groups) {
     boolean isHealthy() {
-      return nodes.stream().allMatch(node -> node.problem().isEmpty()) && groups.stream().allMatch(group -> group.problems().isEmpty());
+      return nodes.stream().allMatch(node -> node.problem().isEmpty())
+          && groups.stream().allMatch(group -> group.problems().isEmpty());
     }
   }
 
@@ -30,7 +33,14 @@ public record ClusterStatus(String clusterId, String application, boolean health
    * @param problem why it is not ready; empty if it is
    */
   public record Node(
-      String name, String address, String httpUrl, boolean reachable, boolean draining, String problem, long ownedCount, long replicaCount) {}
+      String name,
+      String address,
+      String httpUrl,
+      boolean reachable,
+      boolean draining,
+      String problem,
+      long ownedCount,
+      long replicaCount) {}
 
   /**
    * One replicated group.
@@ -40,7 +50,13 @@ public record ClusterStatus(String clusterId, String application, boolean health
    * @param voters the owner's voters; without an owner, those that any replica knows
    */
   public record Group(
-      int id, boolean catalog, @Nullable String owner, List<String> replicas, List<String> voters, long sourceCount, List<String> problems) {}
+      int id,
+      boolean catalog,
+      @Nullable String owner,
+      List<String> replicas,
+      List<String> voters,
+      long sourceCount,
+      List<String> problems) {}
 
   /** Asks every node once. */
   public static CompletableFuture<ClusterStatus> collect(AdminClient admin, ClusterMap map) {
@@ -56,17 +72,28 @@ public record ClusterStatus(String clusterId, String application, boolean health
   /** Asks every node of a site once. */
   public static CompletableFuture<Site> collectSite(AdminClient admin, SiteMap site) {
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
-    return AdminClient.runForEach(site.nodes(), node ->
-            admin.getStatus(node.endpoint()).handle((status, failure) -> {
-              if (failure != null) {
-                return createNode(site, node, false, "unreachable: " + failure.getMessage(), List.of());
-              }
-              if (!status.node().name().equals(node.name())) {
-                return createNode(site, node, false, "the node " + status.node().name() + " answers at its address", List.of());
-              }
-              statuses.put(node.name(), status);
-              return createNode(site, node, true, status.readinessProblem(), status.replicas());
-            }))
+    return AdminClient.runForEach(
+            site.nodes(),
+            node ->
+                admin
+                    .getStatus(node.endpoint())
+                    .handle((status, failure) -> {
+                      if (failure != null) {
+                        return createNode(
+                            site, node, false, "unreachable: " + failure.getMessage(), List.of());
+                      }
+                      if (!status.node().name().equals(node.name())) {
+                        return createNode(
+                            site,
+                            node,
+                            false,
+                            "the node " + status.node().name() + " answers at its address",
+                            List.of());
+                      }
+                      statuses.put(node.name(), status);
+                      return createNode(
+                          site, node, true, status.readinessProblem(), status.replicas());
+                    }))
         .thenApply(nodes ->
             new Site(
                 site.name(),
@@ -76,8 +103,14 @@ public record ClusterStatus(String clusterId, String application, boolean health
                 site.listGroups().stream().map(group -> createGroup(group, statuses)).toList()));
   }
 
-  private static Node createNode(SiteMap site, NodeInfo node, boolean reachable, String problem, List<ReplicaStatus> replicas) {
-    List<ReplicaStatus> partitions = replicas.stream().filter(replica -> !PartitionInfo.isCatalog(replica.groupId())).toList();
+  private static Node createNode(
+      SiteMap site,
+      NodeInfo node,
+      boolean reachable,
+      String problem,
+      List<ReplicaStatus> replicas) {
+    List<ReplicaStatus> partitions =
+        replicas.stream().filter(replica -> !PartitionInfo.isCatalog(replica.groupId())).toList();
     return new Node(
         node.name(),
         node.endpoint().toString(),
@@ -112,11 +145,21 @@ public record ClusterStatus(String clusterId, String application, boolean health
     for (String name : group.replicas()) {
       NodeStatus status = statuses.get(name);
       ReplicaStatus replica = status == null ? null : status.findReplica(group.id());
-      String problem = status == null ? "unreachable" : replica == null ? "no replica yet" : replica.waitReason();
+      String problem =
+          status == null
+              ? "unreachable"
+              : replica == null ? "no replica yet" : replica.waitReason();
       if (!problem.isEmpty()) {
         problems.add(name + ": " + problem);
       }
     }
-    return new Group(group.id(), PartitionInfo.isCatalog(group.id()), owner, group.replicas(), sortedVoters, sourceCount, problems);
+    return new Group(
+        group.id(),
+        PartitionInfo.isCatalog(group.id()),
+        owner,
+        group.replicas(),
+        sortedVoters,
+        sourceCount,
+        problems);
   }
 }

@@ -43,10 +43,28 @@ public record NodeStatus(
   /** Throws {@link IllegalArgumentException} unless this is the node and application expected. */
   public void checkIdentity(NodeInfo expected, String expectedApplication) {
     if (!node.name().equals(expected.name()) || !node.site().equals(expected.site())) {
-      throw new IllegalArgumentException("expected node " + expected.name() + " of site " + expected.site() + " at " + expected.endpoint() + ", but found " + node.name() + " of site " + node.site() + "; check advertised_address");
+      throw new IllegalArgumentException(
+          "expected node "
+              + expected.name()
+              + " of site "
+              + expected.site()
+              + " at "
+              + expected.endpoint()
+              + ", but found "
+              + node.name()
+              + " of site "
+              + node.site()
+              + "; check advertised_address");
     }
     if (!application.equals(expectedApplication)) {
-      throw new IllegalArgumentException("node " + node.name() + " runs the application '" + application + "', not '" + expectedApplication + "'");
+      throw new IllegalArgumentException(
+          "node "
+              + node.name()
+              + " runs the application '"
+              + application
+              + "', not '"
+              + expectedApplication
+              + "'");
     }
   }
 

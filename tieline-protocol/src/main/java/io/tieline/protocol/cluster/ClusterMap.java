@@ -36,7 +36,9 @@ public final class ClusterMap {
 
   /** Returns this map with another version of one site. */
   public ClusterMap withSite(SiteMap site) {
-    return new ClusterMap(settings, sites.stream().map(other -> other.getIndex() == site.getIndex() ? site : other).toList());
+    return new ClusterMap(
+        settings,
+        sites.stream().map(other -> other.getIndex() == site.getIndex() ? site : other).toList());
   }
 
   /** Returns every node, site by site. */

@@ -26,7 +26,12 @@ final class MapCopyTest {
           "test",
           Map.of("key", "value"),
           List.of(
-              new ActorSchema("source", List.of("sum"), LinkPriority.LOW, false, new EventSchema("events", "id", List.of(new EventField("amount", true, -5, 5)))),
+              new ActorSchema(
+                  "source",
+                  List.of("sum"),
+                  LinkPriority.LOW,
+                  false,
+                  new EventSchema("events", "id", List.of(new EventField("amount", true, -5, 5)))),
               new ActorSchema("view", List.of("sum"), LinkPriority.HIGH, true, null)),
           1_000,
           6_000);
@@ -55,7 +60,10 @@ final class MapCopyTest {
     source.setMap(new ClusterMap(SETTINGS, List.of(site)));
     assertThat(transferUpdate()).isGreaterThan(10_000);
 
-    source.setMap(new ClusterMap(SETTINGS, List.of(site.withVersion(2).withGroup(new PartitionInfo(1, List.of("other"))))));
+    source.setMap(
+        new ClusterMap(
+            SETTINGS,
+            List.of(site.withVersion(2).withGroup(new PartitionInfo(1, List.of("other"))))));
     assertThat(transferUpdate()).isLessThan(64);
   }
 
@@ -67,16 +75,24 @@ final class MapCopyTest {
             new ClusterMap(SETTINGS, List.of(createRandomSite(1, 3))),
             new ClusterMap(SETTINGS.withIdentity(9, 0), List.of(createRandomSite(3, 3))))) {
       source.setMap(offered);
-      assertThat(target.readUpdate(new WireReader(source.writeUpdate(new WireWriter(), MapVersions.of(null)).toByteArray()))).isNull();
+      assertThat(
+              target.readUpdate(
+                  new WireReader(
+                      source.writeUpdate(new WireWriter(), MapVersions.of(null)).toByteArray())))
+          .isNull();
     }
   }
 
   @Test
   void rejectsEveryTruncation() {
-    byte[] bytes = MapCodec.writeMap(new WireWriter(), new ClusterMap(SETTINGS, List.of(createRandomSite(1, 4)))).toByteArray();
+    byte[] bytes =
+        MapCodec.writeMap(
+                new WireWriter(), new ClusterMap(SETTINGS, List.of(createRandomSite(1, 4))))
+            .toByteArray();
     for (int length = 0; length < bytes.length; length++) {
       WireReader truncated = new WireReader(bytes, 0, length);
-      assertThatThrownBy(() -> MapCodec.readMap(truncated)).isInstanceOf(MalformedDataException.class);
+      assertThatThrownBy(() -> MapCodec.readMap(truncated))
+          .isInstanceOf(MalformedDataException.class);
     }
   }
 
@@ -90,10 +106,22 @@ final class MapCopyTest {
     return new SiteMap(
         "a",
         version,
-        selectNumbers(size).stream().map(number -> new NodeInfo("n" + number, "a", new Endpoint("host", random.nextInt(2)), "http://host")).toList(),
+        selectNumbers(size).stream()
+            .map(number ->
+                new NodeInfo(
+                    "n" + number, "a", new Endpoint("host", random.nextInt(2)), "http://host"))
+            .toList(),
         new PartitionInfo(0, List.of("n" + random.nextInt(size))),
-        selectNumbers(size).stream().map(number -> new PartitionInfo(number, List.of("n" + random.nextInt(2)))).toList(),
-        selectNumbers(size).stream().map(number -> new PinnedView(new ActorAddress("view", "V" + number), random.nextInt(2), Map.of("parts", List.of("x")))).toList(),
+        selectNumbers(size).stream()
+            .map(number -> new PartitionInfo(number, List.of("n" + random.nextInt(2))))
+            .toList(),
+        selectNumbers(size).stream()
+            .map(number ->
+                new PinnedView(
+                    new ActorAddress("view", "V" + number),
+                    random.nextInt(2),
+                    Map.of("parts", List.of("x"))))
+            .toList(),
         random.nextBoolean() ? List.of() : List.of("n1"),
         random.nextInt(3),
         random.nextBoolean());

@@ -37,19 +37,25 @@ public final class AdminSession implements AutoCloseable {
   /** Creates a session that retries each step of an operation for {@code retryTimeout}. */
   public AdminSession(Credentials credentials, Duration retryTimeout) {
     this.credentials = credentials;
-    loop = new NettyLoop(TransportOptions.forClient("", loopFailure::completeExceptionally).withCredentials(credentials));
+    loop =
+        new NettyLoop(
+            TransportOptions.forClient("", loopFailure::completeExceptionally)
+                .withCredentials(credentials));
     admin = new AdminClient(loop, new ControlClient(loop), retryTimeout.toNanos());
   }
 
   /** Starts {@code operation} on the loop and waits for its result. */
-  public <T> T runOperation(Function<AdminClient, CompletableFuture<T>> operation) throws IOException, InterruptedException {
-    CompletableFuture<T> result = loop.submit(() -> operation.apply(admin)).thenCompose(future -> future);
+  public <T> T runOperation(Function<AdminClient, CompletableFuture<T>> operation)
+      throws IOException, InterruptedException {
+    CompletableFuture<T> result =
+        loop.submit(() -> operation.apply(admin)).thenCompose(future -> future);
     loopFailure.whenComplete((ignored, failure) -> result.completeExceptionally(failure));
     return waitForResult(result);
   }
 
   /** Runs {@code cluster init}. {@code progressListener} is called on the loop. */
-  public ClusterMap initializeCluster(ClusterDefinition definition, Consumer<String> progressListener)
+  public ClusterMap initializeCluster(
+      ClusterDefinition definition, Consumer<String> progressListener)
       throws IOException, InterruptedException {
     ClusterInitializer initializer = new ClusterInitializer(admin, definition, progressListener);
     return runOperation(ignored -> initializer.start());
@@ -74,7 +80,11 @@ public final class AdminSession implements AutoCloseable {
     try (HttpClient http = credentials.createHttpClient()) {
       List<CompletableFuture<HttpResponse<String>>> responses =
           urls.stream()
-              .map(url -> credentials.createRequest(URI.create(url + "/v1/cluster")).timeout(HTTP_TIMEOUT).build())
+              .map(url ->
+                  credentials
+                      .createRequest(URI.create(url + "/v1/cluster"))
+                      .timeout(HTTP_TIMEOUT)
+                      .build())
               .map(request -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
               .toList();
       List<NodeInfo> nodes = new ArrayList<>();
@@ -90,13 +100,18 @@ public final class AdminSession implements AutoCloseable {
     loop.close();
   }
 
-  private static NodeInfo parseNode(String url, CompletableFuture<HttpResponse<String>> pendingResponse)
+  private static NodeInfo parseNode(
+      String url, CompletableFuture<HttpResponse<String>> pendingResponse)
       throws IOException, InterruptedException {
     try {
       HttpResponse<String> response = pendingResponse.get();
       if (response.statusCode() != 200) {
         throw new IOException(
-            response.uri() + " returned " + response.statusCode() + ": " + response.body().lines().findFirst().orElse(""));
+            response.uri()
+                + " returned "
+                + response.statusCode()
+                + ": "
+                + response.body().lines().findFirst().orElse(""));
       }
       JsonNode node = JsonMapper.shared().readTree(response.body()).required("node");
       return new NodeInfo(
@@ -105,13 +120,15 @@ public final class AdminSession implements AutoCloseable {
           Endpoint.parse(node.required("address").asString()),
           node.required("http_url").asString());
     } catch (ExecutionException exception) {
-      throw new IOException("cannot reach a node at " + url + ": " + exception.getCause(), exception);
+      throw new IOException(
+          "cannot reach a node at " + url + ": " + exception.getCause(), exception);
     } catch (JacksonException exception) {
       throw new IOException("the server at " + url + " is not a Tieline node", exception);
     }
   }
 
-  private static <T> T waitForResult(CompletableFuture<T> result) throws IOException, InterruptedException {
+  private static <T> T waitForResult(CompletableFuture<T> result)
+      throws IOException, InterruptedException {
     try {
       return result.get();
     } catch (ExecutionException exception) {

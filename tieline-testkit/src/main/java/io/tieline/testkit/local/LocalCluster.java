@@ -1,11 +1,10 @@
 package io.tieline.testkit.local;
 
 import io.tieline.api.Application;
-import io.tieline.core.catalog.operation.ClusterDefinition;
-import io.tieline.server.admin.AdminSession;
-
 import io.tieline.api.Graph;
 import io.tieline.client.transport.Credentials;
+import io.tieline.core.catalog.operation.ClusterDefinition;
+import io.tieline.server.admin.AdminSession;
 import io.tieline.testkit.process.JavaProcess;
 import io.tieline.testkit.process.JsonFiles;
 import io.tieline.testkit.process.Polling;
@@ -107,7 +106,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Runs {@code cluster init} with {@code graph}. */
   public void initialize(Graph graph) throws IOException, InterruptedException {
     LocalClusterOptions options = getOptions();
-    initialize(ClusterDefinition.create(getNodes().stream().map(LocalNode::toNodeInfo).toList(), graph, Application.find(options.application()), options.applicationSettings()));
+    initialize(
+        ClusterDefinition.create(
+            getNodes().stream().map(LocalNode::toNodeInfo).toList(),
+            graph,
+            Application.find(options.application()),
+            options.applicationSettings()));
   }
 
   /** Runs {@code cluster init} with chosen nodes, thresholds or partition sizes. */

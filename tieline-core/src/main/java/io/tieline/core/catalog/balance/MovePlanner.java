@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Chooses one round's changes to the map of a site.
  *
  * <p>Repairs come first: a group gives up its dead and draining nodes, and grows to three replicas
- * where it has fewer. Only when no group is changing and every node is stable does it balance, first
- * owners and then replicas.
+ * where it has fewer. Only when no group is changing and every node is stable does it balance,
+ * first owners and then replicas.
  *
  * <p>Throttling: a node receives one snapshot at a time, and at most a tenth of the nodes do. A
  * group's present owner is never taken out of the map; ownership moves first.
@@ -52,7 +52,8 @@ final class MovePlanner {
   MovePlanner(SiteMap site, SiteObserver observer) {
     this.site = site;
     this.observer = observer;
-    usableNodes = site.nodes().stream().map(NodeInfo::name).filter(name -> !isLeaving(name)).toList();
+    usableNodes =
+        site.nodes().stream().map(NodeInfo::name).filter(name -> !isLeaving(name)).toList();
     freeMoveCount = Math.max(1, site.nodes().size() / NODES_PER_MOVE);
     for (PartitionInfo group : site.listGroups()) {
       ownerLoads.merge(group.replicas().getFirst(), observer.getLoad(group.id()), Double::sum);
@@ -80,7 +81,9 @@ final class MovePlanner {
     SiteObserver.Owner owner = observer.findOwner(group.id());
     if (owner != null) {
       List<String> learners =
-          group.replicas().stream().filter(name -> observer.isReady(name) && !owner.replica().voters().contains(name)).toList();
+          group.replicas().stream()
+              .filter(name -> observer.isReady(name) && !owner.replica().voters().contains(name))
+              .toList();
       busyNodes.addAll(learners);
       freeMoveCount -= learners.size();
     }
@@ -93,7 +96,13 @@ final class MovePlanner {
     }
     String preferred = group.replicas().getFirst();
     String successor =
-        findLeastLoaded(group.replicas(), ownerLoads, name -> usableNodes.contains(name) && observer.isReady(name) && observer.isServing(name, group.id()));
+        findLeastLoaded(
+            group.replicas(),
+            ownerLoads,
+            name ->
+                usableNodes.contains(name)
+                    && observer.isReady(name)
+                    && observer.isServing(name, group.id()));
     if (isLeaving(preferred) && successor != null) {
       moveOwner(group, successor, "its owner " + preferred + " is " + describeLeaving(preferred));
       return;
@@ -103,14 +112,23 @@ final class MovePlanner {
             .filter(name -> isLeaving(name) && !name.equals(owner.nodeName()))
             .min(Comparator.comparing(name -> !observer.isDead(name)))
             .orElse(null);
-    if (freeMoveCount <= 0 || (leaving == null && group.replicas().size() >= PlacementPlanner.REPLICA_COUNT)) {
+    if (freeMoveCount <= 0
+        || (leaving == null && group.replicas().size() >= PlacementPlanner.REPLICA_COUNT)) {
       return;
     }
     // A learner that leaves before it has become a voter must not keep its group from changing.
-    boolean idle = observer.hasMappedVoters(group) || (leaving != null && !owner.replica().voters().contains(leaving));
+    boolean idle =
+        observer.hasMappedVoters(group)
+            || (leaving != null && !owner.replica().voters().contains(leaving));
     String spare = findSpare(group, leaving, observer::isReady);
     if (idle && spare != null) {
-      moveReplica(group, leaving, spare, leaving == null ? "it has too few replicas" : leaving + " is " + describeLeaving(leaving));
+      moveReplica(
+          group,
+          leaving,
+          spare,
+          leaving == null
+              ? "it has too few replicas"
+              : leaving + " is " + describeLeaving(leaving));
     }
   }
 
@@ -121,9 +139,16 @@ final class MovePlanner {
 
   private void planBalancing(boolean owners) {
     Map<String, Double> loads = owners ? ownerLoads : replicaLoads;
-    double meanLoad = usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).average().orElse(0);
-    List<String> sources = usableNodes.stream().sorted(Comparator.comparingDouble(name -> -getLoad(loads, name))).toList();
-    List<PartitionInfo> groups = site.partitions().stream().sorted(Comparator.comparingDouble(group -> -observer.getLoad(group.id()))).toList();
+    double meanLoad =
+        usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).average().orElse(0);
+    List<String> sources =
+        usableNodes.stream()
+            .sorted(Comparator.comparingDouble(name -> -getLoad(loads, name)))
+            .toList();
+    List<PartitionInfo> groups =
+        site.partitions().stream()
+            .sorted(Comparator.comparingDouble(group -> -observer.getLoad(group.id())))
+            .toList();
     for (String source : sources) {
       for (PartitionInfo group : groups) {
         if (freeMoveCount <= 0 || busyNodes.contains(source)) {
@@ -137,9 +162,18 @@ final class MovePlanner {
           continue;
         }
         double maxTargetLoad =
-            getLoad(loads, source) - Math.max(MIN_GAP_PER_LOAD * observer.getLoad(group.id()), MIN_GAP_PER_MEAN * meanLoad);
-        Predicate<String> eligible = name -> getLoad(loads, name) < maxTargetLoad && usableNodes.contains(name) && !busyNodes.contains(name);
-        String target = owners ? findLeastLoaded(group.replicas(), loads, eligible) : findSpare(group, source, eligible);
+            getLoad(loads, source)
+                - Math.max(
+                    MIN_GAP_PER_LOAD * observer.getLoad(group.id()), MIN_GAP_PER_MEAN * meanLoad);
+        Predicate<String> eligible =
+            name ->
+                getLoad(loads, name) < maxTargetLoad
+                    && usableNodes.contains(name)
+                    && !busyNodes.contains(name);
+        String target =
+            owners
+                ? findLeastLoaded(group.replicas(), loads, eligible)
+                : findSpare(group, source, eligible);
         if (target != null && owners) {
           moveOwner(group, target, source + " owns more load than " + target);
           busyNodes.addAll(List.of(source, target));
@@ -152,13 +186,21 @@ final class MovePlanner {
     }
   }
 
-  private @Nullable String findSpare(PartitionInfo group, @Nullable String leaving, Predicate<String> eligible) {
-    List<String> remaining = group.replicas().stream().filter(name -> !name.equals(leaving)).toList();
+  private @Nullable String findSpare(
+      PartitionInfo group, @Nullable String leaving, Predicate<String> eligible) {
+    List<String> remaining =
+        group.replicas().stream().filter(name -> !name.equals(leaving)).toList();
     double newPeerCost = NEW_PEER_COST * Math.max(1, observer.getLoad(group.id()));
     return usableNodes.stream()
-        .filter(name -> !group.replicas().contains(name) && !busyNodes.contains(name) && eligible.test(name))
-        .min(Comparator.comparingDouble(name ->
-            getLoad(replicaLoads, name) + newPeerCost * remaining.stream().filter(other -> !peers.getOrDefault(name, Set.of()).contains(other)).count()))
+        .filter(name ->
+            !group.replicas().contains(name) && !busyNodes.contains(name) && eligible.test(name))
+        .min(
+            Comparator.comparingDouble(name ->
+                getLoad(replicaLoads, name)
+                    + newPeerCost
+                        * remaining.stream()
+                            .filter(other -> !peers.getOrDefault(name, Set.of()).contains(other))
+                            .count()))
         .orElse(null);
   }
 
@@ -171,7 +213,8 @@ final class MovePlanner {
     moves.add(new Move(new PartitionInfo(group.id(), List.copyOf(replicas)), reason));
   }
 
-  private void moveReplica(PartitionInfo group, @Nullable String source, String target, String reason) {
+  private void moveReplica(
+      PartitionInfo group, @Nullable String source, String target, String reason) {
     List<String> replicas = new ArrayList<>(group.replicas());
     if (source != null) {
       replicas.remove(source);
@@ -192,8 +235,12 @@ final class MovePlanner {
     return observer.isDead(nodeName) ? "dead" : "draining";
   }
 
-  private static @Nullable String findLeastLoaded(List<String> nodeNames, Map<String, Double> loads, Predicate<String> eligible) {
-    return nodeNames.stream().filter(eligible).min(Comparator.comparingDouble(name -> getLoad(loads, name))).orElse(null);
+  private static @Nullable String findLeastLoaded(
+      List<String> nodeNames, Map<String, Double> loads, Predicate<String> eligible) {
+    return nodeNames.stream()
+        .filter(eligible)
+        .min(Comparator.comparingDouble(name -> getLoad(loads, name)))
+        .orElse(null);
   }
 
   private static double getLoad(Map<String, Double> loads, String nodeName) {

@@ -25,9 +25,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs once a second on the leader of a site's catalog. It collects the nodes' statuses, commits the
- * {@link MovePlanner}'s changes to the map, and asks each owner whose group differs from the map to
- * change its voters or to transfer ownership.
+ * Runs once a second on the leader of a site's catalog. It collects the nodes' statuses, commits
+ * the {@link MovePlanner}'s changes to the map, and asks each owner whose group differs from the
+ * map to change its voters or to transfer ownership.
  *
  * <p>The map is the only durable state, and each request is idempotent, so a new leader continues
  * any move. The groups' own logs keep every step safe, even if the request is stale.
@@ -39,7 +39,9 @@ public final class SiteController {
   private static final long ROUND_INTERVAL_NS = 1_000_000_000;
   private static final long CALL_TIMEOUT_NS = 900_000_000;
 
-  /** A transfer pauses writes briefly, so one that keeps being undone is repeated ever more rarely. */
+  /**
+   * A transfer pauses writes briefly, so one that keeps being undone is repeated ever more rarely.
+   */
   private static final long MIN_TRANSFER_INTERVAL_NS = 2_000_000_000L;
 
   private static final long MAX_TRANSFER_INTERVAL_NS = 128_000_000_000L;
@@ -65,7 +67,12 @@ public final class SiteController {
   private @Nullable SiteObserver observer;
 
   public SiteController(
-      EventLoop loop, NodeDirectory directory, ControlServer server, ControlClient control, ReplicationHost replication, Catalog catalog) {
+      EventLoop loop,
+      NodeDirectory directory,
+      ControlServer server,
+      ControlClient control,
+      ReplicationHost replication,
+      Catalog catalog) {
     this.loop = loop;
     this.directory = directory;
     this.control = control;
@@ -86,17 +93,24 @@ public final class SiteController {
       observer = null;
       return;
     }
-    SiteObserver termObserver = observer != null ? observer : new SiteObserver(map.getSettings().replaceAfterMs() * 1_000_000);
+    SiteObserver termObserver =
+        observer != null
+            ? observer
+            : new SiteObserver(map.getSettings().replaceAfterMs() * 1_000_000);
     observer = termObserver;
-    collector.collectStatuses(site, map.getSettings().clusterId(), statuses -> {
-      SiteMap current = catalog.findLeaderSite();
-      if (current != null && observer == termObserver) {
-        finishRound(current, statuses, termObserver);
-      }
-    });
+    collector.collectStatuses(
+        site,
+        map.getSettings().clusterId(),
+        statuses -> {
+          SiteMap current = catalog.findLeaderSite();
+          if (current != null && observer == termObserver) {
+            finishRound(current, statuses, termObserver);
+          }
+        });
   }
 
-  private void finishRound(SiteMap site, Map<String, NodeStatus> statuses, SiteObserver termObserver) {
+  private void finishRound(
+      SiteMap site, Map<String, NodeStatus> statuses, SiteObserver termObserver) {
     termObserver.recordRound(site, statuses, loop.getNowNs());
     List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
     if (moves.isEmpty()) {
@@ -106,14 +120,23 @@ public final class SiteController {
     SiteMap changed = site.withVersion(site.version() + 1);
     for (MovePlanner.Move move : moves) {
       changed = changed.withGroup(move.group());
-      loop.getLog().logInfo("assigning group " + move.group().id() + " to " + move.group().replicas() + " because " + move.reason());
+      loop.getLog()
+          .logInfo(
+              "assigning group "
+                  + move.group().id()
+                  + " to "
+                  + move.group().replicas()
+                  + " because "
+                  + move.reason());
     }
     SiteMap target = changed;
     // The delay lets the new map reach the owners first, and leaves the state machine's callback.
     Timer reconcileTimer = loop.createTimer(() -> reconcileGroups(target, termObserver));
     catalog.proposeUpdate(
         SiteMapDelta.create(site, target),
-        ControlCallback.of(ignored -> reconcileTimer.scheduleBy(loop.getNowNs() + ROUND_INTERVAL_NS / 10), message -> {}));
+        ControlCallback.of(
+            ignored -> reconcileTimer.scheduleBy(loop.getNowNs() + ROUND_INTERVAL_NS / 10),
+            message -> {}));
   }
 
   private void reconcileGroups(SiteMap site, SiteObserver termObserver) {
@@ -124,22 +147,37 @@ public final class SiteController {
       if (owner == null || endpoint == null) {
         continue;
       }
-      boolean transferring = freeTransferCount > 0 && startTransfer(site, group, owner.nodeName(), termObserver);
+      boolean transferring =
+          freeTransferCount > 0 && startTransfer(site, group, owner.nodeName(), termObserver);
       freeTransferCount -= transferring ? 1 : 0;
       if (transferring || !termObserver.hasMappedVoters(group)) {
-        WireWriter body = MapCodec.writePartition(new WireWriter().writeVarLong(site.version()), group).writeBoolean(transferring);
-        control.call(endpoint, RECONCILE_METHOD, body, CALL_TIMEOUT_NS, ControlCallback.of(ignored -> {}, message -> {}));
+        WireWriter body =
+            MapCodec.writePartition(new WireWriter().writeVarLong(site.version()), group)
+                .writeBoolean(transferring);
+        control.call(
+            endpoint,
+            RECONCILE_METHOD,
+            body,
+            CALL_TIMEOUT_NS,
+            ControlCallback.of(ignored -> {}, message -> {}));
       }
     }
   }
 
   /** Returns whether ownership should move to the preferred owner now, and records the attempt. */
-  private boolean startTransfer(SiteMap site, PartitionInfo group, String owner, SiteObserver termObserver) {
+  private boolean startTransfer(
+      SiteMap site, PartitionInfo group, String owner, SiteObserver termObserver) {
     String preferred = group.replicas().getFirst();
     boolean urgent = site.drainingNodes().contains(owner) || !group.replicas().contains(owner);
     // Moving the catalog's leadership would gain nothing, and would restart every timeout here.
-    boolean due = urgent ? termObserver.isReady(preferred) : !PartitionInfo.isCatalog(group.id()) && termObserver.isStable(preferred);
-    if (owner.equals(preferred) || !due || site.drainingNodes().contains(preferred) || !termObserver.isServing(preferred, group.id())) {
+    boolean due =
+        urgent
+            ? termObserver.isReady(preferred)
+            : !PartitionInfo.isCatalog(group.id()) && termObserver.isStable(preferred);
+    if (owner.equals(preferred)
+        || !due
+        || site.drainingNodes().contains(preferred)
+        || !termObserver.isServing(preferred, group.id())) {
       return false;
     }
     Transfer last = lastTransfers.get(group.id());
@@ -149,7 +187,10 @@ public final class SiteController {
       if (elapsedNs < last.intervalNs()) {
         return false;
       }
-      intervalNs = elapsedNs > 2 * MAX_TRANSFER_INTERVAL_NS ? intervalNs : Math.min(MAX_TRANSFER_INTERVAL_NS, 2 * last.intervalNs());
+      intervalNs =
+          elapsedNs > 2 * MAX_TRANSFER_INTERVAL_NS
+              ? intervalNs
+              : Math.min(MAX_TRANSFER_INTERVAL_NS, 2 * last.intervalNs());
     }
     lastTransfers.put(group.id(), new Transfer(preferred, loop.getNowNs(), intervalNs));
     return true;
@@ -160,8 +201,15 @@ public final class SiteController {
     PartitionInfo group = MapCodec.readPartition(request);
     boolean transferring = request.readBoolean();
     Replica replica = replication.findReplica(group.id());
-    if (replica == null || !replica.isLeader() || Objects.requireNonNull(directory.getOwnSite()).version() > siteVersion) {
-      reply.onFailure("node " + directory.getSelf().name() + " does not own group " + group.id() + " or has a newer map");
+    if (replica == null
+        || !replica.isLeader()
+        || Objects.requireNonNull(directory.getOwnSite()).version() > siteVersion) {
+      reply.onFailure(
+          "node "
+              + directory.getSelf().name()
+              + " does not own group "
+              + group.id()
+              + " or has a newer map");
       return;
     }
     if (transferring) {

@@ -58,7 +58,9 @@ final class SiteObserver {
     readyStartsNs.keySet().retainAll(nodeNames);
     Map<Integer, Owner> newOwners = new HashMap<>();
     newStatuses.forEach((name, status) ->
-        status.replicas().stream().filter(ReplicaStatus::owner).forEach(replica -> newOwners.put(replica.groupId(), new Owner(name, replica))));
+        status.replicas().stream()
+            .filter(ReplicaStatus::owner)
+            .forEach(replica -> newOwners.put(replica.groupId(), new Owner(name, replica))));
     for (PartitionInfo partition : site.partitions()) {
       recordRate(owners.get(partition.id()), newOwners.get(partition.id()), nowNs);
     }
@@ -94,7 +96,8 @@ final class SiteObserver {
   /** Returns whether the group has an owner, whose voters are the map's replicas. */
   boolean hasMappedVoters(PartitionInfo group) {
     Owner owner = owners.get(group.id());
-    return owner != null && Set.copyOf(owner.replica().voters()).equals(Set.copyOf(group.replicas()));
+    return owner != null
+        && Set.copyOf(owner.replica().voters()).equals(Set.copyOf(group.replicas()));
   }
 
   /** Returns the group's load in events a second; 0 for the catalog. */
@@ -103,14 +106,19 @@ final class SiteObserver {
   }
 
   private void recordRate(@Nullable Owner previous, @Nullable Owner current, long nowNs) {
-    if (previous == null || current == null || !previous.nodeName().equals(current.nodeName()) || nowNs <= roundTimeNs) {
+    if (previous == null
+        || current == null
+        || !previous.nodeName().equals(current.nodeName())
+        || nowNs <= roundTimeNs) {
       return;
     }
     long eventCount = current.replica().eventCount() - previous.replica().eventCount();
     if (eventCount >= 0) {
       int groupId = current.replica().groupId();
       double oldRate = eventRates.getOrDefault(groupId, 0.0);
-      eventRates.put(groupId, oldRate + SMOOTHING_FACTOR * (eventCount * 1e9 / (nowNs - roundTimeNs) - oldRate));
+      eventRates.put(
+          groupId,
+          oldRate + SMOOTHING_FACTOR * (eventCount * 1e9 / (nowNs - roundTimeNs) - oldRate));
     }
   }
 }

@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 
 /**
  * Gets the status of every node in this site. In a large site one node of each 16 collects for the
- * others, so that the asker has 16 peers and not 250; when an answer is missing, the next round uses
- * another collector.
+ * others, so that the asker has 16 peers and not 250; when an answer is missing, the next round
+ * uses another collector.
  */
 final class StatusCollector {
   /** Request: node names. Reply: the statuses of those that answered. */
@@ -40,24 +40,37 @@ final class StatusCollector {
   StatusCollector(ControlServer server, ControlClient control, NodeDirectory directory) {
     this.control = control;
     this.directory = directory;
-    server.register(COLLECT_METHOD, Role.NODE, (request, reply) ->
-        askNodes(
-            request.readList(WireReader::readString),
-            statuses -> reply.onSuccess(new WireWriter().writeList(statuses, (writer, status) -> status.write(writer)))));
+    server.register(
+        COLLECT_METHOD,
+        Role.NODE,
+        (request, reply) ->
+            askNodes(
+                request.readList(WireReader::readString),
+                statuses ->
+                    reply.onSuccess(
+                        new WireWriter()
+                            .writeList(statuses, (writer, status) -> status.write(writer)))));
   }
 
-  /** Calls back within a second with the statuses of the cluster's members that answered, by name. */
+  /**
+   * Calls back within a second with the statuses of the cluster's members that answered, by name.
+   */
   void collectStatuses(SiteMap site, long clusterId, Consumer<Map<String, NodeStatus>> callback) {
     int groupCount = Math.ceilDiv(site.nodes().size(), GROUP_SIZE);
-    Gathering gathering = new Gathering(groupCount, statuses -> {
-      Map<String, NodeStatus> statusesByName = new TreeMap<>();
-      statuses.stream()
-          .filter(status -> status.mapVersions().clusterId() == clusterId)
-          .forEach(status -> statusesByName.put(status.node().name(), status));
-      callback.accept(statusesByName);
-    });
+    Gathering gathering =
+        new Gathering(
+            groupCount,
+            statuses -> {
+              Map<String, NodeStatus> statusesByName = new TreeMap<>();
+              statuses.stream()
+                  .filter(status -> status.mapVersions().clusterId() == clusterId)
+                  .forEach(status -> statusesByName.put(status.node().name(), status));
+              callback.accept(statusesByName);
+            });
     for (int index = 0; index < groupCount; index++) {
-      List<NodeInfo> group = site.nodes().subList(index * GROUP_SIZE, Math.min(site.nodes().size(), (index + 1) * GROUP_SIZE));
+      List<NodeInfo> group =
+          site.nodes()
+              .subList(index * GROUP_SIZE, Math.min(site.nodes().size(), (index + 1) * GROUP_SIZE));
       if (groupCount == 1) {
         askNodes(group.stream().map(NodeInfo::name).toList(), gathering::addPart);
       } else {
@@ -67,23 +80,28 @@ final class StatusCollector {
   }
 
   private void askCollector(int groupIndex, List<NodeInfo> group, Gathering gathering) {
-    Consumer<List<NodeStatus>> resultHandler = statuses -> {
-      if (statuses.size() < group.size()) {
-        collectorOffsets.merge(groupIndex, 1, Integer::sum);
-      }
-      gathering.addPart(statuses);
-    };
+    Consumer<List<NodeStatus>> resultHandler =
+        statuses -> {
+          if (statuses.size() < group.size()) {
+            collectorOffsets.merge(groupIndex, 1, Integer::sum);
+          }
+          gathering.addPart(statuses);
+        };
     control.call(
-        group.get(Math.floorMod(collectorOffsets.getOrDefault(groupIndex, 0), group.size())).endpoint(),
+        group
+            .get(Math.floorMod(collectorOffsets.getOrDefault(groupIndex, 0), group.size()))
+            .endpoint(),
         COLLECT_METHOD,
         new WireWriter().writeList(group, (writer, node) -> writer.writeString(node.name())),
         COLLECT_TIMEOUT_NS,
         ControlCallback.of(
-            reply -> resultHandler.accept(reply.readList(NodeStatus::read)), message -> resultHandler.accept(List.of())));
+            reply -> resultHandler.accept(reply.readList(NodeStatus::read)),
+            message -> resultHandler.accept(List.of())));
   }
 
   private void askNodes(List<String> nodeNames, Consumer<List<NodeStatus>> callback) {
-    List<Endpoint> endpoints = nodeNames.stream().map(directory::findEndpoint).filter(Objects::nonNull).toList();
+    List<Endpoint> endpoints =
+        nodeNames.stream().map(directory::findEndpoint).filter(Objects::nonNull).toList();
     if (endpoints.isEmpty()) {
       callback.accept(List.of());
     }
@@ -94,7 +112,9 @@ final class StatusCollector {
           AdminMethods.GET_STATUS,
           new WireWriter(0),
           STATUS_TIMEOUT_NS,
-          ControlCallback.of(reply -> gathering.addPart(List.of(NodeStatus.read(reply))), message -> gathering.addPart(List.of())));
+          ControlCallback.of(
+              reply -> gathering.addPart(List.of(NodeStatus.read(reply))),
+              message -> gathering.addPart(List.of())));
     }
   }
 

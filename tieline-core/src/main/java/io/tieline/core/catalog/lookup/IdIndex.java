@@ -42,7 +42,8 @@ final class IdIndex {
   }
 
   /** Asks a shard's holders in turn. {@code callback} gets the reply, or null if none answers. */
-  void requestHints(int shard, long topologyVersion, long[] hashes, Consumer<@Nullable WireReader> callback) {
+  void requestHints(
+      int shard, long topologyVersion, long[] hashes, Consumer<@Nullable WireReader> callback) {
     WireWriter body =
         new WireWriter()
             .writeVarLong(shard)
@@ -59,7 +60,10 @@ final class IdIndex {
     }
     layoutSite = site;
     int shardCount = site.topologyStable() ? IndexLayout.countShards(site) : 0;
-    holdersByShard = IntStream.range(0, shardCount).mapToObj(shard -> IndexLayout.listHolders(site, shard)).toList();
+    holdersByShard =
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> IndexLayout.listHolders(site, shard))
+            .toList();
     List<IndexShard.Key> keys = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
       if (holdersByShard.get(shard).contains(directory.getSelf().name())) {
@@ -72,11 +76,13 @@ final class IdIndex {
       }
     });
     shards.keySet().retainAll(keys);
-    keys.forEach(key -> shards.computeIfAbsent(key, ignored -> new IndexShard(key, site, peers, directory)));
+    keys.forEach(
+        key -> shards.computeIfAbsent(key, ignored -> new IndexShard(key, site, peers, directory)));
   }
 
   private void handleHints(WireReader request, ControlCallback reply) {
-    IndexShard.Key key = new IndexShard.Key(request.readVarInt(), request.readVarInt(), request.readVarLong());
+    IndexShard.Key key =
+        new IndexShard.Key(request.readVarInt(), request.readVarInt(), request.readVarLong());
     IndexShard shard = shards.get(key);
     if (shard == null) {
       reply.onFailure("node " + directory.getSelf().name() + " does not hold " + key);
@@ -109,11 +115,17 @@ final class IdIndex {
       }
       int attempt = ++askedCount;
       timer.scheduleBy(peers.getLoop().getNowNs() + HOLDER_TIMEOUT_NS);
-      peers.call(holders.get(attempt - 1), HINT_METHOD, body, ControlCallback.of(this::finishRequest, message -> {
-        if (!finished && attempt == askedCount) {
-          timer.scheduleBy(peers.getLoop().getNowNs());
-        }
-      }));
+      peers.call(
+          holders.get(attempt - 1),
+          HINT_METHOD,
+          body,
+          ControlCallback.of(
+              this::finishRequest,
+              message -> {
+                if (!finished && attempt == askedCount) {
+                  timer.scheduleBy(peers.getLoop().getNowNs());
+                }
+              }));
     }
 
     private void finishRequest(@Nullable WireReader reply) {

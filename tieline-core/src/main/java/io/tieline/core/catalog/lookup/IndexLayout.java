@@ -19,12 +19,15 @@ final class IndexLayout {
 
   /** Returns the number of shards; 0 if the site is too small to gain from an index. */
   static int countShards(SiteMap site) {
-    return site.nodes().size() <= MAX_UNINDEXED_NODE_COUNT || site.partitions().size() <= PARTITIONS_PER_SHARD
+    return site.nodes().size() <= MAX_UNINDEXED_NODE_COUNT
+            || site.partitions().size() <= PARTITIONS_PER_SHARD
         ? 0
         : Math.ceilDiv(site.partitions().size(), PARTITIONS_PER_SHARD);
   }
 
-  /** Returns a shard's nodes, by rendezvous hashing: a node that joins or leaves moves few shards. */
+  /**
+   * Returns a shard's nodes, by rendezvous hashing: a node that joins or leaves moves few shards.
+   */
   static List<String> listHolders(SiteMap site, int shard) {
     return site.nodes().stream()
         .map(NodeInfo::name)

@@ -44,7 +44,8 @@ final class IndexShard {
     // Each shard starts elsewhere in the list, so that no owner gets all requests at once.
     int count = site.partitions().size();
     for (int offset = 0; offset < count; offset++) {
-      missingPartitions.add(site.partitions().get((key.shard() * count / key.shardCount() + offset) % count).id());
+      missingPartitions.add(
+          site.partitions().get((key.shard() * count / key.shardCount() + offset) % count).id());
     }
     loadTimer = peers.getLoop().createTimer(this::loadPartitions);
     loadTimer.scheduleBy(peers.getLoop().getNowNs());
@@ -72,7 +73,8 @@ final class IndexShard {
     // Partitions that do not answer go to the end, so that they delay no other.
     selected.forEach(missingPartitions::remove);
     missingPartitions.addAll(selected);
-    List<PartitionInfo> partitions = site.partitions().stream().filter(partition -> selected.contains(partition.id())).toList();
+    List<PartitionInfo> partitions =
+        site.partitions().stream().filter(partition -> selected.contains(partition.id())).toList();
     new ReplicaQuery(
             peers,
             ReplicaQueryServer.HASH_METHOD,
@@ -81,7 +83,10 @@ final class IndexShard {
               output.writeVarLong(key.shard()).writeVarLong(key.shardCount());
               return this::addHashes;
             },
-            complete -> loadTimer.scheduleBy(peers.getLoop().getNowNs() + (missingPartitions.containsAll(selected) ? RETRY_DELAY_NS : 0)))
+            complete ->
+                loadTimer.scheduleBy(
+                    peers.getLoop().getNowNs()
+                        + (missingPartitions.containsAll(selected) ? RETRY_DELAY_NS : 0)))
         .start(partitions);
   }
 

@@ -66,7 +66,8 @@ public final class LookupService {
     int typeIndex = readTypeIndex(request);
     List<String> ids = request.readList(WireReader::readString);
     if (ids.isEmpty() || ids.size() > LookupCodec.MAX_ID_COUNT) {
-      throw new MalformedDataException("expected 1 to " + LookupCodec.MAX_ID_COUNT + " ids, got " + ids.size());
+      throw new MalformedDataException(
+          "expected 1 to " + LookupCodec.MAX_ID_COUNT + " ids, got " + ids.size());
     }
     SiteMap site = Objects.requireNonNull(directory.getOwnSite());
     SiteSearch search = new SiteSearch(peers, site, typeIndex, ids, confirming, reply);
@@ -81,21 +82,28 @@ public final class LookupService {
 
   private void searchAfterCatalogCheck(SiteMap site, SiteSearch search) {
     boolean[] started = {false};
-    Timer fallbackTimer = peers.getLoop().createTimer(() -> {
-      started[0] = true;
-      search.searchPartitions();
-    });
+    Timer fallbackTimer =
+        peers
+            .getLoop()
+            .createTimer(() -> {
+              started[0] = true;
+              search.searchPartitions();
+            });
     fallbackTimer.scheduleBy(peers.getLoop().getNowNs() + CATALOG_TIMEOUT_NS);
     for (String replica : site.catalog().replicas()) {
-      peers.call(replica, AdminMethods.CHECK_TOPOLOGY, new WireWriter().writeVarLong(site.topologyVersion()), ControlCallback.of(
-          confirmation -> {
-            if (!started[0] && index.getShardCount() > 0) {
-              started[0] = true;
-              fallbackTimer.cancel();
-              search.searchIndex(index);
-            }
-          },
-          message -> {}));
+      peers.call(
+          replica,
+          AdminMethods.CHECK_TOPOLOGY,
+          new WireWriter().writeVarLong(site.topologyVersion()),
+          ControlCallback.of(
+              confirmation -> {
+                if (!started[0] && index.getShardCount() > 0) {
+                  started[0] = true;
+                  fallbackTimer.cancel();
+                  search.searchIndex(index);
+                }
+              },
+              message -> {}));
     }
   }
 

@@ -30,7 +30,8 @@ final class ReplicaQuery {
   /** Creates the request to one node. */
   interface Encoder {
     /** Writes the arguments, and returns the handler of the covered partitions and the result. */
-    BiConsumer<List<Integer>, WireReader> writeArguments(List<Integer> partitionIds, WireWriter output);
+    BiConsumer<List<Integer>, WireReader> writeArguments(
+        List<Integer> partitionIds, WireWriter output);
   }
 
   private final SitePeers peers;
@@ -54,7 +55,12 @@ final class ReplicaQuery {
    *     must know
    * @param completionHandler receives whether every partition has answered
    */
-  ReplicaQuery(SitePeers peers, String method, long requiredVersion, Encoder encoder, Consumer<Boolean> completionHandler) {
+  ReplicaQuery(
+      SitePeers peers,
+      String method,
+      long requiredVersion,
+      Encoder encoder,
+      Consumer<Boolean> completionHandler) {
     this.peers = peers;
     this.method = method;
     this.requiredVersion = requiredVersion;
@@ -65,7 +71,8 @@ final class ReplicaQuery {
   }
 
   void start(List<PartitionInfo> partitions) {
-    partitions.forEach(partition -> candidates.put(partition.id(), new ArrayDeque<>(peers.rankNodes(partition.replicas()))));
+    partitions.forEach(partition ->
+        candidates.put(partition.id(), new ArrayDeque<>(peers.rankNodes(partition.replicas()))));
     hedgeTimer.scheduleBy(isCurrent() ? deadlineNs : peers.getLoop().getNowNs() + HEDGE_TIMEOUT_NS);
     askReplicas(List.copyOf(candidates.keySet()));
   }
@@ -79,7 +86,9 @@ final class ReplicaQuery {
     for (int partitionId : partitionIds) {
       ArrayDeque<String> nodeNames = candidates.get(partitionId);
       while (nodeNames != null && !nodeNames.isEmpty()) {
-        partitionsByNode.computeIfAbsent(nodeNames.remove(), name -> new ArrayList<>()).add(partitionId);
+        partitionsByNode
+            .computeIfAbsent(nodeNames.remove(), name -> new ArrayList<>())
+            .add(partitionId);
         if (!isCurrent()) {
           break;
         }
@@ -92,8 +101,12 @@ final class ReplicaQuery {
   }
 
   private void sendRequest(String nodeName, List<Integer> partitionIds) {
-    WireWriter body = new WireWriter().writeBoolean(isCurrent()).writeList(partitionIds, (writer, id) -> writer.writeVarLong(id));
-    BiConsumer<List<Integer>, WireReader> resultHandler = encoder.writeArguments(partitionIds, body);
+    WireWriter body =
+        new WireWriter()
+            .writeBoolean(isCurrent())
+            .writeList(partitionIds, (writer, id) -> writer.writeVarLong(id));
+    BiConsumer<List<Integer>, WireReader> resultHandler =
+        encoder.writeArguments(partitionIds, body);
     awaitedNodes.add(nodeName);
     peers.call(
         nodeName,

@@ -48,14 +48,21 @@ final class ReplicaQueryServer {
   private final ProofWaiter proofWaiter;
 
   ReplicaQueryServer(
-      NodeDirectory directory, ControlServer server, ReplicationHost replication, PartitionHost partitions, ProofWaiter proofWaiter) {
+      NodeDirectory directory,
+      ControlServer server,
+      ReplicationHost replication,
+      PartitionHost partitions,
+      ProofWaiter proofWaiter) {
     this.directory = directory;
     this.replication = replication;
     this.partitions = partitions;
     this.proofWaiter = proofWaiter;
-    server.register(FIND_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::findIds));
-    server.register(LIST_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::listIds));
-    server.register(HASH_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::listHashes));
+    server.register(
+        FIND_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::findIds));
+    server.register(
+        LIST_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::listIds));
+    server.register(
+        HASH_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::listHashes));
   }
 
   /** Returns the topology version of {@code site} if no change is in progress, otherwise 0. */
@@ -72,17 +79,26 @@ final class ReplicaQueryServer {
     }
     WireReader arguments = new WireReader(request.readRaw(request.getRemaining()));
     proofWaiter.waitForProofs(
-        partitionIds.stream().map(replication::findReplica).filter(Objects::nonNull).map(Replica.class::cast).toList(),
+        partitionIds.stream()
+            .map(replication::findReplica)
+            .filter(Objects::nonNull)
+            .map(Replica.class::cast)
+            .toList(),
         proven -> {
           try {
-            sendReply(proven.stream().map(Replica::getGroupId).toList(), arguments, reply, evaluator);
+            sendReply(
+                proven.stream().map(Replica::getGroupId).toList(), arguments, reply, evaluator);
           } catch (MalformedDataException exception) {
             reply.onFailure(exception.toString());
           }
         });
   }
 
-  private void sendReply(List<Integer> partitionIds, WireReader arguments, ControlCallback reply, Evaluator evaluator) {
+  private void sendReply(
+      List<Integer> partitionIds,
+      WireReader arguments,
+      ControlCallback reply,
+      Evaluator evaluator) {
     SiteMap site = directory.getOwnSite();
     if (site == null) {
       reply.onFailure("node " + directory.getSelf().name() + " has no cluster map");
@@ -96,7 +112,9 @@ final class ReplicaQueryServer {
       }
     }
     WireWriter body =
-        new WireWriter().writeVarLong(getStableVersion(site)).writeList(indexes.keySet(), (writer, id) -> writer.writeVarLong(id));
+        new WireWriter()
+            .writeVarLong(getStableVersion(site))
+            .writeList(indexes.keySet(), (writer, id) -> writer.writeVarLong(id));
     if (!indexes.isEmpty()) {
       evaluator.evaluate(indexes, arguments, body);
     }
@@ -128,19 +146,22 @@ final class ReplicaQueryServer {
     result.writeList(LookupCodec.selectFirstIds(ids, limit), WireWriter::writeString);
   }
 
-  private void listHashes(Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result) {
+  private void listHashes(
+      Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result) {
     int shard = arguments.readVarInt();
     int shardCount = Math.max(1, arguments.readVarInt());
     for (ActorIndex index : indexes.values()) {
       int countOffset = result.skipBytes(Integer.BYTES);
       for (int typeIndex = 0; typeIndex < countTypes(); typeIndex++) {
         int hashedType = typeIndex;
-        index.forEachId(typeIndex, id -> {
-          long hash = IndexLayout.hashId(hashedType, id);
-          if (IndexLayout.getShard(hash, shardCount) == shard) {
-            result.writeLong(hash);
-          }
-        });
+        index.forEachId(
+            typeIndex,
+            id -> {
+              long hash = IndexLayout.hashId(hashedType, id);
+              if (IndexLayout.getShard(hash, shardCount) == shard) {
+                result.writeLong(hash);
+              }
+            });
       }
       result.setInt(countOffset, (result.getLength() - countOffset - Integer.BYTES) / Long.BYTES);
     }

@@ -55,7 +55,8 @@ final class SitePeers {
   void call(String nodeName, String method, WireWriter body, ControlCallback callback) {
     Endpoint endpoint = directory.findEndpoint(nodeName);
     if (endpoint == null) {
-      loop.createTimer(() -> callback.onFailure("the map lacks the node " + nodeName)).scheduleBy(loop.getNowNs());
+      loop.createTimer(() -> callback.onFailure("the map lacks the node " + nodeName))
+          .scheduleBy(loop.getNowNs());
     } else {
       control.call(endpoint, method, body, CALL_TIMEOUT_NS, callback);
     }

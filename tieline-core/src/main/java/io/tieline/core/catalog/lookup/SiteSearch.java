@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Searches this site for one batch of ids. The id index, where there is one, names a partition for
- * each id that it knows; partitions that the index does not cover get every id. A
- * location always comes from a replica, so a hash collision cannot produce a wrong one.
+ * each id that it knows; partitions that the index does not cover get every id. A location always
+ * comes from a replica, so a hash collision cannot produce a wrong one.
  */
 final class SiteSearch {
   private final SitePeers peers;
@@ -37,7 +37,13 @@ final class SiteSearch {
   private int openShardCount;
 
   /** With {@code confirming}, only proven owners at the site's stable topology version answer. */
-  SiteSearch(SitePeers peers, SiteMap site, int typeIndex, List<String> ids, boolean confirming, ControlCallback reply) {
+  SiteSearch(
+      SitePeers peers,
+      SiteMap site,
+      int typeIndex,
+      List<String> ids,
+      boolean confirming,
+      ControlCallback reply) {
     this.peers = peers;
     this.site = site;
     this.typeIndex = typeIndex;
@@ -59,7 +65,11 @@ final class SiteSearch {
     long[] hashes = ids.stream().mapToLong(id -> IndexLayout.hashId(typeIndex, id)).toArray();
     Map<Integer, List<Integer>> positionsByShard = new TreeMap<>();
     for (int position = 0; position < hashes.length; position++) {
-      positionsByShard.computeIfAbsent(IndexLayout.getShard(hashes[position], index.getShardCount()), shard -> new ArrayList<>()).add(position);
+      positionsByShard
+          .computeIfAbsent(
+              IndexLayout.getShard(hashes[position], index.getShardCount()),
+              shard -> new ArrayList<>())
+          .add(position);
     }
     openShardCount = positionsByShard.size();
     positionsByShard.forEach((shard, positions) ->
@@ -82,22 +92,27 @@ final class SiteSearch {
     }
     if (--openShardCount == 0) {
       queryReplicas(
-          site.partitions().stream().filter(partition -> !listPositions(List.of(partition.id())).isEmpty()).toList(),
+          site.partitions().stream()
+              .filter(partition -> !listPositions(List.of(partition.id())).isEmpty())
+              .toList(),
           this::listPositions);
     }
   }
 
   /** Returns the positions of the ids that one of the partitions may have. */
   private List<Integer> listPositions(List<Integer> partitionIds) {
-    List<Integer> positions = new ArrayList<>(hintedPositions.getOrDefault(IndexShard.AMBIGUOUS, List.of()));
-    partitionIds.forEach(partitionId -> positions.addAll(hintedPositions.getOrDefault(partitionId, List.of())));
+    List<Integer> positions =
+        new ArrayList<>(hintedPositions.getOrDefault(IndexShard.AMBIGUOUS, List.of()));
+    partitionIds.forEach(
+        partitionId -> positions.addAll(hintedPositions.getOrDefault(partitionId, List.of())));
     if (partitionIds.stream().anyMatch(uncoveredPartitions::contains)) {
       return IntStream.range(0, ids.size()).boxed().toList();
     }
     return positions;
   }
 
-  private void queryReplicas(List<PartitionInfo> partitions, Function<List<Integer>, List<Integer>> positionSelector) {
+  private void queryReplicas(
+      List<PartitionInfo> partitions, Function<List<Integer>, List<Integer>> positionSelector) {
     long stableVersion = ReplicaQueryServer.getStableVersion(site);
     new ReplicaQuery(
             peers,
@@ -107,9 +122,17 @@ final class SiteSearch {
               List<Integer> positions = positionSelector.apply(partitionIds);
               LookupCodec.writeQuery(output, typeIndex, positions.stream().map(ids::get).toList());
               return (covered, result) ->
-                  LookupCodec.readMatches(result, positions.size(), (index, location) -> locations[positions.get(index)] = location);
+                  LookupCodec.readMatches(
+                      result,
+                      positions.size(),
+                      (index, location) -> locations[positions.get(index)] = location);
             },
-            complete -> reply.onSuccess(LookupCodec.writeMatches(new WireWriter().writeBoolean(complete && (!confirming || stableVersion > 0)), locations)))
+            complete ->
+                reply.onSuccess(
+                    LookupCodec.writeMatches(
+                        new WireWriter()
+                            .writeBoolean(complete && (!confirming || stableVersion > 0)),
+                        locations)))
         .start(partitions);
   }
 }

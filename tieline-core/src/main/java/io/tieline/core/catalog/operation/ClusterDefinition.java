@@ -15,11 +15,16 @@ import java.util.Map;
  *
  * @param settings its cluster id and input checksum are ignored
  */
-public record ClusterDefinition(List<NodeInfo> nodes, Graph graph, ClusterSettings settings, PlacementLimits limits) {
+public record ClusterDefinition(
+    List<NodeInfo> nodes, Graph graph, ClusterSettings settings, PlacementLimits limits) {
   /** Creates a definition with the default thresholds and partition sizes. */
   public static ClusterDefinition create(
-      List<NodeInfo> nodes, Graph graph, Application application, Map<String, String> applicationSettings) {
-    List<ActorSchema> schemas = application.createTypes(applicationSettings).stream().map(ActorType::getSchema).toList();
+      List<NodeInfo> nodes,
+      Graph graph,
+      Application application,
+      Map<String, String> applicationSettings) {
+    List<ActorSchema> schemas =
+        application.createTypes(applicationSettings).stream().map(ActorType::getSchema).toList();
     return new ClusterDefinition(
         nodes,
         graph,
@@ -34,7 +39,8 @@ public record ClusterDefinition(List<NodeInfo> nodes, Graph graph, ClusterSettin
   }
 
   /** Returns this definition with other thresholds; see {@link ClusterSettings}. */
-  public ClusterDefinition withThresholds(long staleAfterMs, long silentAfterMs, long replaceAfterMs) {
+  public ClusterDefinition withThresholds(
+      long staleAfterMs, long silentAfterMs, long replaceAfterMs) {
     checkThreshold("stale_after_ms", staleAfterMs);
     checkThreshold("silent_after_ms", silentAfterMs);
     checkThreshold("replace_after_ms", replaceAfterMs);
@@ -42,7 +48,14 @@ public record ClusterDefinition(List<NodeInfo> nodes, Graph graph, ClusterSettin
         nodes,
         graph,
         new ClusterSettings(
-            0, settings.application(), settings.applicationSettings(), settings.schemas(), staleAfterMs, silentAfterMs, replaceAfterMs, 0),
+            0,
+            settings.application(),
+            settings.applicationSettings(),
+            settings.schemas(),
+            staleAfterMs,
+            silentAfterMs,
+            replaceAfterMs,
+            0),
         limits);
   }
 
@@ -53,7 +66,8 @@ public record ClusterDefinition(List<NodeInfo> nodes, Graph graph, ClusterSettin
   private static void checkThreshold(String name, long valueMs) {
     long maximumMs = 30L * 24 * 3600 * 1000;
     if (valueMs < 100 || valueMs > maximumMs) {
-      throw new IllegalArgumentException(name + " must be between 100 and " + maximumMs + ", got " + valueMs);
+      throw new IllegalArgumentException(
+          name + " must be between 100 and " + maximumMs + ", got " + valueMs);
     }
   }
 }

@@ -6,7 +6,6 @@ import io.tieline.core.catalog.placement.PlacementPlanner;
 import io.tieline.core.partition.PartitionHost;
 import io.tieline.core.partition.TopologyCommands;
 import io.tieline.protocol.admin.AdminClient;
-import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -66,17 +65,22 @@ public final class ClusterInitializer {
    *
    * @throws IllegalArgumentException if the definition is inconsistent
    */
-  public ClusterInitializer(AdminClient admin, ClusterDefinition definition, Consumer<String> progressListener) {
+  public ClusterInitializer(
+      AdminClient admin, ClusterDefinition definition, Consumer<String> progressListener) {
     this.admin = admin;
     this.definition = definition;
     this.progressListener = progressListener;
-    placement = PlacementPlanner.planPlacement(definition.graph(), definition.nodes(), definition.settings(), definition.limits());
+    placement =
+        PlacementPlanner.planPlacement(
+            definition.graph(), definition.nodes(), definition.settings(), definition.limits());
     inputChecksum = computeChecksum();
   }
 
   /** Runs an initializer with the default timeouts and no progress reports. */
-  public static CompletableFuture<ClusterMap> initialize(EventLoop loop, ClusterDefinition definition) {
-    AdminClient admin = new AdminClient(loop, new ControlClient(loop), AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+  public static CompletableFuture<ClusterMap> initialize(
+      EventLoop loop, ClusterDefinition definition) {
+    AdminClient admin =
+        new AdminClient(loop, new ControlClient(loop), AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
     return new ClusterInitializer(admin, definition, message -> {}).start();
   }
 
@@ -86,26 +90,29 @@ public final class ClusterInitializer {
     return AdminClient.runForEach(nodes, this::checkNode)
         .thenCompose(statuses ->
             selectMap(statuses)
-                .thenCompose(map -> AdminClient.runForEach(map.getSites(), site -> loadSite(map, site, statuses))))
+                .thenCompose(map ->
+                    AdminClient.runForEach(map.getSites(), site -> loadSite(map, site, statuses))))
         .thenCompose(ignored -> {
           progressListener.accept("waiting for " + nodes.size() + " nodes to become ready");
           return AdminClient.runForEach(nodes, admin::waitUntilReady);
         })
-        .thenCompose(ignored -> admin.retryStep("read the map", attempt -> admin.getMap(nodes.getFirst().endpoint())));
+        .thenCompose(ignored ->
+            admin.retryStep("read the map", attempt -> admin.getMap(nodes.getFirst().endpoint())));
   }
 
   private CompletableFuture<NodeStatus> checkNode(NodeInfo node) {
     return admin
         .retryStep("reach node " + node.name(), attempt -> admin.getStatus(node.endpoint()))
         .thenApply(status -> {
-status.checkIdentity(node, definition.settings().application());
-return status;
+          status.checkIdentity(node, definition.settings().application());
+          return status;
         });
   }
 
   /** Returns the first version of the map, with the id of the cluster that the nodes are in. */
   private CompletableFuture<ClusterMap> selectMap(List<NodeStatus> statuses) {
-    List<NodeStatus> members = statuses.stream().filter(status -> status.mapVersions().clusterId() != 0).toList();
+    List<NodeStatus> members =
+        statuses.stream().filter(status -> status.mapVersions().clusterId() != 0).toList();
     if (members.isEmpty()) {
       ClusterMap map = createMap(admin.getLoop().getRandom().nextLong() | 1);
       return admin.pushMap(map.listNodes().getFirst().endpoint(), map).thenApply(ignored -> map);
@@ -113,16 +120,24 @@ return status;
     NodeInfo first = members.getFirst().node();
     for (NodeStatus member : members) {
       if (member.mapVersions().conflictsWith(members.getFirst().mapVersions())) {
-        throw new IllegalArgumentException("the nodes " + first.name() + " and " + member.node().name() + " belong to different clusters");
+        throw new IllegalArgumentException(
+            "the nodes "
+                + first.name()
+                + " and "
+                + member.node().name()
+                + " belong to different clusters");
       }
     }
     NodeInfo source = definition.nodes().get(statuses.indexOf(members.getFirst()));
     return admin
-        .retryStep("read the map of node " + source.name(), attempt -> admin.getMap(source.endpoint()))
+        .retryStep(
+            "read the map of node " + source.name(), attempt -> admin.getMap(source.endpoint()))
         .thenApply(existing -> {
           if (existing.getSettings().inputChecksum() != inputChecksum) {
             throw new IllegalArgumentException(
-                "node " + source.name() + " belongs to a cluster that was initialized with other nodes, topology or settings;"
+                "node "
+                    + source.name()
+                    + " belongs to a cluster that was initialized with other nodes, topology or settings;"
                     + " nothing was changed. Use 'cluster add-node' or 'topology apply' to change that cluster, or"
                     + " empty the data directories to replace it");
           }
@@ -130,20 +145,34 @@ return status;
         });
   }
 
-  private CompletableFuture<Boolean> loadSite(ClusterMap map, SiteMap site, List<NodeStatus> statuses) {
-    if (statuses.stream().anyMatch(status -> status.siteLoaded() && status.node().site().equals(site.name()))) {
+  private CompletableFuture<Boolean> loadSite(
+      ClusterMap map, SiteMap site, List<NodeStatus> statuses) {
+    if (statuses.stream()
+        .anyMatch(status -> status.siteLoaded() && status.node().site().equals(site.name()))) {
       progressListener.accept("site " + site.name() + " is already loaded");
       return CompletableFuture.completedFuture(true);
     }
     ArrayDeque<PartitionInfo> queue = new ArrayDeque<>(site.partitions());
     NodeInfo firstNode = site.nodes().getFirst();
     return admin
-        .retryStep("send the map to node " + firstNode.name(), attempt -> admin.pushMap(firstNode.endpoint(), map))
-        .thenCompose(ignored -> AdminClient.runForEach(site.nodes(), node -> createGroups(map, node.name())))
-        .thenCompose(ignored -> AdminClient.runForEach(Collections.nCopies(PARALLEL_PARTITION_COUNT, queue), work -> loadPartitions(map, work)))
-        .thenCompose(ignored -> AdminClient.runForEach(site.catalog().replicas(), name -> createGroups(map, name)))
+        .retryStep(
+            "send the map to node " + firstNode.name(),
+            attempt -> admin.pushMap(firstNode.endpoint(), map))
+        .thenCompose(
+            ignored -> AdminClient.runForEach(site.nodes(), node -> createGroups(map, node.name())))
         .thenCompose(ignored ->
-            admin.updateSite(site, current -> current.isLoaded() ? current : current.withTopology(FIRST_TOPOLOGY_VERSION, true)))
+            AdminClient.runForEach(
+                Collections.nCopies(PARALLEL_PARTITION_COUNT, queue),
+                work -> loadPartitions(map, work)))
+        .thenCompose(ignored ->
+            AdminClient.runForEach(site.catalog().replicas(), name -> createGroups(map, name)))
+        .thenCompose(ignored ->
+            admin.updateSite(
+                site,
+                current ->
+                    current.isLoaded()
+                        ? current
+                        : current.withTopology(FIRST_TOPOLOGY_VERSION, true)))
         .thenApply(loaded -> true);
   }
 
@@ -157,7 +186,8 @@ return status;
                 new WireWriter().writeLong(map.getSettings().clusterId())));
   }
 
-  private CompletableFuture<Boolean> loadPartitions(ClusterMap map, ArrayDeque<PartitionInfo> queue) {
+  private CompletableFuture<Boolean> loadPartitions(
+      ClusterMap map, ArrayDeque<PartitionInfo> queue) {
     PartitionInfo partition = queue.poll();
     if (partition == null) {
       return CompletableFuture.completedFuture(true);
@@ -167,43 +197,65 @@ return status;
       result = result.thenCompose(ignored -> submitCommand(map, partition, command));
     }
     return result.thenCompose(ignored -> {
-      progressListener.accept("loaded " + ++loadedCount + " of " + placement.viewsByPartition().size() + " partitions");
+      progressListener.accept(
+          "loaded " + ++loadedCount + " of " + placement.viewsByPartition().size() + " partitions");
       return loadPartitions(map, queue);
     });
   }
 
-  private CompletableFuture<Boolean> submitCommand(ClusterMap map, PartitionInfo partition, byte[] command) {
-    WireWriter body = new WireWriter(command.length + 16).writeVarLong(partition.id()).writeBytes(command);
-    return admin.retryStep("load partition " + partition.id() + " on " + partition.replicas(), attempt -> {
-      // A node that lost its disk since the groups were created would block the first election.
-      List<String> recreated = attempt % RECREATION_INTERVAL == RECREATION_INTERVAL - 1 ? partition.replicas() : List.of();
-      return AdminClient.runForEach(recreated, name -> createGroups(map, name))
-          .thenCompose(ignored -> admin.findOwner(map, partition))
-          .thenCompose(owner -> admin.call(owner.endpoint(), PartitionHost.SUBMIT_METHOD, body));
-    });
+  private CompletableFuture<Boolean> submitCommand(
+      ClusterMap map, PartitionInfo partition, byte[] command) {
+    WireWriter body =
+        new WireWriter(command.length + 16).writeVarLong(partition.id()).writeBytes(command);
+    return admin.retryStep(
+        "load partition " + partition.id() + " on " + partition.replicas(),
+        attempt -> {
+          // A node that lost its disk since the groups were created would block the first election.
+          List<String> recreated =
+              attempt % RECREATION_INTERVAL == RECREATION_INTERVAL - 1
+                  ? partition.replicas()
+                  : List.of();
+          return AdminClient.runForEach(recreated, name -> createGroups(map, name))
+              .thenCompose(ignored -> admin.findOwner(map, partition))
+              .thenCompose(
+                  owner -> admin.call(owner.endpoint(), PartitionHost.SUBMIT_METHOD, body));
+        });
   }
 
   private ClusterMap createMap(long clusterId) {
-    return new ClusterMap(definition.settings().withIdentity(clusterId, inputChecksum), placement.sites());
+    return new ClusterMap(
+        definition.settings().withIdentity(clusterId, inputChecksum), placement.sites());
   }
 
   private List<byte[]> encodeDefinition(ClusterSettings settings, int partitionId) {
-    List<ViewDefinition> views = Objects.requireNonNull(placement.viewsByPartition().get(partitionId));
+    List<ViewDefinition> views =
+        Objects.requireNonNull(placement.viewsByPartition().get(partitionId));
     return TopologyCommands.encodeDefinition(
-        settings, FIRST_TOPOLOGY_VERSION, views, input -> Objects.requireNonNull(placement.partitionsByView().get(input)));
+        settings,
+        FIRST_TOPOLOGY_VERSION,
+        views,
+        input -> Objects.requireNonNull(placement.partitionsByView().get(input)));
   }
 
   /** Returns the CRC-32C of everything that a run sends, without the cluster's identity. */
   private long computeChecksum() {
     ClusterSettings settings = definition.settings().withIdentity(0, 0);
-    WireWriter map = MapCodec.writeMap(new WireWriter(), new ClusterMap(settings, placement.sites()));
+    WireWriter map =
+        MapCodec.writeMap(new WireWriter(), new ClusterMap(settings, placement.sites()));
     if (map.getLength() > MAX_MAP_BYTES) {
       throw new IllegalArgumentException(
-          "the cluster map has " + map.getLength() + " bytes; the limit is " + MAX_MAP_BYTES + ", so the topology has too many pinned views");
+          "the cluster map has "
+              + map.getLength()
+              + " bytes; the limit is "
+              + MAX_MAP_BYTES
+              + ", so the topology has too many pinned views");
     }
     CRC32C checksum = new CRC32C();
     checksum.update(map.getArray(), 0, map.getLength());
-    placement.viewsByPartition().keySet().forEach(id -> encodeDefinition(settings, id).forEach(checksum::update));
+    placement
+        .viewsByPartition()
+        .keySet()
+        .forEach(id -> encodeDefinition(settings, id).forEach(checksum::update));
     return checksum.getValue();
   }
 }

@@ -31,7 +31,12 @@ final class PlacementPlannerTest {
           "test",
           Map.of(),
           List.of(
-              new ActorSchema("source", List.of(), LinkPriority.LOW, false, new EventSchema("events", "id", List.of())),
+              new ActorSchema(
+                  "source",
+                  List.of(),
+                  LinkPriority.LOW,
+                  false,
+                  new EventSchema("events", "id", List.of())),
               new ActorSchema("leaf", List.of(), LinkPriority.NORMAL, false, null),
               new ActorSchema("root", List.of(), LinkPriority.HIGH, true, null)),
           1_000,
@@ -48,14 +53,25 @@ final class PlacementPlannerTest {
     int replicaCount = Math.min(3, nodeCount);
     assertThat(partitionsPerNode).isPositive();
     for (NodeInfo node : site.nodes()) {
-      List<PartitionInfo> hosted = site.partitions().stream().filter(group -> group.replicas().contains(node.name())).toList();
+      List<PartitionInfo> hosted =
+          site.partitions().stream()
+              .filter(group -> group.replicas().contains(node.name()))
+              .toList();
       assertThat(hosted).hasSize(replicaCount * partitionsPerNode);
-      assertThat(hosted).filteredOn(group -> group.replicas().getFirst().equals(node.name())).hasSize(partitionsPerNode);
-      assertThat(hosted.stream().flatMap(group -> group.replicas().stream()).distinct()).hasSizeLessThanOrEqualTo(5);
+      assertThat(hosted)
+          .filteredOn(group -> group.replicas().getFirst().equals(node.name()))
+          .hasSize(partitionsPerNode);
+      assertThat(hosted.stream().flatMap(group -> group.replicas().stream()).distinct())
+          .hasSizeLessThanOrEqualTo(5);
     }
-    List<Long> sizes = placement.viewsByPartition().values().stream().map(views -> new Graph(views).countSources()).toList();
+    List<Long> sizes =
+        placement.viewsByPartition().values().stream()
+            .map(views -> new Graph(views).countSources())
+            .toList();
     double meanSize = sizes.stream().mapToLong(Long::longValue).average().orElseThrow();
-    assertThat(sizes).allSatisfy(size -> assertThat((double) size).isBetween(0.7 * meanSize, Math.min(1.3 * meanSize, 4_800)));
+    assertThat(sizes)
+        .allSatisfy(size ->
+            assertThat((double) size).isBetween(0.7 * meanSize, Math.min(1.3 * meanSize, 4_800)));
   }
 
   @Test
@@ -66,9 +82,12 @@ final class PlacementPlannerTest {
     assertThat(placement.viewsByPartition()).hasSizeGreaterThan(3);
     assertThat(
             views.stream()
-                .collect(Collectors.groupingBy(
-                    ViewDefinition::placementPath,
-                    Collectors.mapping(view -> placement.partitionsByView().get(view.address()), Collectors.toSet())))
+                .collect(
+                    Collectors.groupingBy(
+                        ViewDefinition::placementPath,
+                        Collectors.mapping(
+                            view -> placement.partitionsByView().get(view.address()),
+                            Collectors.toSet())))
                 .values())
         .allSatisfy(partitionIds -> assertThat(partitionIds).hasSize(1));
   }
@@ -77,13 +96,27 @@ final class PlacementPlannerTest {
   void givesAWideViewsPartitionFewerSources() {
     List<ViewDefinition> views = createLeaves(600);
     ActorAddress root = new ActorAddress("root", "R");
-    views.add(new ViewDefinition(root, "a", List.of(), List.of(), "", List.of(), views.subList(0, 356).stream().map(ViewDefinition::address).toList(), Map.of()));
+    views.add(
+        new ViewDefinition(
+            root,
+            "a",
+            List.of(),
+            List.of(),
+            "",
+            List.of(),
+            views.subList(0, 356).stream().map(ViewDefinition::address).toList(),
+            Map.of()));
     Placement placement = plan(views, createNodes("a", 3));
 
-    List<Long> sizes = placement.viewsByPartition().values().stream().map(group -> new Graph(group).countSources()).toList();
+    List<Long> sizes =
+        placement.viewsByPartition().values().stream()
+            .map(group -> new Graph(group).countSources())
+            .toList();
     assertThat(placement.partitionsByView()).containsEntry(root, 1);
     assertThat(sizes.getFirst()).isLessThan(sizes.getLast() - 1_000);
-    assertThat(placement.sites().getFirst().pinnedViews()).singleElement().satisfies(view -> assertThat(view.address()).isEqualTo(root));
+    assertThat(placement.sites().getFirst().pinnedViews())
+        .singleElement()
+        .satisfies(view -> assertThat(view.address()).isEqualTo(root));
   }
 
   @Test
@@ -92,7 +125,9 @@ final class PlacementPlannerTest {
     nodes.addAll(createNodes("a", 6));
     Placement placement = plan(createLeaves(2), nodes);
 
-    assertThat(placement.sites()).extracting(site -> site.name() + ":" + site.partitions().size()).containsExactly("a:1", "b:0");
+    assertThat(placement.sites())
+        .extracting(site -> site.name() + ":" + site.partitions().size())
+        .containsExactly("a:1", "b:0");
     assertThat(plan(createLeaves(2), nodes.reversed())).isEqualTo(placement);
   }
 
@@ -102,12 +137,40 @@ final class PlacementPlannerTest {
     ViewDefinition leaf = createLeaves(1).getFirst();
     ActorAddress other = new ActorAddress("leaf", "other");
 
-    assertThatThrownBy(() -> plan(List.of(leaf), createNodes("b", 1))).hasMessageContaining("site 'a', which has no node");
-    assertThatThrownBy(() -> plan(List.of(leaf), List.of(nodes.getFirst(), nodes.getFirst()))).hasMessageContaining("both have the name");
-    assertThatThrownBy(() -> plan(List.of(leaf, leaf), nodes)).hasMessageContaining("defined twice");
-    assertThatThrownBy(() -> plan(List.of(leaf, new ViewDefinition(other, "a", List.of(), List.of(), "source", leaf.sourceIds(), List.of(), Map.of())), nodes))
+    assertThatThrownBy(() -> plan(List.of(leaf), createNodes("b", 1)))
+        .hasMessageContaining("site 'a', which has no node");
+    assertThatThrownBy(() -> plan(List.of(leaf), List.of(nodes.getFirst(), nodes.getFirst())))
+        .hasMessageContaining("both have the name");
+    assertThatThrownBy(() -> plan(List.of(leaf, leaf), nodes))
+        .hasMessageContaining("defined twice");
+    assertThatThrownBy(() ->
+            plan(
+                List.of(
+                    leaf,
+                    new ViewDefinition(
+                        other,
+                        "a",
+                        List.of(),
+                        List.of(),
+                        "source",
+                        leaf.sourceIds(),
+                        List.of(),
+                        Map.of())),
+                nodes))
         .hasMessageContaining("listed twice");
-    assertThatThrownBy(() -> plan(List.of(new ViewDefinition(other, "a", List.of(), List.of(), "", List.of(), List.of(leaf.address()), Map.of())), nodes))
+    assertThatThrownBy(() ->
+            plan(
+                List.of(
+                    new ViewDefinition(
+                        other,
+                        "a",
+                        List.of(),
+                        List.of(),
+                        "",
+                        List.of(),
+                        List.of(leaf.address()),
+                        Map.of())),
+                nodes))
         .hasMessageContaining("not defined before it");
   }
 
@@ -116,7 +179,9 @@ final class PlacementPlannerTest {
   }
 
   private static List<NodeInfo> createNodes(String site, int count) {
-    return IntStream.range(0, count).mapToObj(index -> new NodeInfo(site + index, site, new Endpoint(site + index, 1), "")).toList();
+    return IntStream.range(0, count)
+        .mapToObj(index -> new NodeInfo(site + index, site, new Endpoint(site + index, 1), ""))
+        .toList();
   }
 
   /** Returns views of uneven size, whose placement groups of about ten are interleaved. */
@@ -125,9 +190,19 @@ final class PlacementPlannerTest {
     List<ViewDefinition> views = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       String id = "L" + index;
-      List<String> sourceIds = IntStream.range(0, 1 + random.nextInt(20)).mapToObj(number -> id + "-" + number).toList();
+      List<String> sourceIds =
+          IntStream.range(0, 1 + random.nextInt(20)).mapToObj(number -> id + "-" + number).toList();
       List<String> path = List.of("R", "S" + random.nextInt(1 + count / 10));
-      views.add(new ViewDefinition(new ActorAddress("leaf", id), "a", path, List.of(), "source", sourceIds, List.of(), Map.of()));
+      views.add(
+          new ViewDefinition(
+              new ActorAddress("leaf", id),
+              "a",
+              path,
+              List.of(),
+              "source",
+              sourceIds,
+              List.of(),
+              Map.of()));
     }
     return views;
   }
