@@ -67,6 +67,11 @@ public final class AddressSession {
     }
   }
 
+  /** Conflates for at least {@code intervalNs} between two sweeps, which adds as much age. */
+  public void setSweepInterval(long intervalNs) {
+    publisher.sweepIntervalNs = intervalNs;
+  }
+
   public void unsubscribe(int linkId) {
     Subscription subscription = subscriptions.remove(linkId);
     if (subscription != null) {

@@ -17,6 +17,7 @@ final class CreditWindow {
   private static final long TARGET_DELAY_NS = 30_000_000L;
   private static final long SHRINK_ABOVE_DELAY_NS = 45_000_000L;
   private static final long INTERVAL_NS = 300_000_000L;
+  private static final long BURST_NS = 5_000_000L;
   private static final int MAX_CONGESTED_INTERVALS_AT_MINIMUM = 10;
 
   /** Without an answer for this long nothing is sent, so a one-way cut becomes silence. */
@@ -39,6 +40,8 @@ final class CreditWindow {
 
   private long baseRoundTripNs = Long.MAX_VALUE;
   private long intervalEndNs;
+  private long burstStartNs;
+  private long burstRoundTripNs;
   private Sample fastestOfInterval = NO_SAMPLE;
 
   /** The first of the latest run of congested intervals with about the same round trip. */
@@ -94,19 +97,31 @@ final class CreditWindow {
           Math.min(limits.maxWindowBytes(), windowBytes + answered.endBytes() - creditedBytes);
     }
     creditedBytes = answered.endBytes();
-    if (roundTripNs < fastestOfInterval.roundTripNs()) {
-      fastestOfInterval = new Sample(roundTripNs, answered.inFlightBytes());
+    addSample(new Sample(roundTripNs, answered.inFlightBytes()), nowNs);
+  }
+
+  private void addSample(Sample sample, long nowNs) {
+    if (nowNs - burstStartNs > BURST_NS) {
+      burstStartNs = nowNs;
+      burstRoundTripNs = sample.roundTripNs();
+      if (nowNs >= intervalEndNs) {
+        endInterval(fastestOfInterval);
+        fastestOfInterval = NO_SAMPLE;
+        intervalEndNs = nowNs + INTERVAL_NS;
+      }
     }
-    if (nowNs >= intervalEndNs) {
-      endInterval(fastestOfInterval);
+    if (burstRoundTripNs - sample.roundTripNs() > SHRINK_ABOVE_DELAY_NS) {
+      // A queue releases answers one by one. These waited behind a retransmission or a pause.
       fastestOfInterval = NO_SAMPLE;
       intervalEndNs = nowNs + INTERVAL_NS;
+    } else if (sample.roundTripNs() < fastestOfInterval.roundTripNs()) {
+      fastestOfInterval = sample;
     }
   }
 
   private void endInterval(Sample fastest) {
     long roundTripNs = fastest.roundTripNs();
-    if (roundTripNs - baseRoundTripNs <= SHRINK_ABOVE_DELAY_NS) {
+    if (fastest == NO_SAMPLE || roundTripNs - baseRoundTripNs <= SHRINK_ABOVE_DELAY_NS) {
       plateau = NO_SAMPLE;
       congestedIntervalsAtMinimum = 0;
       return;

@@ -39,6 +39,9 @@ final class Publisher {
 
   long sentRowCount;
 
+  /** The shortest time between two sweeps of a stream, if the subscriber has asked for one. */
+  long sweepIntervalNs;
+
   private final PublisherPool pool;
   private final FrameEncoder encoder;
   private final Runnable timeoutListener;

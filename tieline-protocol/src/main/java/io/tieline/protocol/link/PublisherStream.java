@@ -46,6 +46,7 @@ final class PublisherStream {
   private int closedLinkCount;
   private boolean proofsChanged;
   private long nextCaptureNs;
+  private long nextSweepNs;
 
   PublisherStream(Publisher publisher, PublisherChannel channel, LinkPriority priority) {
     this.publisher = publisher;
@@ -57,9 +58,7 @@ final class PublisherStream {
     if (!link.queued) {
       link.queued = true;
       changedLinks.add(link);
-      if (!scheduled) {
-        publisher.scheduleStream(this);
-      }
+      scheduleIfDue();
     }
   }
 
@@ -93,7 +92,13 @@ final class PublisherStream {
   }
 
   boolean hasWork() {
-    return !changedLinks.isEmpty() || !capturedGroups.isEmpty() || isCaptureDue();
+    return isSweeping()
+        || (publisher.loop.getNowNs() >= nextSweepNs
+            && (!changedLinks.isEmpty() || isCaptureDue()));
+  }
+
+  private boolean isSweeping() {
+    return sweepLinkCount > 0 || !capturedGroups.isEmpty();
   }
 
   private boolean isCaptureDue() {
@@ -102,10 +107,10 @@ final class PublisherStream {
 
   /** Continues or starts a sweep, until it ends or the frame has {@code limitBytes}. */
   void writeSweep(FrameEncoder encoder, int limitBytes) {
-    if (sweepLinkCount == 0 && capturedGroups.isEmpty()) {
+    if (!isSweeping()) {
       beginSweep();
     }
-    if (sweepLinkCount == 0 && capturedGroups.isEmpty()) {
+    if (!isSweeping()) {
       return;
     }
     encoder.selectStream(channel.id, priority);
@@ -119,12 +124,14 @@ final class PublisherStream {
           writeProof(encoder, group, group.capturedProof);
         }
       }
-    } while ((sweepLinkCount > 0 || !capturedGroups.isEmpty()) && encoder.getLength() < limitBytes);
+    } while (isSweeping() && encoder.getLength() < limitBytes);
   }
 
   private void beginSweep() {
     sweepLinkCount = changedLinks.size();
-    if (isCaptureDue()) {
+    nextSweepNs = publisher.loop.getNowNs() + publisher.sweepIntervalNs;
+    // Proofs travel with every sweep that has at least as many rows as groups.
+    if (isCaptureDue() || (proofsChanged && groups.size() <= sweepLinkCount)) {
       proofsChanged = false;
       nextCaptureNs = publisher.loop.getNowNs() + publisher.limits.proofIntervalNs();
       for (SentGroup group : groups.values()) {

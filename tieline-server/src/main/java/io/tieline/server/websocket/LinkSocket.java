@@ -23,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class LinkSocket {
   private static final int PROTOCOL_VERSION = 1;
-  private static final short POLICY_VIOLATION = 1008;
+  static final short POLICY_VIOLATION = 1008;
 
   /** Reading pauses while the event loop has this much text to apply. */
   private static final int MAX_UNAPPLIED_CHARACTERS = 64 << 10;

@@ -1,15 +1,20 @@
 package io.tieline.server.websocket;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tieline.core.relay.LinkService;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.link.AddressSession;
 import io.vertx.core.Handler;
 import io.vertx.core.http.ServerWebSocket;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** Accepts WebSocket subscribers. Call it on the socket's Vert.x context. */
 public final class LinkSocketHandler implements Handler<ServerWebSocket> {
   private static final short TRY_AGAIN_LATER = 1013;
+  private static final int MAX_INTERVAL_MS = 500;
 
   private final Executor nodeLoop;
   private final LinkService links;
@@ -25,6 +30,17 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
 
   @Override
   public void handle(ServerWebSocket socket) {
+    String intervalMs =
+        new QueryStringDecoder(socket.uri())
+            .parameters()
+            .getOrDefault("interval_ms", List.of("0"))
+            .getFirst();
+    if (!intervalMs.matches("[0-9]{1,3}") || Integer.parseInt(intervalMs) > MAX_INTERVAL_MS) {
+      socket.close(
+          LinkSocket.POLICY_VIOLATION,
+          "interval_ms must be an integer from 0 to " + MAX_INTERVAL_MS);
+      return;
+    }
     LinkSocket linkSocket = new LinkSocket(socket, nodeLoop);
     nodeLoop.execute(() -> {
       ClusterMap map = directory.getMap();
@@ -32,7 +48,9 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
         socket.close(TRY_AGAIN_LATER, "the node has not joined a cluster");
       } else {
         JsonEncoder encoder = new JsonEncoder(linkSocket, rows, map.getSettings());
-        linkSocket.startSession(links.getServer().openSession(encoder), map.getSettings());
+        AddressSession session = links.getServer().openSession(encoder);
+        session.setSweepInterval(TimeUnit.MILLISECONDS.toNanos(Integer.parseInt(intervalMs)));
+        linkSocket.startSession(session, map.getSettings());
       }
     });
   }
