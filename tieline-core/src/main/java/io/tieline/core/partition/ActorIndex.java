@@ -1,11 +1,15 @@
 package io.tieline.core.partition;
 
+import io.tieline.api.ActorAddress;
+import io.tieline.core.partition.explain.InputList;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.SourceTable;
 import io.tieline.core.partition.state.ViewNode;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The ids of the actors in one replica. Valid until the present callback returns. */
 public final class ActorIndex {
@@ -59,6 +63,31 @@ public final class ActorIndex {
         consumer.accept(node.address().id());
       }
     }
+  }
+
+  /** Returns the first {@code limit} direct inputs, or null if the partition lacks the actor. */
+  public @Nullable InputList listInputs(ActorAddress address, int limit) {
+    int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    int handle = findHandle(typeIndex, address.id());
+    if (handle < 0) {
+      return null;
+    }
+    if (graph.isSourceType(typeIndex)) {
+      return new InputList(List.of(), 0);
+    }
+    ViewNode node = graph.getViews().getNode(handle);
+    Stream<ActorAddress> inputs =
+        Stream.concat(
+            node.inputs().stream().map(input -> graph.getViews().getNode(input).address()),
+            node.sources().stream().map(this::getSourceAddress));
+    return new InputList(
+        inputs.limit(Math.min(limit, InputList.MAX_LIMIT)).toList(),
+        node.inputs().size() + node.sources().size());
+  }
+
+  private ActorAddress getSourceAddress(int handle) {
+    String type = graph.getSettings().schemas().get(graph.getSources().getTypeIndex(handle)).name();
+    return new ActorAddress(type, graph.getSources().getId(handle));
   }
 
   public int getSourceCount() {

@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.core.partition.explain.Explainer;
 import io.tieline.core.partition.explain.Explanation;
+import io.tieline.core.partition.explain.InputList;
 import io.tieline.core.partition.owner.PartitionOwner;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.PartitionState;
@@ -57,7 +58,22 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
         Role.ADMIN,
         (request, reply) -> submitCommand(request.readVarInt(), request.readBytes(), reply));
     server.register(
-        Explainer.METHOD,
+        Explainer.INPUTS_METHOD,
+        Role.VIEWER,
+        (request, reply) -> {
+          ActorIndex index = findActorIndex(request.readVarInt());
+          InputList inputs =
+              index == null
+                  ? null
+                  : index.listInputs(MapCodec.readAddress(request), request.readVarInt());
+          if (inputs == null) {
+            reply.onFailure("no joined replica has it");
+          } else {
+            reply.onSuccess(inputs.write(new WireWriter()));
+          }
+        });
+    server.register(
+        Explainer.EXPLAIN_METHOD,
         Role.VIEWER,
         (request, reply) -> {
           Explanation explanation = explain(request.readVarInt(), MapCodec.readAddress(request));

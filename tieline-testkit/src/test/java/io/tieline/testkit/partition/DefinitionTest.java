@@ -5,9 +5,11 @@ import static io.tieline.testkit.partition.ScriptedCluster.createView;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
 import io.tieline.core.partition.ActorIndex;
 import io.tieline.core.partition.TopologyCommands;
+import io.tieline.core.partition.explain.InputList;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.control.ControlCallback;
 import java.util.ArrayList;
@@ -42,6 +44,8 @@ class DefinitionTest {
     assertThat(Arrays.stream(meterIds).mapToInt(id -> index.findHandle(0, id)).toArray())
         .isEqualTo(IntStream.range(0, meterIds.length).toArray());
     assertThat(index.findHandle(0, "T")).isEqualTo(-1);
+    assertThat(index.listInputs(ActorAddress.parse("transformer/T"), 1))
+        .isEqualTo(new InputList(List.of(new ActorAddress("meter", meterIds[0])), meterIds.length));
     assertThat(index.listIds(0, "meter-é-10", 3))
         .containsExactly("meter-é-100", "meter-é-1000", "meter-é-10000");
   }
