@@ -1,5 +1,9 @@
 package io.tieline.cli;
 
+import io.tieline.cli.ingest.IngestCommand;
+import io.tieline.cli.view.WatchCommand;
+import io.tieline.cli.view.GetCommand;
+import io.tieline.cli.node.ServerCommand;
 import io.tieline.cli.security.SecurityCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,7 +21,11 @@ import picocli.CommandLine.ScopeType;
       io.tieline.cli.topology.TopologyCommand.class,
       io.tieline.cli.bench.LoadCommand.class,
       io.tieline.cli.bench.BenchCommand.class,
-      SecurityCommand.class,
+      ServerCommand.class,
+GetCommand.class,
+WatchCommand.class,
+IngestCommand.class,
+SecurityCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

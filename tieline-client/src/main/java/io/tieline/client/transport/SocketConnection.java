@@ -1,5 +1,6 @@
 package io.tieline.client.transport;
 
+import java.util.Locale;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -162,7 +163,8 @@ final class SocketConnection extends AbstractConnection {
     boolean fromClient = inbound && handshake.nodeName().isEmpty();
     Role role =
         fromClient ? loop.getAdmission().authenticator().findRole(handshake.token()) : Role.NODE;
-    String tlsRefusal =
+    Role requiredRole = findRequiredRole(handshake.service());
+String tlsRefusal =
         channel != null && loop.getOptions().credentials().usesTls()
             ? PeerCertificates.findRefusal(channel, handshake.nodeName())
             : "";
@@ -175,7 +177,9 @@ final class SocketConnection extends AbstractConnection {
           handshake.token().isEmpty()
               ? "the node requires a token"
               : "the token is unknown or revoked");
-    } else if (fromClient
+    } else if (requiredRole != null && !role.includes(requiredRole)) {
+refuse(("the " + handshake.service() + " service needs the role " + requiredRole + "; the token has the role " + role).toLowerCase(Locale.ROOT));
+} else if (fromClient
         && loop.getClientConnectionCount() >= loop.getAdmission().maxConnectionCount()) {
       refuse(
           "the node has reached its limit of "
@@ -203,7 +207,17 @@ final class SocketConnection extends AbstractConnection {
     }
   }
 
-  /** Closes the connection once its token has lost its role. */
+  /** Returns null for the control service, whose methods have their own roles. */
+private static @Nullable Role findRequiredRole(Service service) {
+return switch (service) {
+case REPLICATION -> Role.NODE;
+case LINK -> Role.VIEWER;
+case INGEST -> Role.INGEST;
+case CONTROL -> null;
+};
+}
+
+/** Closes the connection once its token has lost its role. */
   private void checkToken(String token) {
     if (loop.getAdmission().authenticator().findRole(token) != getPeer().role()) {
       rejectInput("the token was revoked");

@@ -1,12 +1,19 @@
 package io.tieline.core.ingest;
 
+import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTargets;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Service;
 
 /** Accepts ingest connections and hands their batches to the partitions that this node owns. */
 public final class IngestService {
-  public IngestService(EventLoop loop, IngestTargets targets) {
-    loop.listen(Service.INGEST, connection -> new IngestSession(loop, targets, connection));
-  }
+  private final long[] eventCounts = new long[EventResult.values().length];
+
+public IngestService(EventLoop loop, IngestTargets targets) {
+    loop.listen(Service.INGEST, connection -> new IngestSession(loop, targets, connection, eventCounts)); }
+
+/** Returns the number of events to which this node gave {@code result}. */
+public long getEventCount(EventResult result) {
+return eventCounts[result.ordinal()];
+}
 }

@@ -31,10 +31,11 @@ final class IngestSession implements ConnectionListener {
   private final Connection connection;
   private final Timer timer;
   private final WireWriter replies = new WireWriter();
-  private int pendingCount;
+  private final long[] eventCounts;
+private int pendingCount;
 
-  IngestSession(EventLoop loop, IngestTargets targets, Connection connection) {
-    this.loop = loop;
+  IngestSession(EventLoop loop, IngestTargets targets, Connection connection, long[] eventCounts) { this.loop = loop;
+this.eventCounts = eventCounts;
     this.targets = targets;
     this.connection = connection;
     timer = loop.createTimer(this::flushReplies);
@@ -80,8 +81,8 @@ final class IngestSession implements ConnectionListener {
     boolean backfill = frame.readBoolean();
     int length = frame.readVarInt();
     int offset = frame.skipBytes(length);
-    EventBatchCodec.validate(frame.getArray(), offset, length);
-    BatchReply reply = new BatchReply(partitionId, number);
+    int eventCount = EventBatchCodec.validate(frame.getArray(), offset, length);
+    BatchReply reply = new BatchReply(partitionId, number, eventCount);
     pendingCount++;
     if (target == null) {
       answerQuery(partitionId, null, feed);
@@ -138,8 +139,10 @@ final class IngestSession implements ConnectionListener {
   private final class BatchReply implements IngestTarget.Callback {
     private final int partitionId;
     private final long number;
+private final int submittedCount;
 
-    BatchReply(int partitionId, long number) {
+    BatchReply(int partitionId, long number, int submittedCount) {
+this.submittedCount = submittedCount;
       this.partitionId = partitionId;
       this.number = number;
     }
@@ -150,13 +153,18 @@ final class IngestSession implements ConnectionListener {
       WireWriter output = startReply(IngestMessage.APPLIED, partitionId).writeVarLong(number);
       if (results == null) {
         output.writeVarLong(0);
+eventCounts[EventResult.SAVED.ordinal()] += eventCount;
       } else {
         output.writeVarLong(eventCount).writeRaw(results, 0, eventCount);
+for (int index = 0; index < eventCount; index++) {
+eventCounts[results[index]]++;
+}
       }
     }
 
     @Override
     public void onRefused(EventResult reason) {
+eventCounts[reason.ordinal()] += submittedCount;
       pendingCount--;
       startReply(IngestMessage.REFUSED, partitionId)
           .writeVarLong(number)

@@ -1,5 +1,6 @@
 package io.tieline.core.node;
 
+import io.tieline.core.storage.LogStore;
 import io.tieline.api.Application;
 import io.tieline.core.catalog.CatalogService;
 import io.tieline.core.catalog.NodeDirectory;
@@ -33,7 +34,9 @@ public final class Node {
   private final CatalogService catalogService;
   private final LinkService linkService;
   private final IngestRouter ingestRouter;
-  private boolean replicating;
+  private final LogStore logStore;
+private final IngestService ingestService;
+private boolean replicating;
 
   public Node(EventLoop loop, Disk disk, NodeInfo self, Application application) {
     controlServer = new ControlServer(loop);
@@ -43,11 +46,12 @@ public final class Node {
     directory.addMapListener(this::startReplication);
     partitionHost = new PartitionHost(loop, application);
     partitionHost.registerControlMethods(controlServer);
-    replicationHost =
+    logStore = new WriteAheadLog(loop, disk);
+replicationHost =
         new ReplicationHost(
             loop,
             self.name(),
-            new WriteAheadLog(loop, disk),
+            logStore,
             directory::findEndpoint,
             this::createStateMachine);
     catalogService =
@@ -56,7 +60,7 @@ public final class Node {
     linkService = new LinkService(loop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
     linkService.start();
-    new IngestService(loop, partitionHost);
+    ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
   }
 
@@ -114,7 +118,11 @@ public final class Node {
     return linkService;
   }
 
-  public IngestRouter getIngestRouter() {
+  public LogStore getLogStore() { return logStore; }
+
+public IngestService getIngestService() { return ingestService; }
+
+public IngestRouter getIngestRouter() {
     return ingestRouter;
   }
 }

@@ -1,5 +1,7 @@
 package io.tieline.core.relay;
 
+import io.tieline.protocol.link.Proof;
+import java.util.function.ObjIntConsumer;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -37,7 +39,12 @@ public final class LinkService extends LinkCache {
     updatePins();
   }
 
-  public LinkServer getServer() {
+  /** Passes the proof and the partition id of each pinned view that this node holds for its site. */
+public void forEachPinnedProof(ObjIntConsumer<Proof> consumer) {
+pinnedCopies.forEachProof(consumer);
+}
+
+public LinkServer getServer() {
     return server;
   }
 

@@ -1,5 +1,8 @@
 package io.tieline.core.relay;
 
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.Proof;
+import java.util.function.ObjIntConsumer;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -24,7 +27,16 @@ final class PinnedCopies {
     this.nodeName = nodeName;
   }
 
-  /** Opens and closes links to match {@code map}. */
+  /** Passes the proof and the partition id of each pinned view that this node holds. */
+void forEachProof(ObjIntConsumer<Proof> consumer) {
+slots.forEach((pin, slot) -> {
+RowTable table = cache.getTable(pin.partitionId());
+boolean present = table.getState(slot) == RowTable.State.PRESENT;
+consumer.accept(present ? table.getProof(table.getProofGroup(slot)) : Proof.NONE, pin.partitionId());
+});
+}
+
+/** Opens and closes links to match {@code map}. */
   void updatePins(ClusterMap map, SiteMap ownSite) {
     Set<Pin> required = new LinkedHashSet<>();
     for (SiteMap site : map.getSites()) {

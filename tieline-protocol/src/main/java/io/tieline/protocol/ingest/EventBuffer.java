@@ -87,7 +87,13 @@ public final class EventBuffer {
     return rows[index * rowLength + TAG];
   }
 
-  public void clear() {
+  /** Returns the source id of an event that was added by id. */
+public String getId(int index) {
+long idRange = ~rows[index * rowLength + SOURCE];
+return new String(ids.getArray(), (int) (idRange >>> 32), (int) idRange, StandardCharsets.UTF_8);
+}
+
+public void clear() {
     count = 0;
     ids.reset();
   }

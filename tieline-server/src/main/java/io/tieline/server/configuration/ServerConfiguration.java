@@ -1,5 +1,10 @@
 package io.tieline.server.configuration;
 
+import io.tieline.client.transport.ClientAdmission;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Locale;
+import java.util.Set;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -20,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param self the node as others see it
  * @param dialAddresses the address to dial in place of an advertised address
+ * @param httpHostNames the DNS names that HTTP requests may use; empty for all
  * @param security null for a node without TLS
  */
 public record ServerConfiguration(
@@ -29,7 +35,7 @@ public record ServerConfiguration(
     Endpoint httpAddress,
     Application application,
     Map<Endpoint, Endpoint> dialAddresses,
-    @Nullable NodeSecurity security,
+    Set<String> httpHostNames, @Nullable NodeSecurity security,
     Limits limits) {
   private static final Endpoint DEFAULT_LISTEN_ADDRESS = new Endpoint("127.0.0.1", 7400);
   private static final Endpoint DEFAULT_HTTP_ADDRESS = new Endpoint("127.0.0.1", 7480);
@@ -48,8 +54,7 @@ public record ServerConfiguration(
         "data_directory",
         "listen_address",
         "advertised_address",
-        "http_address",
-        "application",
+        "http_address", "http_host_names", "application",
         "dial_addresses",
         "security",
         "limits");
@@ -93,13 +98,30 @@ public record ServerConfiguration(
         httpAddress,
         readApplication(root),
         readDialAddresses(root.getSection("dial_addresses")),
-        secure
+        secure || !isLoopback(httpAddress) ? Set.of() : listHostNames(root, httpHost), secure
             ? NodeSecurity.load(root.getSection("security"), name, advertisedAddress.host())
             : null,
         Limits.read(root.getSection("limits")));
   }
 
-  private static String parseName(String text) {
+  /** Returns the clients that both ports accept. */
+public ClientAdmission createAdmission() {
+return new ClientAdmission(security == null ? ClientAdmission.OPEN.authenticator() : security.tokens(), limits.maxConnectionCount());
+}
+
+private static Set<String> listHostNames(YamlSection root, String httpHost) {
+return Stream.concat(Stream.of("localhost", httpHost), root.getList("http_host_names", String.class).stream()).map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toUnmodifiableSet());
+}
+
+private static boolean isLoopback(Endpoint address) {
+try {
+return InetAddress.getByName(address.host()).isLoopbackAddress();
+} catch (UnknownHostException exception) {
+throw new IllegalArgumentException("unknown host '" + address.host() + "'", exception);
+}
+}
+
+private static String parseName(String text) {
     if (!ActorAddress.isValidId(text) || text.chars().anyMatch(Character::isISOControl)) {
       throw new IllegalArgumentException(
           "expected 1 to " + ActorAddress.MAX_ID_BYTES + " bytes without control characters");
@@ -121,15 +143,11 @@ public record ServerConfiguration(
 
   private static Endpoint parseListenAddress(String text, boolean anyAddressAllowed) {
     Endpoint address = parseAddress(text);
-    try {
-      if (!InetAddress.getByName(address.host()).isLoopbackAddress() && !anyAddressAllowed) {
+    if (!isLoopback(address) && !anyAddressAllowed) {
         throw new IllegalArgumentException(
             address
                 + " is not a loopback address, and without TLS anyone who reaches it can read and write; add a security section, or pass --insecure to accept that");
       }
-    } catch (UnknownHostException exception) {
-      throw new IllegalArgumentException("unknown host '" + address.host() + "'", exception);
-    }
     return address;
   }
 

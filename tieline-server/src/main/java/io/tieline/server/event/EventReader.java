@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * an absent one is {@link ActorSchema#NULL}.
  */
 public abstract class EventReader {
-  public static final int GENERATION = 0;
-  public static final int SEQUENCE = 1;
-  public static final int TIMESTAMP = 2;
-  public static final int FIRST_FIELD = 3;
+  private static final int GENERATION = 0;
+  private static final int SEQUENCE = 1;
+  static final int TIMESTAMP = 2;
+  static final int FIRST_FIELD = 3;
 
   final EventSchema schema;
   final List<String> valueNames;
@@ -30,6 +30,7 @@ public abstract class EventReader {
 
   private final EventValidator validator;
   private final long[] values;
+private final long[] fields;
   private @Nullable String error;
 
   EventReader(EventSchema schema) {
@@ -37,10 +38,11 @@ public abstract class EventReader {
     validator = new EventValidator(schema);
     valueNames = listValueNames(schema);
     values = new long[valueNames.size()];
+fields = new long[schema.fields().size()];
   }
 
   /** Returns the names of an event's values, in order. */
-  public static List<String> listValueNames(EventSchema schema) {
+  private static List<String> listValueNames(EventSchema schema) {
     return Stream.concat(
             Stream.of("generation", "sequence", "timestamp_ms"),
             schema.fields().stream().map(EventField::name))
@@ -122,10 +124,17 @@ public abstract class EventReader {
     return id;
   }
 
-  /** Returns the values, in an array that the next event overwrites. */
-  public final long[] getValues() {
-    return values;
-  }
+  public final long getGeneration() { return values[GENERATION]; }
+
+public final long getSequence() { return values[SEQUENCE]; }
+
+public final long getTimestampMs() { return values[TIMESTAMP]; }
+
+/** Returns the schema's fields, in an array that the next event overwrites. */
+public final long[] getFields() {
+System.arraycopy(values, FIRST_FIELD, fields, 0, fields.length);
+return fields;
+}
 
   /** Returns the line, counted from 1, on which the event starts. */
   public final long getLineNumber() {

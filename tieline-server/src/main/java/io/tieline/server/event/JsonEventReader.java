@@ -85,6 +85,6 @@ abstract class JsonEventReader extends EventReader {
         + exception
             .getOriginalMessage()
             .replaceFirst(
-                "(?s)( \\(start marker| \\(for \\w+ starting|: enable `| \\(not recognized).*", "");
+                "(?s)( \\(start marker| \\(for \\w+ starting|: enable `| \\(not recognized).*", "").replaceAll("\\p{Cc}", "?");
   }
 }

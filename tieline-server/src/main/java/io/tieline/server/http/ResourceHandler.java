@@ -22,8 +22,7 @@ final class ResourceHandler {
    * A file with an extension, below directories that have none; so no {@code ..} and no directory
    * listing.
    */
-  static final Pattern CONSOLE_PATH =
-      Pattern.compile("/(?!v1/)(?:[\\w-]+/){0,4}[\\w-][\\w.-]*\\.[a-z0-9]+");
+  static final String FILE_PATTERN = "(?!v1/)(?:[\\w-]+/){0,4}[\\w-][\\w.-]*\\.[a-z0-9]+";
 
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src 'self' data:; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'";

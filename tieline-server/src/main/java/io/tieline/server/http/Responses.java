@@ -21,7 +21,7 @@ public final class Responses {
   private Responses() {}
 
   /** Sends one JSON object, whose members {@code memberWriter} writes. */
-  public static void sendObject(HttpServerResponse response, Consumer<JsonGenerator> memberWriter) {
+  public static Future<Void> sendObject(HttpServerResponse response, Consumer<JsonGenerator> memberWriter) { return 
     sendObject(response, JSON, memberWriter);
   }
 

@@ -78,14 +78,10 @@ final class ViewHandler {
 
   Future<?> getView(RoutingContext request) {
     ActorAddress address = parseAddress(request, node.getMap());
-    long minVersion = Parameters.getInteger(request, "min_version", 0, 0);
+    Parameters.checkNames(request, "min_version");
+long minVersion = Parameters.getInteger(request, "min_version", 0, 0);
     return readView(address, minVersion)
-        .andThen(snapshot -> {
-          if (snapshot.succeeded()) {
-            Responses.sendObject(
-                request.response(), json -> writeView(json, address, snapshot.result()));
-          }
-        });
+        .compose(snapshot -> Responses.sendObject(request.response(), json -> writeView(json, address, snapshot)));
   }
 
   /** Completes with a copy, or with a 404 or 503 problem. */
@@ -124,8 +120,9 @@ final class ViewHandler {
 
   Future<?> listViews(RoutingContext request) {
     ClusterMap map = node.getMap();
-    String type = Parameters.getPathSuffix(request, 2).replaceFirst("/$", "");
-    int limit =
+    String type = Parameters.getPathSuffix(request, 2);
+    Parameters.checkNames(request, "limit", "cursor");
+int limit =
         (int) Math.min(MAX_LIMIT, Parameters.getInteger(request, "limit", 1, DEFAULT_LIMIT));
     return listIds(
             map,
@@ -137,7 +134,7 @@ final class ViewHandler {
               ids.stream().limit(limit).map(id -> new ActorAddress(type, id)).toList();
           String nextCursor = ids.size() > limit ? encodeCursor(addresses.getLast().id()) : null;
           return node.<ReadResult[]>callNode(NODE_TIMEOUT_MS, reply -> readAll(addresses, reply))
-              .onSuccess(results ->
+              .compose(results ->
                   Responses.sendObject(
                       request.response(),
                       json -> {

@@ -37,7 +37,7 @@ class EventReaderTest {
           reader.getError() != null
               ? "line " + reader.getLineNumber() + ": " + reader.getError()
               : reader.getId()
-                  + Arrays.toString(reader.getValues())
+                  + Arrays.toString(new long[] {reader.getGeneration(), reader.getSequence(), reader.getTimestampMs(), reader.getFields()[0], reader.getFields()[1]})
                       .replace(Long.toString(ActorSchema.NULL), "-"));
     }
     return events;

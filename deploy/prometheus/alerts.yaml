@@ -1,0 +1,67 @@
+# Alert rules for a scrape job named "tieline". See docs/monitoring.md.
+groups:
+  - name: tieline
+    rules:
+      - alert: TielineNodeDown
+        expr: up{job="tieline"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. A second failure in its site may stop partitions."
+      - alert: TielineViewsStale
+        expr: sum by (site, owner_site) (tieline_pinned_stale_views) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Views owned in {{ $labels.owner_site }} are stale in {{ $labels.site }}. Run 'tieline explain' on one."
+      - alert: TielineReplicaWaiting
+        expr: tieline_replicas{state="waiting"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicas on {{ $labels.node }} do not serve. 'tieline cluster status' says why."
+      - alert: TielineFrequentElections
+        expr: delta(tieline_replica_terms[10m]) > 10 * sum without (state) (tieline_replicas)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Groups on {{ $labels.node }} keep changing owners. Check the site's network, disks and pauses."
+      - alert: TielineOverloaded
+        expr: rate(tieline_owner_events_total{result="overloaded"}[2m]) > 0 or rate(tieline_http_events_total{result="overloaded"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} tells writers to retry because its queues are full."
+      - alert: TielineEventsRejected
+        expr: >-
+          sum by (site, result) (
+            rate(tieline_http_events_total{result=~"unknown_.*|invalid_field"}[5m])
+            or rate(tieline_owner_events_total{result=~"invalid_field|expired|timestamp_in_future|sequence_conflict"}[5m])
+          ) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Events in {{ $labels.site }} are rejected as {{ $labels.result }}, and are not saved."
+      - alert: TielineEventLoopDelayed
+        expr: >-
+          1 - rate(tieline_loop_delay_seconds_bucket{le="0.1"}[5m]) / ignoring (le) rate(tieline_loop_delay_seconds_count[5m]) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of the timers on {{ $labels.node }} run more than 100 ms late. It lacks CPU or memory."
+      - alert: TielineDiskStalled
+        expr: tieline_log_sync_delay_seconds > 1
+        labels: {severity: critical}
+        annotations:
+          summary: "An fsync on {{ $labels.node }} has waited for more than 1 s."
+      - alert: TielineDiskNearlyFull
+        expr: disk_free_bytes{job="tieline"} / disk_total_bytes{job="tieline"} < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is over 90% full. The node stops when it is full."
+      - alert: TielineCertificateExpiring
+        expr: tieline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires within 30 days."

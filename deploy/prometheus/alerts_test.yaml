@@ -1,0 +1,37 @@
+# Run with: promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: a cut gives one alert per pair of sites, and a short failover gives none
+    interval: 15s
+    input_series:
+      - {series: 'tieline_pinned_stale_views{site="a", node="a-1", owner_site="b"}', values: 0 200 200 200}
+      - {series: 'tieline_pinned_stale_views{site="a", node="a-2", owner_site="b"}', values: 0 200 200 200}
+      - {series: 'tieline_pinned_stale_views{site="a", node="a-1", owner_site="a"}', values: 0 0 0 50}
+    alert_rule_test:
+      - eval_time: 45s
+        alertname: TielineViewsStale
+        exp_alerts:
+          - exp_labels: {severity: critical, site: a, owner_site: b}
+            exp_annotations:
+              summary: "Views owned in b are stale in a. Run 'tieline explain' on one."
+  - name: rules that join two metrics match their labels
+    interval: 1m
+    input_series:
+      - {series: 'tieline_loop_delay_seconds_bucket{node="a-1", le="0.1"}', values: 0+200x20}
+      - {series: 'tieline_loop_delay_seconds_count{node="a-1"}', values: 0+240x20}
+      - {series: 'tieline_replica_terms{node="a-1"}', values: 0+9x20}
+      - {series: 'tieline_replicas{node="a-1", state="following"}', values: 4+0x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: TielineEventLoopDelayed
+        exp_alerts:
+          - exp_labels: {severity: warning, node: a-1}
+            exp_annotations:
+              summary: "Over 1% of the timers on a-1 run more than 100 ms late. It lacks CPU or memory."
+      - eval_time: 20m
+        alertname: TielineFrequentElections
+        exp_alerts:
+          - exp_labels: {severity: warning, node: a-1}
+            exp_annotations:
+              summary: "Groups on a-1 keep changing owners. Check the site's network, disks and pauses."

@@ -1,0 +1,79 @@
+package io.tieline.cli;
+
+import io.tieline.client.TielineClient;
+import io.tieline.client.ClientOptions;
+import io.tieline.api.ActorAddress;
+import io.tieline.client.transport.Credentials;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** GET requests to the first node that can answer. */
+public final class JsonClient {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private JsonClient() {}
+
+  public static String encodeAddress(ActorAddress address) {
+    return encodeSegment(address.type()) + "/" + encodeSegment(address.id());
+  }
+
+  private static String encodeSegment(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20").replace(".", "%2E");
+  }
+
+  /**
+ * Connects a Java client in the site of the first node that answers. The client would retry a refusal without end, so
+ * this checks {@code role} first.
+ */
+public static TielineClient connectClient(ConnectionOptions connection, String role) throws IOException, InterruptedException {
+JsonNode cluster = fetchJson(connection, "/v1/cluster");
+String actualRole = cluster.path("role").asString("");
+if (!actualRole.equals(role) && !actualRole.equals("admin")) {
+throw new IllegalArgumentException("the command needs the role " + role + "; the token has the role " + actualRole);
+}
+if (!cluster.hasNonNull("cluster_id")) {
+throw new IOException("the node has not joined a cluster yet; a new cluster needs 'tieline cluster init'");
+}
+return TielineClient.connect(ClientOptions.forUrls(connection.getUrls()).withCredentials(connection.getCredentials()).withSite(cluster.path("node").path("site").asString("")));
+}
+
+/** Returns the body of a 200 response; otherwise the exception has each node's cause. */
+  public static JsonNode fetchJson(ConnectionOptions connection, String path) throws IOException, InterruptedException {
+    Credentials credentials = connection.getCredentials();
+    List<String> failures = new ArrayList<>();
+    try (HttpClient http = credentials.createHttpClient()) {
+      for (String url : connection.getUrls()) {
+        try {
+          HttpResponse<String> response = http.send(credentials.createRequest(URI.create(url + path)).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+          JsonNode body = JsonMapper.shared().readTree(response.body());
+          if (response.statusCode() == 200) {
+            return body;
+          }
+          String detail = body.path("detail").asString("status " + response.statusCode());
+          if (response.statusCode() < 500) {
+            throw new IllegalArgumentException(detail);
+          }
+          failures.add(url + ": " + detail);
+        } catch (ConnectException exception) {
+          failures.add(url + ": cannot connect; is a node running there?");
+        } catch (IOException exception) {
+          failures.add(url + ": " + exception.getMessage());
+        } catch (JacksonException exception) {
+          failures.add(url + ": the response is not JSON; expected the HTTP URL of a node");
+        }
+      }
+    }
+    throw new IOException(String.join("; ", failures));
+  }
+}

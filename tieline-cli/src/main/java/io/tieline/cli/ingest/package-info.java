@@ -1,0 +1,2 @@
+/** The {@code ingest} command. */
+package io.tieline.cli.ingest;

@@ -1,0 +1,2 @@
+/** The {@code server} command. */
+package io.tieline.cli.node;

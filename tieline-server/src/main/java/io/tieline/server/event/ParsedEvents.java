@@ -1,0 +1,72 @@
+package io.tieline.server.event;
+
+import io.tieline.api.EventSchema;
+import io.tieline.protocol.ingest.EventBuffer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
+/** One message's events: the valid ones ready for routing, and the positions and causes of the invalid ones. */
+public final class ParsedEvents {
+  /** Bounds the memory for an input that is all errors; later errors keep only their position. */
+  private static final int MAX_MESSAGE_COUNT = 10_000;
+
+  private final EventBuffer validEvents;
+  private final IntArrayList invalidIndexes = new IntArrayList();
+  private final IntArrayList invalidLineNumbers = new IntArrayList();
+  private final List<String> messages = new ArrayList<>();
+
+  private ParsedEvents(EventSchema schema) {
+    validEvents = new EventBuffer(schema.fields().size());
+  }
+
+  /**
+   * Reads {@code input} to its end, or until it has more than {@code maxCount} events. A valid event's tag is its line number.
+   *
+   * @throws MalformedInputException if the input as a whole cannot be read
+   */
+  public static ParsedEvents parse(EventFormat format, InputStream input, EventSchema schema, int maxCount) throws IOException {
+    ParsedEvents events = new ParsedEvents(schema);
+    EventReader reader = format.openReader(input, schema);
+    while (events.getCount() <= maxCount && reader.readEvent()) {
+      String error = reader.getError();
+      if (error == null) {
+        events.validEvents.addEvent(reader.getId(), reader.getGeneration(), reader.getSequence(), reader.getTimestampMs(), reader.getFields(), reader.getLineNumber());
+      } else {
+        events.invalidIndexes.addInt(events.getCount());
+        events.invalidLineNumbers.addInt((int) reader.getLineNumber());
+        if (events.messages.size() < MAX_MESSAGE_COUNT) {
+          events.messages.add(error);
+        }
+      }
+    }
+    return events;
+  }
+
+  public int getCount() {
+    return validEvents.getCount() + getInvalidCount();
+  }
+
+  public EventBuffer getValidEvents() {
+    return validEvents;
+  }
+
+  public int getInvalidCount() {
+    return invalidIndexes.size();
+  }
+
+  /** Returns the position among all events of the invalid event {@code invalidIndex}. */
+  public int getInvalidPosition(int invalidIndex) {
+    return invalidIndexes.getInt(invalidIndex);
+  }
+
+  public int getInvalidLineNumber(int invalidIndex) {
+    return invalidLineNumbers.getInt(invalidIndex);
+  }
+
+  public String getInvalidMessage(int invalidIndex) {
+    return invalidIndex < messages.size() ? messages.get(invalidIndex) : "only the first " + MAX_MESSAGE_COUNT + " invalid events have their cause";
+  }
+}

@@ -1,0 +1,136 @@
+package io.tieline.server.http;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventSchema;
+import io.tieline.client.transport.NettyLoop;
+import io.tieline.csv.CsvException;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.server.event.EventFormat;
+import io.tieline.server.event.MalformedInputException;
+import io.tieline.server.event.ParsedEvents;
+import io.tieline.server.http.BodyReader.Body;
+import io.tieline.server.metrics.ServerMetrics;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code POST /v1/{collection}}. The body is parsed completely before anything is sent, so a 400 or 413 has saved
+ * nothing. A large body is parsed on a worker thread, and delays neither reads nor the node.
+ */
+final class IngestHandler {
+  private static final int MAX_INLINE_BYTES = 64 << 10;
+  private static final int MAX_EVENT_COUNT = 1_000_000;
+  private static final long NS_PER_MS = 1_000_000;
+
+  /** From the end of the body; the rest of the promised 1.5 s is for a stalled loop and for writing the reply. */
+  private static final long OWNER_TIMEOUT_MS = 1_200;
+  private static final long MIN_OWNER_TIMEOUT_MS = 300;
+  private static final long LOOP_MARGIN_MS = 120;
+
+  private record Submission(int typeIndex, ActorSchema source, EventSchema schema, EventFormat format, String feed, boolean backfill, @Nullable FeedToken feedToken) {}
+
+  private final NodeBridge node;
+  private final IngestRouter router;
+  private final ServerMetrics metrics;
+  private final BodyReader bodies = new BodyReader();
+
+  IngestHandler(NodeBridge node, IngestRouter router, ServerMetrics metrics) {
+    this.node = node;
+    this.router = router;
+    this.metrics = metrics;
+  }
+
+  Future<?> postEvents(RoutingContext request) {
+    Submission submission = parseHead(request);
+    return bodies.readBody(request, body -> {
+      long deadlineNs = NettyLoop.readClockNs() + OWNER_TIMEOUT_MS * NS_PER_MS;
+      Future<ParsedEvents> parsed = body.getLength() <= MAX_INLINE_BYTES
+          ? Future.succeededFuture(parseBody(submission, body))
+          : request.vertx().executeBlocking(() -> parseBody(submission, body), false);
+      return parsed.compose(events -> submitEvents(submission, events, deadlineNs).compose(reply -> {
+        IngestResponse response = new IngestResponse(request, submission.source(), events, reply);
+        for (EventResult result : EventResult.values()) {
+          metrics.countEvents(submission.source(), result, response.getCount(result));
+        }
+        return response.send();
+      }));
+    });
+  }
+
+  private Submission parseHead(RoutingContext request) {
+    String collection = Parameters.getPathSuffix(request, 1);
+    List<ActorSchema> schemas = node.getMap().getSettings().schemas();
+    for (int typeIndex = 0; typeIndex < schemas.size(); typeIndex++) {
+      EventSchema schema = schemas.get(typeIndex).events();
+      if (schema != null && schema.collection().equals(collection)) {
+        Failures.checkMethod(request, HttpMethod.POST);
+        Parameters.checkNames(request, "feed", "feed_token", "backfill");
+        String feed = Parameters.getText(request, "feed");
+        return new Submission(typeIndex, schemas.get(typeIndex), schema, getFormat(request), feed, Parameters.getBoolean(request, "backfill"), parseFeedToken(feed, Parameters.getText(request, "feed_token")));
+      }
+    }
+    throw Failures.createUnknownPath(request);
+  }
+
+  /** A browser sends the other types across origins without asking, so they must never be accepted. */
+  private static EventFormat getFormat(RoutingContext request) {
+    String encoding = request.request().getHeader(HttpHeaders.CONTENT_ENCODING);
+    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+      throw new HttpProblem(415, "unsupported_media_type", "Content-Encoding " + CsvException.quoteText(encoding) + " is not supported; send the body uncompressed");
+    }
+    String contentType = Objects.requireNonNullElse(request.request().getHeader(HttpHeaders.CONTENT_TYPE), "");
+    EventFormat format = EventFormat.findByContentType(contentType);
+    if (format == null) {
+      throw new HttpProblem(415, "unsupported_media_type", "Content-Type must be application/json, application/x-ndjson or text/csv, got " + CsvException.quoteText(contentType));
+    }
+    return format;
+  }
+
+  private static @Nullable FeedToken parseFeedToken(String feed, String token) {
+    try {
+      if (!feed.isEmpty() || !token.isEmpty()) {
+        FeedToken.checkFeedName(feed);
+      }
+      return token.isEmpty() ? null : FeedToken.parse(token);
+    } catch (IllegalArgumentException exception) {
+      throw HttpProblem.createInvalidParameter(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private static ParsedEvents parseBody(Submission submission, Body body) {
+    boolean isHeartbeat = body.getLength() == 0 && !submission.feed().isEmpty();
+    try {
+      ParsedEvents events = ParsedEvents.parse(isHeartbeat ? EventFormat.JSON_LINES : submission.format(), body.openStream(), submission.schema(), MAX_EVENT_COUNT);
+      if (events.getCount() > MAX_EVENT_COUNT) {
+        throw new HttpProblem(413, "body_too_large", "the body has more than " + MAX_EVENT_COUNT + " events; split it");
+      }
+      return events;
+    } catch (MalformedInputException exception) {
+      throw new HttpProblem(400, "invalid_body", String.valueOf(exception.getMessage()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private Future<IngestReply> submitEvents(Submission submission, ParsedEvents events, long deadlineNs) {
+    long timeoutMs = Math.max(MIN_OWNER_TIMEOUT_MS, (deadlineNs - NettyLoop.readClockNs()) / NS_PER_MS);
+    IngestRequest request = new IngestRequest(submission.typeIndex(), events.getValidEvents(), submission.feed(), submission.backfill(), submission.feedToken(), timeoutMs * NS_PER_MS);
+    return node.<IngestReply>callNode(timeoutMs + LOOP_MARGIN_MS, reply -> router.submit(request, reply)).otherwise(timeout -> {
+      byte[] results = new byte[events.getValidEvents().getCount()];
+      Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
+      return new IngestReply(results, null);
+    });
+  }
+}

@@ -1,0 +1,130 @@
+package io.tieline.server.http;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.server.event.EventErrors;
+import io.tieline.server.event.ParsedEvents;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayOutputStream;
+import tools.jackson.core.JsonGenerator;
+
+/** The reply to an ingest request. It lists every error, in chunks that the client's reading paces. */
+final class IngestResponse {
+  private static final int ERRORS_PER_CHUNK = 2_000;
+  private static final long WRITE_TIMEOUT_MS = 30_000;
+  private static final EventResult[] RESULTS = EventResult.values();
+
+  private final RoutingContext request;
+  private final ActorSchema source;
+  private final ParsedEvents events;
+  private final IngestReply reply;
+  private final int[] resultCounts = new int[RESULTS.length];
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream(256);
+  private final JsonGenerator json = Responses.createGenerator(output);
+  private final Promise<Void> written = Promise.promise();
+  private int validIndex;
+  private int invalidIndex;
+
+  IngestResponse(RoutingContext request, ActorSchema source, ParsedEvents events, IngestReply reply) {
+    this.request = request;
+    this.source = source;
+    this.events = events;
+    this.reply = reply;
+    for (int index = 0; index < events.getValidEvents().getCount(); index++) {
+      resultCounts[reply.results()[index]]++;
+    }
+    resultCounts[EventResult.INVALID_FIELD.ordinal()] += events.getInvalidCount();
+  }
+
+  int getCount(EventResult result) {
+    return resultCounts[result.ordinal()];
+  }
+
+  Future<Void> send() {
+    int errorCount = events.getCount() - getCount(EventResult.SAVED) - getCount(EventResult.DUPLICATE);
+    boolean needsRetry = false;
+    for (EventResult result : RESULTS) {
+      needsRetry |= result.isRetryable() && getCount(result) > 0;
+    }
+    HttpServerResponse response = request.response();
+    Responses.setStatus(response, errorCount == 0 ? 200 : needsRetry ? 503 : 422);
+    response.putHeader(HttpHeaders.CONTENT_TYPE, Responses.JSON);
+    json.writeStartObject()
+        .writeNumberProperty("saved_count", getCount(EventResult.SAVED))
+        .writeNumberProperty("duplicate_count", getCount(EventResult.DUPLICATE));
+    FeedToken feedToken = reply.feedToken();
+    if (feedToken != null) {
+      json.writeStringProperty("feed_token", feedToken.toString());
+    }
+    json.writeArrayPropertyStart("errors");
+    if (errorCount >= ERRORS_PER_CHUNK) {
+      response.setChunked(true);
+      long timerId = request.vertx().setTimer(WRITE_TIMEOUT_MS, ignored -> {
+        request.request().connection().close();
+        written.tryComplete();
+      });
+      written.future().onComplete(ignored -> request.vertx().cancelTimer(timerId));
+    }
+    writeChunk();
+    return written.future();
+  }
+
+  private void writeChunk() {
+    int errorCount = 0;
+    while (errorCount < ERRORS_PER_CHUNK && validIndex + invalidIndex < events.getCount()) {
+      errorCount += writeNextEvent() ? 1 : 0;
+    }
+    if (errorCount < ERRORS_PER_CHUNK) {
+      json.writeEndArray().writeEndObject().writeRaw('\n').close();
+      request.response().end(Buffer.buffer(output.toByteArray()));
+      written.tryComplete();
+      return;
+    }
+    json.flush();
+    Buffer chunk = Buffer.buffer(output.toByteArray());
+    output.reset();
+    request.response().write(chunk)
+        .onSuccess(ignored -> request.vertx().runOnContext(next -> writeChunk()))
+        .onFailure(ignored -> written.tryComplete());
+  }
+
+  /** Advances by one event, and returns whether it had an error. */
+  private boolean writeNextEvent() {
+    int position = validIndex + invalidIndex;
+    if (invalidIndex < events.getInvalidCount() && events.getInvalidPosition(invalidIndex) == position) {
+      startError(position, EventResult.INVALID_FIELD)
+          .writeStringProperty("message", events.getInvalidMessage(invalidIndex))
+          .writeNumberProperty("line", events.getInvalidLineNumber(invalidIndex++))
+          .writeEndObject();
+      return true;
+    }
+    int index = validIndex++;
+    EventResult result = reply.getResult(index);
+    if (result.isAcknowledged()) {
+      return false;
+    }
+    startError(position, result);
+    if (!result.isRetryable()) {
+      EventBuffer valid = events.getValidEvents();
+      json.writeStringProperty("message", EventErrors.describeResult(result, source, valid.getId(index)))
+          .writeNumberProperty("line", valid.getTag(index));
+    }
+    json.writeEndObject();
+    return true;
+  }
+
+  private JsonGenerator startError(int position, EventResult result) {
+    return json.writeStartObject()
+        .writeNumberProperty("index", position)
+        .writeStringProperty("result", result.isRetryable() ? "retry" : "rejected")
+        .writeStringProperty("reason", EventErrors.getReason(result, source));
+  }
+}

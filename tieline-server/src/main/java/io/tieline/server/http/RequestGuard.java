@@ -1,0 +1,109 @@
+package io.tieline.server.http;
+
+import io.netty.util.NetUtil;
+import io.tieline.client.transport.ClientAdmission.Authenticator;
+import io.tieline.csv.CsvException;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.server.http.Route.Access;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.HostAndPort;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Decides whether a request may proceed: by its origin, its host name and its token.
+ *
+ * <p>A browser lets any page send requests to loopback. It marks those of other origins with {@code Origin} or {@code
+ * Sec-Fetch-Site}, WebSockets included. A page that points its own DNS name at loopback counts as the same origin, but
+ * that name is then in {@code Host}.
+ */
+final class RequestGuard {
+  private static final String ROLE_KEY = "role";
+private static final String BEARER_PREFIX = "Bearer ";
+
+  private final Authenticator authenticator;
+  private final Set<String> hostNames;
+
+  /** {@code hostNames} are the lower-case DNS names that the node answers to; if it is empty, all are. */
+  RequestGuard(Authenticator authenticator, Set<String> hostNames) {
+    this.authenticator = authenticator;
+    this.hostNames = hostNames;
+  }
+
+  /** Throws a 401 or 403 problem unless the request may have {@code access}. */
+  void checkRequest(RoutingContext routing, Access access) {
+    checkHost(routing.request());
+    checkOrigin(routing.request(), access);
+    if (access == Access.PUBLIC) {
+      return;
+    }
+    Role role = authenticator.findRole(getToken(routing));
+    if (role == null) {
+      routing.response().putHeader("WWW-Authenticate", "Bearer");
+      throw new HttpProblem(401, "unauthenticated", getToken(routing).isEmpty() ? "the node requires a token: 'Authorization: Bearer TOKEN'" : "the token is unknown or revoked");
+    }
+    routing.put(ROLE_KEY, role);
+if (!grantsAccess(role, access)) {
+      throw new HttpProblem(403, "forbidden", "the request needs the role " + ViewJson.formatName(access) + "; the token has the role " + ViewJson.formatName(role));
+    }
+  }
+
+  /** Returns the role of a request that needed a token. */
+static Role getRole(RoutingContext routing) {
+return routing.get(ROLE_KEY);
+}
+
+/** Returns whether a token that was accepted earlier still has {@code access}. */
+  boolean hasAccess(String token, Access access) {
+    Role role = authenticator.findRole(token);
+    return role != null && grantsAccess(role, access);
+  }
+
+  private static boolean grantsAccess(Role role, Access access) {
+    return switch (access) {
+      case PUBLIC, ANY_TOKEN -> true;
+      case VIEWER -> role.includes(Role.VIEWER);
+      case INGEST -> role.includes(Role.INGEST);
+      case ADMIN -> role.includes(Role.ADMIN);
+    };
+  }
+
+  /** A browser cannot set headers on a WebSocket, so only there the token may be a query parameter. */
+  static String getToken(RoutingContext routing) {
+    String header = routing.request().getHeader(HttpHeaders.AUTHORIZATION);
+    if (header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      return header.substring(BEARER_PREFIX.length()).strip();
+    }
+    return routing.request().canUpgradeToWebSocket() ? Parameters.getText(routing, "access_token") : "";
+  }
+
+  private void checkHost(HttpServerRequest request) {
+    HostAndPort authority = request.authority();
+    if (hostNames.isEmpty() || authority == null) {
+      return;
+    }
+    String host = authority.host().toLowerCase(Locale.ROOT);
+    if (!hostNames.contains(host) && !NetUtil.isValidIpV4Address(host) && !NetUtil.isValidIpV6Address(host)) {
+      throw new HttpProblem(403, "unknown_host", "this node does not answer to the name " + CsvException.quoteText(host) + "; use its address, or add the name to http_host_names");
+    }
+  }
+
+  private static void checkOrigin(HttpServerRequest request, Access access) {
+    String origin = request.getHeader(HttpHeaders.ORIGIN);
+    boolean foreign;
+    if (origin != null) {
+      String host = Objects.requireNonNullElse(request.getHeader(HttpHeaders.HOST), "");
+      foreign = !origin.equalsIgnoreCase("https://" + host) && (request.isSSL() || !origin.equalsIgnoreCase("http://" + host));
+    } else {
+      // A link from another page may open the console, which holds no data itself.
+      String site = request.getHeader("Sec-Fetch-Site");
+      foreign = access != Access.PUBLIC && site != null && !site.equals("same-origin") && !site.equals("none");
+    }
+    if (foreign) {
+      throw new HttpProblem(403, "foreign_origin", "a page from another origin may not use this node");
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The default logging of nodes and commands. */
+package io.tieline.server.logging;

@@ -1,0 +1,61 @@
+package io.tieline.server.metrics;
+
+import io.tieline.client.transport.NettyLoop;
+import io.tieline.core.node.Node;
+import io.tieline.core.replication.GroupStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.ingest.EventResult;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The node's state at one moment, for other threads to read.
+ *
+ * @param eventCounts by {@link EventResult} ordinal, the results that this node gave as an owner
+ * @param pinnedViews by owner site, this node's copies of pinned views
+ */
+record NodeSample(
+    boolean ready,
+    List<GroupStatus> groups,
+    List<Long> eventCounts,
+    int bufferedEventCount,
+    long syncDelayNs,
+    int copyCount,
+    int subscriberCount,
+    long sentRowCount,
+    int clientConnectionCount,
+    Map<String, ViewCounts> pinnedViews) {
+
+  /** {@code maxAgeNs} covers only the copies that have a proof. */
+  record ViewCounts(int count, int staleCount, long maxAgeNs) {
+    ViewCounts add(ViewCounts other) {
+      return new ViewCounts(count + other.count, staleCount + other.staleCount, Math.max(maxAgeNs, other.maxAgeNs));
+    }
+  }
+
+  /** Call it on {@code loop}. */
+  static NodeSample capture(NettyLoop loop, Node node) {
+    Map<String, ViewCounts> pinnedViews = new TreeMap<>();
+    ClusterMap map = node.getDirectory().getMap();
+    if (map != null) {
+      long staleAfterNs = map.getSettings().staleAfterMs() * 1_000_000;
+      node.getLinkService().forEachPinnedProof((proof, partitionId) -> {
+        long ageNs = proof.hasTime() ? loop.getNowNs() - proof.timeNs() : 0;
+        pinnedViews.merge(map.getHomeSite(partitionId).name(), new ViewCounts(1, !proof.hasTime() || ageNs > staleAfterNs ? 1 : 0, ageNs), ViewCounts::add);
+      });
+    }
+    return new NodeSample(
+        node.getReadinessProblem().isEmpty(),
+        node.getReplicationHost().getStatuses(),
+        Arrays.stream(EventResult.values()).map(node.getIngestService()::getEventCount).toList(),
+        node.getIngestRouter().getBufferedCount(),
+        node.getLogStore().getSyncDelayNs(),
+        node.getLinkService().getCopyCount(),
+        node.getLinkService().getServer().getSubscriberCount(),
+        node.getLinkService().getServer().getSentRowCount(),
+        loop.getClientConnectionCount(),
+        pinnedViews);
+  }
+}

@@ -1,0 +1,267 @@
+openapi: 3.1.0
+info:
+  title: Tieline
+  version: "1"
+  description: >-
+    Every node serves these paths. The application defines the collections, event fields and view types, and
+    GET /v1/cluster lists them. A node without TLS needs no token.
+servers:
+  - url: /
+security:
+  - token: []
+paths:
+  /v1/{collection}:
+    post:
+      operationId: postEvents
+      summary: Save events, each exactly once. Needs the role ingest.
+      parameters:
+        - {name: collection, in: path, required: true, schema: {type: string}, example: readings}
+        - {name: feed, in: query, schema: {type: string}, description: The gateway's name.}
+        - name: feed_token
+          in: query
+          schema: {type: string}
+          description: Every current event that the feed had on receiving this token is acknowledged or in this body.
+        - {name: backfill, in: query, schema: {type: boolean, default: false}, description: The events yield to current ones.}
+      requestBody:
+        description: At most 16 MiB of UTF-8 and 1,000,000 events. A feed may send no body.
+        content:
+          application/json:
+            schema: {type: array, items: {$ref: "#/components/schemas/Event"}}
+          application/x-ndjson:
+            schema: {type: string}
+          text/csv:
+            schema: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/IngestResult"}
+        "422": {$ref: "#/components/responses/IngestResult"}
+        "503":
+          description: Some events need a retry. With a problem body, all do.
+          headers:
+            Retry-After: {schema: {type: integer}}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/IngestResult"}
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/views/{type}/{id}:
+    get:
+      operationId: getView
+      summary: Read the node's copy of a view. Needs the role viewer.
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Id"
+        - {name: min_version, in: query, schema: {type: integer, format: int64, minimum: 0}, description: Wait up to 1 s for this version.}
+      responses:
+        "200":
+          description: The copy. It may be stale.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/View"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/views/{type}:
+    get:
+      operationId: listViews
+      summary: List views in id order. Needs the role viewer.
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "A page has at most 1,000 views."}
+        - {name: cursor, in: query, schema: {type: string}, description: The previous page's next_cursor.}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ViewPage"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/links:
+    get:
+      operationId: openLinks
+      summary: Open the WebSocket for pushed updates, which docs/formats/links.md describes. Needs the role viewer.
+      parameters:
+        - {name: access_token, in: query, schema: {type: string}, description: "The token, for a browser."}
+      responses:
+        "101": {description: The WebSocket is open.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Get the nodes, sites, types and thresholds. Any role may.
+      responses:
+        "200":
+          description: Before cluster init, only the answering node is listed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: Get this file.
+      security: []
+      responses:
+        "200": {description: This file.}
+  /healthz:
+    get:
+      operationId: getLiveness
+      summary: Check that the node's event loop runs.
+      security: []
+      responses:
+        "200": {description: Alive.}
+        default: {$ref: "#/components/responses/Problem"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check that the node has joined its cluster and its groups.
+      security: []
+      responses:
+        "200": {description: Ready.}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get metrics in the Prometheus text format. Needs the role viewer.
+      responses:
+        "200": {description: The metrics.}
+        default: {$ref: "#/components/responses/Problem"}
+  /:
+    get:
+      operationId: getConsole
+      summary: Get the console's page.
+      security: []
+      responses:
+        "200": {description: The page.}
+  /{file}:
+    get:
+      operationId: getConsoleFile
+      summary: Get one of the console's files.
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The file.}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    Type: {name: type, in: path, required: true, schema: {type: string}, example: region}
+    Id: {name: id, in: path, required: true, schema: {type: string}, example: R1}
+  responses:
+    IngestResult:
+      description: No event needs a retry. The status is 422 if any is rejected.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/IngestResult"}
+    Problem:
+      description: The request failed. 503 has Retry-After.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+  schemas:
+    Event:
+      type: object
+      description: Also has the source's id and the application's integer fields.
+      required: [timestamp_ms]
+      properties:
+        timestamp_ms: {type: integer, format: int64, minimum: 0}
+        sequence: {type: [integer, "null"], format: int64, minimum: 0}
+        generation: {type: [integer, "null"], format: int64, minimum: 0}
+      additionalProperties: true
+      examples:
+        - {meter_id: M1, timestamp_ms: 1466503200000, power_w: 1921}
+    IngestResult:
+      type: object
+      required: [saved_count, duplicate_count, errors]
+      properties:
+        saved_count: {type: integer}
+        duplicate_count: {type: integer}
+        feed_token: {type: string}
+        errors:
+          type: array
+          items:
+            type: object
+            required: [index, result, reason]
+            properties:
+              index: {type: integer, description: "The event's position, from 0."}
+              result: {type: string, enum: [retry, rejected]}
+              reason: {type: string}
+              message: {type: string}
+              line: {type: integer, description: "The line of the body, from 1."}
+    View:
+      type: object
+      required: [view, version, status, reason, age_ms, value]
+      properties:
+        view: {type: string}
+        version: {type: [integer, "null"], format: int64, description: "Null only in a list, for a view without a copy."}
+        status: {type: string, enum: [fresh, degraded, stale]}
+        reason: {type: [string, "null"]}
+        age_ms: {type: [integer, "null"], format: int64, description: Null without a proof.}
+        estimated_age_ms: {type: [integer, "null"], format: int64}
+        value:
+          type: [object, "null"]
+          additionalProperties: {type: [integer, "null"], format: int64}
+      additionalProperties:
+        description: The application's attributes, such as a region's local_views.
+        type: array
+        items: {type: string}
+    ViewPage:
+      type: object
+      required: [views, next_cursor]
+      properties:
+        views: {type: array, items: {$ref: "#/components/schemas/View"}}
+        next_cursor: {type: [string, "null"]}
+    Node:
+      type: object
+      required: [name, site, address, http_url]
+      properties:
+        name: {type: string}
+        site: {type: string}
+        address: {type: string, description: The binary protocol's host and port.}
+        http_url: {type: string}
+    Cluster:
+      type: object
+      required: [role, cluster_id, node, nodes, sites]
+      properties:
+        role: {type: string, enum: [ingest, viewer, admin], description: The caller's role.}
+        cluster_id: {type: [string, "null"]}
+        node: {$ref: "#/components/schemas/Node"}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        sites: {type: array, items: {type: string}}
+        application: {type: string}
+        stale_after_ms: {type: integer}
+        silent_after_ms: {type: integer}
+        types:
+          type: array
+          items:
+            type: object
+            required: [name, pinned, fields]
+            properties:
+              name: {type: string}
+              pinned: {type: boolean, description: Every site always holds a copy of each view of this type.}
+              fields: {type: array, items: {type: string}}
+              events:
+                type: object
+                required: [collection, id_field, fields]
+                properties:
+                  collection: {type: string}
+                  id_field: {type: string}
+                  fields:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, required, minimum, maximum]
+                      properties:
+                        name: {type: string}
+                        required: {type: boolean}
+                        minimum: {type: integer, format: int64}
+                        maximum: {type: integer, format: int64}
+    Problem:
+      type: object
+      required: [type, title, status, reason, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        reason: {type: string, description: A stable code.}
+        detail: {type: string}
