@@ -1,8 +1,8 @@
 package io.tieline.cli;
 
-import io.tieline.client.TielineClient;
-import io.tieline.client.ClientOptions;
 import io.tieline.api.ActorAddress;
+import io.tieline.client.ClientOptions;
+import io.tieline.client.TielineClient;
 import io.tieline.client.transport.Credentials;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -33,29 +33,39 @@ public final class JsonClient {
   }
 
   /**
- * Connects a Java client in the site of the first node that answers. The client would retry a refusal without end, so
- * this checks {@code role} first.
- */
-public static TielineClient connectClient(ConnectionOptions connection, String role) throws IOException, InterruptedException {
-JsonNode cluster = fetchJson(connection, "/v1/cluster");
-String actualRole = cluster.path("role").asString("");
-if (!actualRole.equals(role) && !actualRole.equals("admin")) {
-throw new IllegalArgumentException("the command needs the role " + role + "; the token has the role " + actualRole);
-}
-if (!cluster.hasNonNull("cluster_id")) {
-throw new IOException("the node has not joined a cluster yet; a new cluster needs 'tieline cluster init'");
-}
-return TielineClient.connect(ClientOptions.forUrls(connection.getUrls()).withCredentials(connection.getCredentials()).withSite(cluster.path("node").path("site").asString("")));
-}
+   * Connects a Java client in the site of the first node that answers. The client would retry a
+   * refusal without end, so this checks {@code role} first.
+   */
+  public static TielineClient connectClient(ConnectionOptions connection, String role)
+      throws IOException, InterruptedException {
+    JsonNode cluster = fetchJson(connection, "/v1/cluster");
+    String actualRole = cluster.path("role").asString("");
+    if (!actualRole.equals(role) && !actualRole.equals("admin")) {
+      throw new IllegalArgumentException(
+          "the command needs the role " + role + "; the token has the role " + actualRole);
+    }
+    if (!cluster.hasNonNull("cluster_id")) {
+      throw new IOException(
+          "the node has not joined a cluster yet; a new cluster needs 'tieline cluster init'");
+    }
+    return TielineClient.connect(
+        ClientOptions.forUrls(connection.getUrls())
+            .withCredentials(connection.getCredentials())
+            .withSite(cluster.path("node").path("site").asString("")));
+  }
 
-/** Returns the body of a 200 response; otherwise the exception has each node's cause. */
-  public static JsonNode fetchJson(ConnectionOptions connection, String path) throws IOException, InterruptedException {
+  /** Returns the body of a 200 response; otherwise the exception has each node's cause. */
+  public static JsonNode fetchJson(ConnectionOptions connection, String path)
+      throws IOException, InterruptedException {
     Credentials credentials = connection.getCredentials();
     List<String> failures = new ArrayList<>();
     try (HttpClient http = credentials.createHttpClient()) {
       for (String url : connection.getUrls()) {
         try {
-          HttpResponse<String> response = http.send(credentials.createRequest(URI.create(url + path)).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+          HttpResponse<String> response =
+              http.send(
+                  credentials.createRequest(URI.create(url + path)).timeout(TIMEOUT).build(),
+                  HttpResponse.BodyHandlers.ofString());
           JsonNode body = JsonMapper.shared().readTree(response.body());
           if (response.statusCode() == 200) {
             return body;

@@ -1,10 +1,10 @@
 package io.tieline.cli;
 
 import io.tieline.cli.ingest.IngestCommand;
-import io.tieline.cli.view.WatchCommand;
-import io.tieline.cli.view.GetCommand;
 import io.tieline.cli.node.ServerCommand;
 import io.tieline.cli.security.SecurityCommand;
+import io.tieline.cli.view.GetCommand;
+import io.tieline.cli.view.WatchCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -22,10 +22,10 @@ import picocli.CommandLine.ScopeType;
       io.tieline.cli.bench.LoadCommand.class,
       io.tieline.cli.bench.BenchCommand.class,
       ServerCommand.class,
-GetCommand.class,
-WatchCommand.class,
-IngestCommand.class,
-SecurityCommand.class,
+      GetCommand.class,
+      WatchCommand.class,
+      IngestCommand.class,
+      SecurityCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -3,7 +3,10 @@ package io.tieline.cli;
 import java.io.Console;
 import java.io.PrintWriter;
 
-/** A progress line on standard error. It appears only on a terminal, and only once the work has taken a moment. */
+/**
+ * A progress line on standard error. It appears only on a terminal, and only once the work has
+ * taken a moment.
+ */
 public final class ProgressBar implements AutoCloseable {
   private static final long REDRAW_INTERVAL_NS = 200_000_000;
   private static final int WIDTH = 30;
@@ -30,7 +33,8 @@ public final class ProgressBar implements AutoCloseable {
     output.print(ERASE_LINE);
     if (total > 0) {
       double fraction = Math.min(1, (double) completed / total);
-      output.printf("[%-" + WIDTH + "s] %3.0f%% ", "#".repeat((int) (fraction * WIDTH)), 100 * fraction);
+      output.printf(
+          "[%-" + WIDTH + "s] %3.0f%% ", "#".repeat((int) (fraction * WIDTH)), 100 * fraction);
     }
     output.print(label);
     output.flush();

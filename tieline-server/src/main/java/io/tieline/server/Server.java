@@ -1,6 +1,5 @@
 package io.tieline.server;
 
-import java.util.concurrent.CountDownLatch;
 import io.tieline.client.transport.Credentials;
 import io.tieline.client.transport.NettyLoop;
 import io.tieline.client.transport.TransportOptions;
@@ -15,16 +14,19 @@ import io.tieline.server.metrics.ServerMetrics;
 import io.tieline.server.security.NodeSecurity;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A running node. The binary port opens before HTTP, so a restarted node rejoins its groups first. */
+/**
+ * A running node. The binary port opens before HTTP, so a restarted node rejoins its groups first.
+ */
 public final class Server implements AutoCloseable {
   private final NettyLoop loop;
   private @Nullable FileDisk disk;
   private @Nullable HttpApi http;
-private @Nullable Node node;
+  private @Nullable Node node;
 
   private Server(NettyLoop loop) {
     this.loop = loop;
@@ -35,10 +37,19 @@ private @Nullable Node node;
    *
    * @param failureHandler receives a failure after which the node has stopped working
    */
-  public static Server start(ServerConfiguration configuration, Consumer<Throwable> failureHandler) throws IOException, InterruptedException {
+  public static Server start(ServerConfiguration configuration, Consumer<Throwable> failureHandler)
+      throws IOException, InterruptedException {
     NodeInfo self = configuration.self();
     NodeSecurity security = configuration.security();
-    Server server = new Server(new NettyLoop(new TransportOptions(self.name(), self.site(), configuration.dialAddresses(), failureHandler, security == null ? Credentials.NONE : security.credentials())));
+    Server server =
+        new Server(
+            new NettyLoop(
+                new TransportOptions(
+                    self.name(),
+                    self.site(),
+                    configuration.dialAddresses(),
+                    failureHandler,
+                    security == null ? Credentials.NONE : security.credentials())));
     try {
       server.startParts(configuration);
       return server;
@@ -48,25 +59,39 @@ private @Nullable Node node;
     }
   }
 
-  private void startParts(ServerConfiguration configuration) throws IOException, InterruptedException {
+  private void startParts(ServerConfiguration configuration)
+      throws IOException, InterruptedException {
     FileDisk openedDisk = openDisk(configuration);
     disk = openedDisk;
-    loop.bind(configuration.listenAddress(), configuration.self().endpoint(), configuration.createAdmission());
-    Node started = callLoop(() -> {
-      Node created = new Node(loop, openedDisk, configuration.self(), configuration.application());
-      created.getDirectory().addMapListener(() -> adoptClusterId(created));
-      adoptClusterId(created);
-      return created;
-    });
+    loop.bind(
+        configuration.listenAddress(),
+        configuration.self().endpoint(),
+        configuration.createAdmission());
+    Node started =
+        callLoop(() -> {
+          Node created =
+              new Node(loop, openedDisk, configuration.self(), configuration.application());
+          created.getDirectory().addMapListener(() -> adoptClusterId(created));
+          adoptClusterId(created);
+          return created;
+        });
     node = started;
-NodeBridge bridge = callLoop(() -> new NodeBridge(loop, started.getDirectory())); http = new HttpApi(configuration, started, bridge, new ServerMetrics(configuration, loop, started));
+    NodeBridge bridge = callLoop(() -> new NodeBridge(loop, started.getDirectory()));
+    http =
+        new HttpApi(
+            configuration, started, bridge, new ServerMetrics(configuration, loop, started));
   }
 
   private FileDisk openDisk(ServerConfiguration configuration) throws IOException {
     try {
       return new FileDisk(configuration.dataDirectory(), loop);
     } catch (IOException exception) {
-      throw new IOException("cannot use data_directory " + configuration.dataDirectory() + ": " + (exception.getClass() == IOException.class ? exception.getMessage() : exception), exception);
+      throw new IOException(
+          "cannot use data_directory "
+              + configuration.dataDirectory()
+              + ": "
+              + (exception.getClass() == IOException.class ? exception.getMessage() : exception),
+          exception);
     }
   }
 
@@ -81,21 +106,27 @@ NodeBridge bridge = callLoop(() -> new NodeBridge(loop, started.getDirectory()))
     try {
       return loop.submit(task).get();
     } catch (ExecutionException exception) {
-      throw exception.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(exception.getCause());
+      throw exception.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(exception.getCause());
     }
   }
 
-  /** Hands the node's partitions to other replicas, so that stopping it causes no election timeout. */
-public void transferOwnership() throws InterruptedException {
-Node running = node;
-if (running != null) {
-CountDownLatch done = new CountDownLatch(1);
-loop.execute(() -> running.prepareShutdown(done::countDown));
-done.await();
-}
-}
+  /**
+   * Hands the node's partitions to other replicas, so that stopping it causes no election timeout.
+   */
+  public void transferOwnership() throws InterruptedException {
+    Node running = node;
+    if (running != null) {
+      CountDownLatch done = new CountDownLatch(1);
+      loop.execute(() -> running.prepareShutdown(done::countDown));
+      done.await();
+    }
+  }
 
-/** Finishes the HTTP requests in progress, then stops. Everything acknowledged is already on disk. */
+  /**
+   * Finishes the HTTP requests in progress, then stops. Everything acknowledged is already on disk.
+   */
   @Override
   public void close() throws IOException {
     if (http != null) {

@@ -10,7 +10,10 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node as a process. It exits with 0 after SIGTERM, 1 after a failure, and 2 for a bad configuration. */
+/**
+ * A node as a process. It exits with 0 after SIGTERM, 1 after a failure, and 2 for a bad
+ * configuration.
+ */
 public final class ServerMain {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerMain.class);
   private static final int FAILED = 1;
@@ -21,7 +24,8 @@ public final class ServerMain {
 
   /** Takes {@code --config FILE [--insecure]}. */
   public static void main(String[] arguments) throws InterruptedException {
-    List<String> rest = List.of(arguments).stream().filter(argument -> !argument.equals("--insecure")).toList();
+    List<String> rest =
+        List.of(arguments).stream().filter(argument -> !argument.equals("--insecure")).toList();
     if (rest.size() != 2 || !rest.getFirst().equals("--config")) {
       System.err.println("error: expected --config FILE [--insecure]");
       System.exit(MISCONFIGURED);
@@ -36,7 +40,10 @@ public final class ServerMain {
     try {
       configuration = ServerConfiguration.read(configurationFile, insecure);
     } catch (IOException | IllegalArgumentException exception) {
-      System.err.println("error: " + (exception instanceof NoSuchFileException ? "file not found: " : "") + exception.getMessage());
+      System.err.println(
+          "error: "
+              + (exception instanceof NoSuchFileException ? "file not found: " : "")
+              + exception.getMessage());
       return MISCONFIGURED;
     }
     try {
@@ -46,12 +53,20 @@ public final class ServerMain {
       logFailure("the node cannot start", exception);
       return FAILED;
     }
-    LOGGER.info("node {} of site {} listens on {} and {}", configuration.self().name(), configuration.self().site(), configuration.listenAddress(), configuration.self().httpUrl());
+    LOGGER.info(
+        "node {} of site {} listens on {} and {}",
+        configuration.self().name(),
+        configuration.self().site(),
+        configuration.listenAddress(),
+        configuration.self().httpUrl());
     Thread.currentThread().join();
     return FAILED;
   }
 
-  /** State may be inconsistent, so nothing else may run: the node recovers from its disk and its peers. */
+  /**
+   * State may be inconsistent, so nothing else may run: the node recovers from its disk and its
+   * peers.
+   */
   private static void haltProcess(Throwable failure) {
     try {
       logFailure("the node stops", failure);
@@ -64,25 +79,30 @@ public final class ServerMain {
     if (!(failure instanceof IOException || failure instanceof StorageException)) {
       LOGGER.error("unexpected failure", failure);
     }
-    LOGGER.error("{}: {}", consequence, failure.getMessage() == null ? failure : failure.getMessage());
+    LOGGER.error(
+        "{}: {}", consequence, failure.getMessage() == null ? failure : failure.getMessage());
   }
 
   private static void stopServer(Server server) {
     LOGGER.info("stopping");
-    Thread.ofPlatform().daemon().start(() -> {
-      try {
-        server.transferOwnership();
-server.close();
-        LOGGER.info("stopped");
-        Runtime.getRuntime().halt(0);
-      } catch (IOException | InterruptedException | RuntimeException exception) { haltProcess(exception);
-      }
-    });
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> {
+          try {
+            server.transferOwnership();
+            server.close();
+            LOGGER.info("stopped");
+            Runtime.getRuntime().halt(0);
+          } catch (IOException | InterruptedException | RuntimeException exception) {
+            haltProcess(exception);
+          }
+        });
     try {
       Thread.sleep(STOP_TIMEOUT_MS);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
-    haltProcess(new IOException("the orderly stop did not finish within " + STOP_TIMEOUT_MS + " ms"));
+    haltProcess(
+        new IOException("the orderly stop did not finish within " + STOP_TIMEOUT_MS + " ms"));
   }
 }

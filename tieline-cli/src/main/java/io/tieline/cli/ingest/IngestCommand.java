@@ -1,17 +1,16 @@
 package io.tieline.cli.ingest;
 
-import io.tieline.cli.JsonClient;
-import java.io.FileDescriptor;
 import io.tieline.api.ActorSchema;
 import io.tieline.cli.ConnectionOptions;
+import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
 import io.tieline.cli.ProgressBar;
-import io.tieline.client.ClientOptions;
 import io.tieline.client.TielineClient;
 import io.tieline.server.event.EventFormat;
 import io.tieline.server.event.EventReader;
 import io.tieline.server.event.MalformedInputException;
 import java.io.BufferedInputStream;
+import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,8 +29,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Streams a file to the owners of its sources. Exits with 0 only if every event is saved or a duplicate. */
-@Command(name = "ingest", description = "Save the events of a CSV, JSON or JSON Lines file of any size. Running it again is safe.")
+/**
+ * Streams a file to the owners of its sources. Exits with 0 only if every event is saved or a
+ * duplicate.
+ */
+@Command(
+    name = "ingest",
+    description =
+        "Save the events of a CSV, JSON or JSON Lines file of any size. Running it again is safe.")
 public final class IngestCommand implements Callable<Integer> {
   private static final int PREVIEW_BYTES = 256;
   private static final int PROGRESS_INTERVAL_EVENTS = 4096;
@@ -41,16 +46,28 @@ public final class IngestCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
   private Path file;
 
-  @Option(names = "--format", paramLabel = "FORMAT", description = "csv, json or json_lines. Default: JSON if the file starts with [, JSON Lines if with {, otherwise CSV.")
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description =
+          "csv, json or json_lines. Default: JSON if the file starts with [, JSON Lines if with {, otherwise CSV.")
   private @Nullable EventFormat format;
 
-  @Option(names = "--type", paramLabel = "TYPE", description = "The source type. Default: the application's only one.")
+  @Option(
+      names = "--type",
+      paramLabel = "TYPE",
+      description = "The source type. Default: the application's only one.")
   private @Nullable String type;
 
-  @Option(names = "--backfill", description = "Yield to current events when the cluster is overloaded.")
+  @Option(
+      names = "--backfill",
+      description = "Yield to current events when the cluster is overloaded.")
   private boolean backfill;
 
-  @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to retry an unreachable owner. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--timeout-seconds",
+      paramLabel = "N",
+      description = "How long to retry an unreachable owner. Default: ${DEFAULT-VALUE}.")
   private int timeoutS = 30;
 
   @Mixin private ConnectionOptions connection;
@@ -59,25 +76,40 @@ public final class IngestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     boolean isStandardInput = file.toString().equals("-");
-    try (FileInputStream source = isStandardInput ? new FileInputStream(FileDescriptor.in) : new FileInputStream(file.toFile());
+    try (FileInputStream source =
+            isStandardInput
+                ? new FileInputStream(FileDescriptor.in)
+                : new FileInputStream(file.toFile());
         TielineClient client = JsonClient.connectClient(connection, "ingest");
         ProgressBar progress = new ProgressBar(command.commandLine().getErr())) {
       ActorSchema schema = selectSourceType(client.getMap().getSettings().schemas());
       InputStream input = new BufferedInputStream(source, 1 << 16);
-      EventReader reader = (format == null ? chooseFormat(input) : format).openReader(input, Objects.requireNonNull(schema.events()));
+      EventReader reader =
+          (format == null ? chooseFormat(input) : format)
+              .openReader(input, Objects.requireNonNull(schema.events()));
       long size = !isStandardInput && Files.isRegularFile(file) ? Files.size(file) : 0;
-      Upload upload = new Upload(client, schema, backfill, Duration.ofSeconds(timeoutS), line -> progress.printLine(file + ":" + line));
+      Upload upload =
+          new Upload(
+              client,
+              schema,
+              backfill,
+              Duration.ofSeconds(timeoutS),
+              line -> progress.printLine(file + ":" + line));
       String inputError = null;
       try {
         for (long count = 1; reader.readEvent(); count++) {
           upload.addEvent(reader);
           if (count % PROGRESS_INTERVAL_EVENTS == 0) {
-            progress.showProgress(size == 0 ? 0 : source.getChannel().position(), size, String.format("%,d events", count));
+            progress.showProgress(
+                size == 0 ? 0 : source.getChannel().position(),
+                size,
+                String.format("%,d events", count));
           }
         }
       } catch (MalformedInputException exception) {
         inputError = exception.getMessage();
-        progress.printLine("error: " + file + ": " + inputError + "; the rest of the file was not read");
+        progress.printLine(
+            "error: " + file + ": " + inputError + "; the rest of the file was not read");
       }
       Upload.Result result = upload.finishUpload();
       progress.close();
@@ -90,17 +122,24 @@ public final class IngestCommand implements Callable<Integer> {
 
   private ActorSchema selectSourceType(List<ActorSchema> schemas) {
     List<ActorSchema> sources = schemas.stream().filter(ActorSchema::isSource).toList();
-    List<ActorSchema> matches = sources.stream().filter(schema -> type == null || schema.name().equals(type)).toList();
+    List<ActorSchema> matches =
+        sources.stream().filter(schema -> type == null || schema.name().equals(type)).toList();
     if (matches.size() != 1) {
-      throw new IllegalArgumentException("--type must be one of " + sources.stream().map(ActorSchema::name).toList());
+      throw new IllegalArgumentException(
+          "--type must be one of " + sources.stream().map(ActorSchema::name).toList());
     }
     return matches.getFirst();
   }
 
   private static EventFormat chooseFormat(InputStream input) throws IOException {
     input.mark(PREVIEW_BYTES);
-    String start = new String(input.readNBytes(PREVIEW_BYTES), StandardCharsets.UTF_8).replace('\ufeff', ' ').strip();
+    String start =
+        new String(input.readNBytes(PREVIEW_BYTES), StandardCharsets.UTF_8)
+            .replace('\ufeff', ' ')
+            .strip();
     input.reset();
-    return start.startsWith("[") ? EventFormat.JSON : start.startsWith("{") ? EventFormat.JSON_LINES : EventFormat.CSV;
+    return start.startsWith("[")
+        ? EventFormat.JSON
+        : start.startsWith("{") ? EventFormat.JSON_LINES : EventFormat.CSV;
   }
 }

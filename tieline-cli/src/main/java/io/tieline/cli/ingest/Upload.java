@@ -20,8 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Writes a file's events in windows, and waits for each window's results, so memory is bounded and a retry never falls
- * far behind its successors. Once a window times out it stops waiting, so that the reachable owners still get theirs.
+ * Writes a file's events in windows, and waits for each window's results, so memory is bounded and
+ * a retry never falls far behind its successors. Once a window times out it stops waiting, so that
+ * the reachable owners still get theirs.
  */
 final class Upload {
   private static final int WINDOW_EVENT_COUNT = 100_000;
@@ -32,15 +33,32 @@ final class Upload {
   record EventError(long index, long line, String result, String reason, String message) {}
 
   /** {@code errors} is cut off after {@link #MAX_LISTED_ERROR_COUNT}. */
-  record Result(long savedCount, long duplicateCount, long rejectedCount, long retryCount, List<EventError> errors) {
+  record Result(
+      long savedCount,
+      long duplicateCount,
+      long rejectedCount,
+      long retryCount,
+      List<EventError> errors) {
     String formatSummary() {
-      return String.format("%d saved, %d duplicates, %d rejected", savedCount, duplicateCount, rejectedCount)
-          + (retryCount == 0 ? "" : String.format(", %d not known to be saved; run the command again", retryCount))
-          + (errors.size() < rejectedCount + retryCount ? String.format(" (the first %d errors are listed)", errors.size()) : "");
+      return String.format(
+              "%d saved, %d duplicates, %d rejected", savedCount, duplicateCount, rejectedCount)
+          + (retryCount == 0
+              ? ""
+              : String.format(", %d not known to be saved; run the command again", retryCount))
+          + (errors.size() < rejectedCount + retryCount
+              ? String.format(" (the first %d errors are listed)", errors.size())
+              : "");
     }
   }
 
-  private record Row(long index, long line, String id, long generation, long sequence, long timestampMs, long[] fields) {}
+  private record Row(
+      long index,
+      long line,
+      String id,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long[] fields) {}
 
   private record Failure(Row row, EventResult result) {}
 
@@ -58,18 +76,36 @@ final class Upload {
   private long retryCount;
   private boolean retrying = true;
 
-  Upload(TielineClient client, ActorSchema schema, boolean backfill, Duration timeout, Consumer<String> errorPrinter) throws InterruptedException {
+  Upload(
+      TielineClient client,
+      ActorSchema schema,
+      boolean backfill,
+      Duration timeout,
+      Consumer<String> errorPrinter)
+      throws InterruptedException {
     this.schema = schema;
     this.timeout = timeout;
     this.errorPrinter = errorPrinter;
-    writer = client.openWriter(WriterOptions.forType(schema.name()).withBackfill(backfill).withListener(this::recordResult));
+    writer =
+        client.openWriter(
+            WriterOptions.forType(schema.name())
+                .withBackfill(backfill)
+                .withListener(this::recordResult));
   }
 
   /** Sends or rejects the reader's current event. */
   void addEvent(EventReader reader) throws InterruptedException {
     String error = reader.getError();
     if (error == null) {
-      writeRow(new Row(eventCount, reader.getLineNumber(), reader.getId(), reader.getGeneration(), reader.getSequence(), reader.getTimestampMs(), reader.getFields().clone()));
+      writeRow(
+          new Row(
+              eventCount,
+              reader.getLineNumber(),
+              reader.getId(),
+              reader.getGeneration(),
+              reader.getSequence(),
+              reader.getTimestampMs(),
+              reader.getFields().clone()));
     } else {
       reportError(eventCount, reader.getLineNumber(), EventResult.INVALID_FIELD, error);
     }
@@ -89,7 +125,8 @@ final class Upload {
 
   private void writeRow(Row row) throws InterruptedException {
     pendingRows.put(row.index(), row);
-    writer.write(row.id(), row.generation(), row.sequence(), row.timestampMs(), row.fields(), row.index());
+    writer.write(
+        row.id(), row.generation(), row.sequence(), row.timestampMs(), row.fields(), row.index());
   }
 
   private void recordResult(long index, EventResult result) {
@@ -104,7 +141,10 @@ final class Upload {
   private void waitForWindow() throws InterruptedException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (true) {
-      retrying = retrying && System.nanoTime() < deadlineNs && writer.flush(Duration.ofNanos(deadlineNs - System.nanoTime()));
+      retrying =
+          retrying
+              && System.nanoTime() < deadlineNs
+              && writer.flush(Duration.ofNanos(deadlineNs - System.nanoTime()));
       if (!handleFailures()) {
         return;
       }
@@ -126,7 +166,11 @@ final class Upload {
         writeRow(row);
         resent = true;
       } else {
-        reportError(row.index(), row.line(), failure.result(), EventErrors.describeResult(failure.result(), schema, row.id()));
+        reportError(
+            row.index(),
+            row.line(),
+            failure.result(),
+            EventErrors.describeResult(failure.result(), schema, row.id()));
       }
     }
     return resent;
@@ -139,7 +183,13 @@ final class Upload {
       rejectedCount++;
     }
     if (errors.size() < MAX_LISTED_ERROR_COUNT) {
-      EventError error = new EventError(index, line, result.isRetryable() ? "retry" : "rejected", EventErrors.getReason(result, schema), message);
+      EventError error =
+          new EventError(
+              index,
+              line,
+              result.isRetryable() ? "retry" : "rejected",
+              EventErrors.getReason(result, schema),
+              message);
       errors.add(error);
       errorPrinter.accept(line + ": " + error.reason() + ": " + message);
     }

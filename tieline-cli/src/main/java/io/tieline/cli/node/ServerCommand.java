@@ -9,10 +9,17 @@ import picocli.CommandLine.Option;
 /** Runs one node in the foreground. */
 @Command(name = "server", description = "Run one node until SIGTERM.")
 public final class ServerCommand implements Callable<Integer> {
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's YAML configuration.")
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node's YAML configuration.")
   private Path configurationFile;
 
-  @Option(names = "--insecure", description = "Allow an address other than loopback without TLS. Anyone who reaches it can read and write.")
+  @Option(
+      names = "--insecure",
+      description =
+          "Allow an address other than loopback without TLS. Anyone who reaches it can read and write.")
   private boolean insecure;
 
   @Override

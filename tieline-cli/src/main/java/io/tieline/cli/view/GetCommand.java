@@ -1,8 +1,8 @@
 package io.tieline.cli.view;
 
-import io.tieline.cli.JsonClient;
 import io.tieline.api.ActorAddress;
 import io.tieline.cli.ConnectionOptions;
+import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -18,7 +18,10 @@ public final class GetCommand implements Callable<Integer> {
   @Parameters(paramLabel = "VIEW", description = "type/id, such as region/R1.")
   private String view;
 
-  @Option(names = "--min-version", paramLabel = "N", description = "Wait up to 1 s for this version.")
+  @Option(
+      names = "--min-version",
+      paramLabel = "N",
+      description = "Wait up to 1 s for this version.")
   private long minVersion;
 
   @Mixin private ConnectionOptions connection;
@@ -26,7 +29,13 @@ public final class GetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JsonNode result = JsonClient.fetchJson(connection, "/v1/views/" + JsonClient.encodeAddress(ActorAddress.parse(view)) + "?min_version=" + minVersion);
+    JsonNode result =
+        JsonClient.fetchJson(
+            connection,
+            "/v1/views/"
+                + JsonClient.encodeAddress(ActorAddress.parse(view))
+                + "?min_version="
+                + minVersion);
     output.printResult(result, ViewText.formatTable(result));
     return 0;
   }

@@ -11,9 +11,14 @@ final class ViewText {
   /** Returns the address, version, status and age. */
   static String formatHeading(JsonNode view) {
     String status = view.path("status").asString();
-    String age = view.hasNonNull("age_ms") ? "age " + view.get("age_ms") + " ms"
-        : view.hasNonNull("estimated_age_ms") ? "estimated age " + view.get("estimated_age_ms") + " ms" : "age unknown";
-    return String.join("  ",
+    String age =
+        view.hasNonNull("age_ms")
+            ? "age " + view.get("age_ms") + " ms"
+            : view.hasNonNull("estimated_age_ms")
+                ? "estimated age " + view.get("estimated_age_ms") + " ms"
+                : "age unknown";
+    return String.join(
+        "  ",
         escapeText(view.path("view").asString()),
         view.hasNonNull("version") ? "version " + view.get("version") : "no copy",
         view.hasNonNull("reason") ? status + " (" + view.get("reason").asString() + ")" : status,
@@ -23,10 +28,16 @@ final class ViewText {
   /** Returns the heading, then a line for each field and attribute. */
   static String formatTable(JsonNode view) {
     List<String> lines = new ArrayList<>(List.of(formatHeading(view)));
-    view.path("value").forEachEntry((name, value) -> lines.add(String.format("  %-30s %s", name, value)));
+    view.path("value")
+        .forEachEntry((name, value) -> lines.add(String.format("  %-30s %s", name, value)));
     view.forEachEntry((name, value) -> {
       if (value.isArray()) {
-        lines.add(String.format("  %-30s %s", name, escapeText(String.join(", ", value.valueStream().map(JsonNode::asString).toList()))));
+        lines.add(
+            String.format(
+                "  %-30s %s",
+                name,
+                escapeText(
+                    String.join(", ", value.valueStream().map(JsonNode::asString).toList()))));
       }
     });
     return String.join("\n", lines);
@@ -34,7 +45,8 @@ final class ViewText {
 
   static String formatLine(JsonNode view) {
     StringBuilder line = new StringBuilder(formatHeading(view)).append(' ');
-    view.path("value").forEachEntry((name, value) -> line.append(' ').append(name).append('=').append(value));
+    view.path("value")
+        .forEachEntry((name, value) -> line.append(' ').append(name).append('=').append(value));
     return line.toString().stripTrailing();
   }
 

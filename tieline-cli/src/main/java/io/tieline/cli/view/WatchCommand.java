@@ -1,10 +1,9 @@
 package io.tieline.cli.view;
 
-import io.tieline.cli.JsonClient;
 import io.tieline.api.ActorAddress;
 import io.tieline.cli.ConnectionOptions;
+import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
-import io.tieline.client.ClientOptions;
 import io.tieline.client.Subscription;
 import io.tieline.client.TielineClient;
 import io.tieline.protocol.cluster.PinnedView;
@@ -31,10 +30,12 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
- * Follows views over links. Each line has the newest copy and its status at the moment of printing, so a slow terminal
- * skips versions, and a frozen cluster shows as stale without any message.
+ * Follows views over links. Each line has the newest copy and its status at the moment of printing,
+ * so a slow terminal skips versions, and a frozen cluster shows as stale without any message.
  */
-@Command(name = "watch", description = "Print a line whenever a view changes, and each second while it is stale.")
+@Command(
+    name = "watch",
+    description = "Print a line whenever a view changes, and each second while it is stale.")
 public final class WatchCommand implements Callable<Integer> {
   private static final long NS_PER_S = 1_000_000_000L;
   private static final long POLL_INTERVAL_MS = 100;
@@ -44,7 +45,10 @@ public final class WatchCommand implements Callable<Integer> {
   @Parameters(paramLabel = "VIEW", arity = "1..*", description = "type/id, such as region/R1.")
   private List<String> views;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "Stop after this time. Default: run until interrupted.")
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "Stop after this time. Default: run until interrupted.")
   private int durationS = Integer.MAX_VALUE;
 
   @Mixin private ConnectionOptions connection;
@@ -53,12 +57,18 @@ public final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<ActorAddress> addresses = views.stream().map(ActorAddress::parse).distinct().toList();
-    
+
     try (TielineClient client = JsonClient.connectClient(connection, "viewer")) {
       Semaphore updates = new Semaphore(0);
-      List<Printer> printers = addresses.stream().map(address -> new Printer(client, client.subscribe(address, subscription -> updates.release()))).toList();
+      List<Printer> printers =
+          addresses.stream()
+              .map(address ->
+                  new Printer(client, client.subscribe(address, subscription -> updates.release())))
+              .toList();
       long startNs = System.nanoTime();
-      while (System.nanoTime() - startNs < durationS * NS_PER_S && !command.commandLine().getOut().checkError() && !System.out.checkError()) {
+      while (System.nanoTime() - startNs < durationS * NS_PER_S
+          && !command.commandLine().getOut().checkError()
+          && !System.out.checkError()) {
         updates.tryAcquire(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
         updates.drainPermits();
         printers.forEach(Printer::printChange);
@@ -82,21 +92,29 @@ public final class WatchCommand implements Callable<Integer> {
     void printChange() {
       ActorAddress address = subscription.getAddress();
       if (subscription.getState() == ViewSubscription.State.NOT_FOUND) {
-        throw new IllegalArgumentException("there is no view " + ViewText.escapeText(address.toString()));
+        throw new IllegalArgumentException(
+            "there is no view " + ViewText.escapeText(address.toString()));
       }
       ViewSnapshot snapshot = subscription.getSnapshot();
       Freshness freshness = ViewJson.computeFreshness(snapshot);
       long version = snapshot == null ? -1 : snapshot.getVersion();
       boolean isStale = freshness.status() == ViewStatus.STALE;
       // A link that has just opened gets a second for its row and its first proof.
-      boolean changed = (version != printedVersion || freshness.status() != printedStatus) && !(isStale && printedStatus == null);
+      boolean changed =
+          (version != printedVersion || freshness.status() != printedStatus)
+              && !(isStale && printedStatus == null);
       if (changed || (isStale && System.nanoTime() - printedNs >= NS_PER_S)) {
         printedNs = System.nanoTime();
         printedVersion = version;
         printedStatus = freshness.status();
         PinnedView pinned = client.getMap().findPinnedView(address);
         TokenBuffer json = TokenBuffer.forGeneration();
-        ViewJson.writeMembers(json.writeStartObject(), address, snapshot, freshness, pinned == null ? Map.of() : pinned.attributes());
+        ViewJson.writeMembers(
+            json.writeStartObject(),
+            address,
+            snapshot,
+            freshness,
+            pinned == null ? Map.of() : pinned.attributes());
         json.writeEndObject();
         JsonNode view = JsonMapper.shared().readTree(json);
         output.printResult(view, ViewText.formatLine(view));

@@ -29,7 +29,10 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The HTTP API and the commands on it, against real processes. The tests that inject faults run last. */
+/**
+ * The HTTP API and the commands on it, against real processes. The tests that inject faults run
+ * last.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HttpApiTest {
@@ -52,15 +55,32 @@ class HttpApiTest {
   }
 
   private static List<String> listErrors(JsonNode reply) {
-    return reply.get("errors").valueStream().map(error -> error.get("index") + " " + error.get("result").asString() + " " + error.get("reason").asString()).toList();
+    return reply
+        .get("errors")
+        .valueStream()
+        .map(error ->
+            error.get("index")
+                + " "
+                + error.get("result").asString()
+                + " "
+                + error.get("reason").asString())
+        .toList();
   }
 
   private Reply postUntilDecided(String contentType, String body) {
-    return await().atMost(TIMEOUT).pollDelay(Duration.ZERO).until(() -> nodes.post(READINGS, contentType, body), reply -> reply.status() != 503);
+    return await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(() -> nodes.post(READINGS, contentType, body), reply -> reply.status() != 503);
   }
 
   private void waitForField(String view, String field, long expected) {
-    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(nodes.get("/v1/views/" + view).parseJson().path("value").path(field).asLong(-1)).isEqualTo(expected));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(
+                    nodes.get("/v1/views/" + view).parseJson().path("value").path(field).asLong(-1))
+                .isEqualTo(expected));
   }
 
   @Test
@@ -71,73 +91,140 @@ class HttpApiTest {
       body.append("A").append(index).append(",1000,-79\nB").append(index).append(",1000,100\n");
     }
     assertThat(postUntilDecided(CSV, body.toString()).status()).isEqualTo(200);
-    assertThat(postUntilDecided(CSV, body.toString()).parseJson().get("duplicate_count").asInt()).isEqualTo(2 * TestCluster.METERS_PER_SITE);
+    assertThat(postUntilDecided(CSV, body.toString()).parseJson().get("duplicate_count").asInt())
+        .isEqualTo(2 * TestCluster.METERS_PER_SITE);
     waitForField("region/R1", "reading_count", 2 * TestCluster.METERS_PER_SITE);
     JsonNode region = nodes.get("/v1/views/region/R1").parseJson();
-    assertThat(region.get("value").get("power_w").asLong()).isEqualTo(21L * TestCluster.METERS_PER_SITE);
+    assertThat(region.get("value").get("power_w").asLong())
+        .isEqualTo(21L * TestCluster.METERS_PER_SITE);
     assertThat(region.get("local_views").toString()).contains("R1@a", "R1@b");
   }
 
   @Test
   void rejectsEachBadRowByIndexAndSavesTheRest() throws Exception {
-    Reply reply = postUntilDecided(CSV, HEADER + "A1,2000,5\n\nnobody,2000,5\n\"A2,2000,5\nB1,2000,7\nA3,9999999999999,5\nA4,2000,1,234\n");
+    Reply reply =
+        postUntilDecided(
+            CSV,
+            HEADER
+                + "A1,2000,5\n\nnobody,2000,5\n\"A2,2000,5\nB1,2000,7\nA3,9999999999999,5\nA4,2000,1,234\n");
     assertThat(reply.status()).isEqualTo(422);
-    assertThat(listErrors(reply.parseJson())).containsExactly("1 rejected unknown_meter", "2 rejected invalid_field", "4 rejected timestamp_in_future", "5 rejected invalid_field");
-    assertThat(reply.parseJson().get("errors").get(0).toString()).contains("'nobody'", "\"line\":4");
+    assertThat(listErrors(reply.parseJson()))
+        .containsExactly(
+            "1 rejected unknown_meter",
+            "2 rejected invalid_field",
+            "4 rejected timestamp_in_future",
+            "5 rejected invalid_field");
+    assertThat(reply.parseJson().get("errors").get(0).toString())
+        .contains("'nobody'", "\"line\":4");
     waitForField("meter/A1", "power_w", 5);
     waitForField("meter/B1", "power_w", 7);
-    assertThat(nodes.get("/metrics").response().body()).containsPattern("tieline_http_events_total\\{[^}]*result=\"unknown_meter\"[^}]*} [1-9]");
+    assertThat(nodes.get("/metrics").response().body())
+        .containsPattern("tieline_http_events_total\\{[^}]*result=\"unknown_meter\"[^}]*} [1-9]");
   }
 
   @Test
   void listsEveryErrorOfALongReply() {
-    JsonNode reply = postUntilDecided("application/x-ndjson", "x\n".repeat(12_000) + "{\"meter_id\":\"A5\",\"timestamp_ms\":2000,\"power_w\":1}").parseJson();
-    assertThat(listErrors(reply)).isEqualTo(IntStream.range(0, 12_000).mapToObj(index -> index + " rejected invalid_field").toList());
+    JsonNode reply =
+        postUntilDecided(
+                "application/x-ndjson",
+                "x\n".repeat(12_000) + "{\"meter_id\":\"A5\",\"timestamp_ms\":2000,\"power_w\":1}")
+            .parseJson();
+    assertThat(listErrors(reply))
+        .isEqualTo(
+            IntStream.range(0, 12_000)
+                .mapToObj(index -> index + " rejected invalid_field")
+                .toList());
     assertThat(reply.get("saved_count").asInt() + reply.get("duplicate_count").asInt()).isOne();
   }
 
   @Test
   void answersBadRequestsWithProblems() throws Exception {
-    assertThat(nodes.post(READINGS, "application/json", "[{\"meter_id\":\"A6\",\"timestamp_ms\":2000,\"power_w\":1},").describeProblem()).isEqualTo("400 invalid_body");
-    assertThat(nodes.post(READINGS, CSV, "a,b\n1,2").describeProblem()).isEqualTo("400 invalid_body");
-    assertThat(nodes.post(READINGS, "text/plain", HEADER).describeProblem()).isEqualTo("415 unsupported_media_type");
-    assertThat(nodes.post(READINGS + "?feed=a&feed_token=x", CSV, HEADER).describeProblem()).isEqualTo("400 invalid_parameter");
-    assertThat(nodes.post("/v1/samples", CSV, HEADER).describeProblem()).isEqualTo("404 unknown_path");
+    assertThat(
+            nodes
+                .post(
+                    READINGS,
+                    "application/json",
+                    "[{\"meter_id\":\"A6\",\"timestamp_ms\":2000,\"power_w\":1},")
+                .describeProblem())
+        .isEqualTo("400 invalid_body");
+    assertThat(nodes.post(READINGS, CSV, "a,b\n1,2").describeProblem())
+        .isEqualTo("400 invalid_body");
+    assertThat(nodes.post(READINGS, "text/plain", HEADER).describeProblem())
+        .isEqualTo("415 unsupported_media_type");
+    assertThat(nodes.post(READINGS + "?feed=a&feed_token=x", CSV, HEADER).describeProblem())
+        .isEqualTo("400 invalid_parameter");
+    assertThat(nodes.post("/v1/samples", CSV, HEADER).describeProblem())
+        .isEqualTo("404 unknown_path");
     assertThat(nodes.get(READINGS).describeProblem()).isEqualTo("405 method_not_allowed");
-    assertThat(nodes.post("/v1/views/region/R1", CSV, "").describeProblem()).isEqualTo("405 method_not_allowed");
+    assertThat(nodes.post("/v1/views/region/R1", CSV, "").describeProblem())
+        .isEqualTo("405 method_not_allowed");
     assertThat(nodes.get("/v1/views/region/R9").describeProblem()).isEqualTo("404 unknown_view");
     assertThat(nodes.get("/v1/views/meter/nobody").describeProblem()).isEqualTo("404 unknown_view");
     assertThat(nodes.get("/v1/views/county/R1").describeProblem()).isEqualTo("404 unknown_type");
-    assertThat(nodes.get("/v1/views/region/R1?min_version=x").describeProblem()).isEqualTo("400 invalid_parameter");
-    assertThat(nodes.get("/v1/views/region/R1?minversion=9").describeProblem()).isEqualTo("400 invalid_parameter");
-    assertThat(nodes.get("/v1/views/region/R1?min_version=9999999999").describeProblem()).isEqualTo("503 version_unavailable");
-    assertThat(nodes.get("/v1/views/region?cursor=!").describeProblem()).isEqualTo("400 invalid_parameter");
-    assertThat(nodes.get("/../io/tieline/server/jvm.options").describeProblem()).isEqualTo("404 unknown_path");
-    assertThat(nodes.sendRaw("GET /v1/views/meter/%zz HTTP/1.1", "Host: localhost")).endsWith("400");
-    assertThat(nodes.get("/v1/views/meter/A6").parseJson().get("value").get("timestamp_ms").asLong(0)).isLessThan(2000);
+    assertThat(nodes.get("/v1/views/region/R1?min_version=x").describeProblem())
+        .isEqualTo("400 invalid_parameter");
+    assertThat(nodes.get("/v1/views/region/R1?minversion=9").describeProblem())
+        .isEqualTo("400 invalid_parameter");
+    assertThat(nodes.get("/v1/views/region/R1?min_version=9999999999").describeProblem())
+        .isEqualTo("503 version_unavailable");
+    assertThat(nodes.get("/v1/views/region?cursor=!").describeProblem())
+        .isEqualTo("400 invalid_parameter");
+    assertThat(nodes.get("/../io/tieline/server/jvm.options").describeProblem())
+        .isEqualTo("404 unknown_path");
+    assertThat(nodes.sendRaw("GET /v1/views/meter/%zz HTTP/1.1", "Host: localhost"))
+        .endsWith("400");
+    assertThat(
+            nodes.get("/v1/views/meter/A6").parseJson().get("value").get("timestamp_ms").asLong(0))
+        .isLessThan(2000);
   }
 
   @Test
   void refusesAnOversizedBodyWithoutHoldingIt() throws Exception {
     byte[] body = new byte[(16 << 20) + 1];
     for (int round = 0; round < 4; round++) {
-      assertThat(nodes.send(nodes.createRequest(READINGS).header("Content-Type", CSV).POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))).describeProblem()).isEqualTo("413 body_too_large");
+      assertThat(
+              nodes
+                  .send(
+                      nodes
+                          .createRequest(READINGS)
+                          .header("Content-Type", CSV)
+                          .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body))))
+                  .describeProblem())
+          .isEqualTo("413 body_too_large");
     }
-    assertThat(nodes.send(nodes.createRequest(READINGS).header("Content-Type", CSV).POST(BodyPublishers.ofByteArray(body))).describeProblem()).isEqualTo("413 body_too_large");
-    String head = "POST /v1/readings HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\nExpect: 100-continue";
+    assertThat(
+            nodes
+                .send(
+                    nodes
+                        .createRequest(READINGS)
+                        .header("Content-Type", CSV)
+                        .POST(BodyPublishers.ofByteArray(body)))
+                .describeProblem())
+        .isEqualTo("413 body_too_large");
+    String head =
+        "POST /v1/readings HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\nExpect: 100-continue";
     assertThat(nodes.sendRaw(head, "Content-Length: " + body.length)).endsWith("413");
     assertThat(nodes.sendRaw(head, "Content-Length: " + (body.length - 1))).endsWith("100");
-    assertThat(nodes.post(READINGS, CSV, HEADER + "\n".repeat((16 << 20) - HEADER.length())).status()).isEqualTo(200);
+    assertThat(
+            nodes.post(READINGS, CSV, HEADER + "\n".repeat((16 << 20) - HEADER.length())).status())
+        .isEqualTo(200);
   }
 
   @Test
   void findsIdsWithAnyCharacters() throws Exception {
     for (String id : TestCluster.UNUSUAL_IDS) {
       String encoded = URLEncoder.encode(id, UTF_8).replace("+", "%20").replace(".", "%2E");
-      assertThat(nodes.get("/v1/views/meter/" + encoded).parseJson().path("view").asString("")).isEqualTo("meter/" + id);
+      assertThat(nodes.get("/v1/views/meter/" + encoded).parseJson().path("view").asString(""))
+          .isEqualTo("meter/" + id);
     }
-    assertThat(runCommand("get", "meter/é 1+2%", "--url", nodes.url, "--json").parseLastLine().get("view").asString()).isEqualTo("meter/é 1+2%");
-    assertThat(runCommand("get", "meter/nobody", "--url", nodes.url).errors()).contains("there is no meter with the id 'nobody'");
+    assertThat(
+            runCommand("get", "meter/é 1+2%", "--url", nodes.url, "--json")
+                .parseLastLine()
+                .get("view")
+                .asString())
+        .isEqualTo("meter/é 1+2%");
+    assertThat(runCommand("get", "meter/nobody", "--url", nodes.url).errors())
+        .contains("there is no meter with the id 'nobody'");
   }
 
   @Test
@@ -148,28 +235,60 @@ class HttpApiTest {
       page.get("views").forEach(view -> views.add(view.get("view").asString()));
       cursor = page.get("next_cursor").stringValue(null);
     }
-    assertThat(views).hasSize(2 * TestCluster.METERS_PER_SITE / 100 + 1).isSorted().doesNotHaveDuplicates();
+    assertThat(views)
+        .hasSize(2 * TestCluster.METERS_PER_SITE / 100 + 1)
+        .isSorted()
+        .doesNotHaveDuplicates();
   }
 
   @Test
   void refusesPagesOfOtherOrigins() throws Exception {
-    assertThat(nodes.send(nodes.createRequest("/v1/cluster").header("Origin", nodes.url)).status()).isEqualTo(200);
+    assertThat(nodes.send(nodes.createRequest("/v1/cluster").header("Origin", nodes.url)).status())
+        .isEqualTo(200);
     for (String origin : List.of("http://page.example", "null", "http://127.0.0.1:1")) {
-      assertThat(nodes.send(nodes.createRequest(READINGS).header("Origin", origin).header("Content-Type", CSV).POST(BodyPublishers.ofString(HEADER))).describeProblem()).isEqualTo("403 foreign_origin");
+      assertThat(
+              nodes
+                  .send(
+                      nodes
+                          .createRequest(READINGS)
+                          .header("Origin", origin)
+                          .header("Content-Type", CSV)
+                          .POST(BodyPublishers.ofString(HEADER)))
+                  .describeProblem())
+          .isEqualTo("403 foreign_origin");
     }
-    assertThat(nodes.send(nodes.createRequest("/v1/views/region/R1").header("Sec-Fetch-Site", "cross-site")).status()).isEqualTo(403);
-    assertThat(nodes.sendRaw("GET /v1/views/region/R1 HTTP/1.1", "Host: page.example", "Origin: http://page.example")).endsWith("403");
-    String upgrade = "GET /v1/links HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==";
+    assertThat(
+            nodes
+                .send(
+                    nodes
+                        .createRequest("/v1/views/region/R1")
+                        .header("Sec-Fetch-Site", "cross-site"))
+                .status())
+        .isEqualTo(403);
+    assertThat(
+            nodes.sendRaw(
+                "GET /v1/views/region/R1 HTTP/1.1",
+                "Host: page.example",
+                "Origin: http://page.example"))
+        .endsWith("403");
+    String upgrade =
+        "GET /v1/links HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==";
     assertThat(nodes.sendRaw(upgrade, "Origin: http://localhost")).endsWith("101");
     assertThat(nodes.sendRaw(upgrade, "Origin: http://page.example")).endsWith("403");
   }
 
   @Test
   void ingestCommandReportsRejectedRowsByLine(@TempDir Path directory) throws Exception {
-    Path file = Files.writeString(directory.resolve("readings.txt"), "\ufeffPower_W;Meter_ID;Timestamp_ms\r\n8;B7;3000\r\n\r\n1.000;B8;3000\r\n8;nobody;3000\r\n");
+    Path file =
+        Files.writeString(
+            directory.resolve("readings.txt"),
+            "\ufeffPower_W;Meter_ID;Timestamp_ms\r\n8;B7;3000\r\n\r\n1.000;B8;3000\r\n8;nobody;3000\r\n");
     CommandResult result = runCommand("ingest", file.toString(), "--url", nodes.url, "--json");
     assertThat(result.exitCode()).isOne();
-    assertThat(result.errors()).contains("readings.txt:4: invalid_field: power_w '1.000' is ambiguous", "readings.txt:5: unknown_meter");
+    assertThat(result.errors())
+        .contains(
+            "readings.txt:4: invalid_field: power_w '1.000' is ambiguous",
+            "readings.txt:5: unknown_meter");
     assertThat(result.parseLastLine().get("saved_count").asInt()).isOne();
     waitForField("meter/B7", "power_w", 8);
   }
@@ -179,12 +298,38 @@ class HttpApiTest {
   void aFeedIsStaleWithoutItsTokens() throws Exception {
     String[] token = {""};
     int[] timestampMs = {5000};
-    await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(50)).until(() -> {
-      token[0] = nodes.post(READINGS + "?feed=gateway&feed_token=" + token[0], CSV, HEADER + "A900," + timestampMs[0]++ + ",1").parseJson().path("feed_token").asString("");
-      return timestampMs[0] > 5025 && nodes.get("/v1/views/meter/A900").parseJson().get("status").asString().equals("fresh");
-    });
-    assertThat(nodes.post(READINGS + "?feed=gateway&feed_token=" + token[0], CSV, "").status()).isEqualTo(200);
-    await().atMost(TIMEOUT).until(() -> nodes.get("/v1/views/meter/A900").parseJson().get("reason").asString("").equals("feed_behind"));
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(50))
+        .until(() -> {
+          token[0] =
+              nodes
+                  .post(
+                      READINGS + "?feed=gateway&feed_token=" + token[0],
+                      CSV,
+                      HEADER + "A900," + timestampMs[0]++ + ",1")
+                  .parseJson()
+                  .path("feed_token")
+                  .asString("");
+          return timestampMs[0] > 5025
+              && nodes
+                  .get("/v1/views/meter/A900")
+                  .parseJson()
+                  .get("status")
+                  .asString()
+                  .equals("fresh");
+        });
+    assertThat(nodes.post(READINGS + "?feed=gateway&feed_token=" + token[0], CSV, "").status())
+        .isEqualTo(200);
+    await()
+        .atMost(TIMEOUT)
+        .until(() ->
+            nodes
+                .get("/v1/views/meter/A900")
+                .parseJson()
+                .get("reason")
+                .asString("")
+                .equals("feed_behind"));
   }
 
   @Test
@@ -192,13 +337,18 @@ class HttpApiTest {
   void aCutGivesRetryAndStaleButNever404() throws Exception {
     nodes.cluster.getNetwork().setBlocks(List.of(new Block("a", "b"), new Block("b", "a")));
     try {
-      Reply reply = nodes.post(READINGS, CSV, HEADER + "B9,4000,1\nA9,4000,1\nnobody2,4000,1\nA9,4001,x\n");
+      Reply reply =
+          nodes.post(READINGS, CSV, HEADER + "B9,4000,1\nA9,4000,1\nnobody2,4000,1\nA9,4001,x\n");
       assertThat(reply.status()).isEqualTo(503);
       assertThat(reply.getHeader("Retry-After")).isEqualTo("1");
-      assertThat(listErrors(reply.parseJson())).containsExactly("0 retry owner_unreachable", "2 retry owner_unreachable", "3 rejected invalid_field");
-      assertThat(nodes.get("/v1/views/meter/nobody3").describeProblem()).isEqualTo("503 owner_unreachable");
+      assertThat(listErrors(reply.parseJson()))
+          .containsExactly(
+              "0 retry owner_unreachable", "2 retry owner_unreachable", "3 rejected invalid_field");
+      assertThat(nodes.get("/v1/views/meter/nobody3").describeProblem())
+          .isEqualTo("503 owner_unreachable");
       JsonNode remote = nodes.get("/v1/views/substation?limit=5").parseJson().get("views").get(1);
-      assertThat(remote.get("view").asString() + " " + remote.get("status").asString()).isEqualTo("substation/SB stale");
+      assertThat(remote.get("view").asString() + " " + remote.get("status").asString())
+          .isEqualTo("substation/SB stale");
       assertThat(remote.get("age_ms").asLong()).isGreaterThan(1000);
     } finally {
       nodes.cluster.getNetwork().heal();
@@ -210,12 +360,18 @@ class HttpApiTest {
   void watchTurnsStaleByItselfAndSigtermStopsANode() throws Exception {
     JavaProcess process = nodes.cluster.getNode("a-1").toProcess();
     StringWriter output = new StringWriter();
-    Thread watch = Thread.ofPlatform().start(() -> runCommand(output, "watch", "transformer/TA50", "--url", nodes.url));
+    Thread watch =
+        Thread.ofPlatform()
+            .start(() -> runCommand(output, "watch", "transformer/TA50", "--url", nodes.url));
     try {
-      await().atMost(TIMEOUT).until(() -> output.toString().matches("(?s).*(fresh|degraded)  age[^\n]*\n"));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> output.toString().matches("(?s).*(fresh|degraded)  age[^\n]*\n"));
       int length = output.toString().length();
       process.sendSignal("STOP");
-      await().atMost(TIMEOUT).until(() -> output.toString().substring(length).contains("stale (owner_unreachable)"));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> output.toString().substring(length).contains("stale (owner_unreachable)"));
     } finally {
       process.sendSignal("CONT");
       watch.interrupt();

@@ -1,14 +1,13 @@
 package io.tieline.cli.http;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import java.util.regex.Pattern;
-import java.io.File;
 import static io.tieline.cli.http.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tieline.client.transport.Credentials;
+import java.io.File;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.WebSocket;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,7 +56,10 @@ class SecureClusterTest {
   }
 
   private String createToken(String name, String role) {
-    return runCommand("security", "create-token", name, "--role", role, "--directory", secrets.toString()).output().strip();
+    return runCommand(
+            "security", "create-token", name, "--role", role, "--directory", secrets.toString())
+        .output()
+        .strip();
   }
 
   private int getStatus(String token, String path) throws Exception {
@@ -64,19 +67,36 @@ class SecureClusterTest {
   }
 
   private int postReading(String token) throws Exception {
-    return nodes.send(nodes.createRequest(Credentials.forClient(caFile, token), "/v1/readings").header("Content-Type", "text/csv").POST(BodyPublishers.ofString(BODY))).status();
+    return nodes
+        .send(
+            nodes
+                .createRequest(Credentials.forClient(caFile, token), "/v1/readings")
+                .header("Content-Type", "text/csv")
+                .POST(BodyPublishers.ofString(BODY)))
+        .status();
   }
 
   private WebSocket openSocket(String token) {
-    return nodes.http.newWebSocketBuilder().buildAsync(URI.create(nodes.url.replace("https", "wss") + "/v1/links?access_token=" + token), new WebSocket.Listener() {}).join();
+    return nodes
+        .http
+        .newWebSocketBuilder()
+        .buildAsync(
+            URI.create(nodes.url.replace("https", "wss") + "/v1/links?access_token=" + token),
+            new WebSocket.Listener() {})
+        .join();
   }
 
   @Test
   void httpChecksTheRole() throws Exception {
-    assertThat(List.of(postReading(""), postReading("wrong"), postReading(viewerToken))).containsExactly(401, 401, 403);
+    assertThat(List.of(postReading(""), postReading("wrong"), postReading(viewerToken)))
+        .containsExactly(401, 401, 403);
     await().atMost(TIMEOUT).until(() -> postReading(ingestToken) == 200);
     for (String path : List.of("/v1/views/region/R1", "/v1/views/region", "/metrics")) {
-      assertThat(List.of(getStatus("", path), getStatus(ingestToken, path), getStatus(viewerToken, path))).as(path).containsExactly(401, 403, 200);
+      assertThat(
+              List.of(
+                  getStatus("", path), getStatus(ingestToken, path), getStatus(viewerToken, path)))
+          .as(path)
+          .containsExactly(401, 403, 200);
     }
     assertThat(getStatus("", "/v1/cluster?access_token=" + viewerToken)).isEqualTo(401);
     assertThat(getStatus("", "/healthz")).isEqualTo(200);
@@ -84,41 +104,79 @@ class SecureClusterTest {
 
   @Test
   void theBinaryProtocolChecksTheRole() throws Exception {
-    String file = Files.writeString(secrets.resolveSibling("readings.csv"), BODY.replace("B1", "B2")).toString();
+    String file =
+        Files.writeString(secrets.resolveSibling("readings.csv"), BODY.replace("B1", "B2"))
+            .toString();
     String[] connection = {"--url=" + nodes.url, "--ca-file=" + caFile};
-    assertThat(runCommand("ingest", file, connection[0], connection[1], "--token", viewerToken).errors()).contains("role ingest");
-    assertThat(runCommand("ingest", file, connection[0], connection[1], "--token", ingestToken).output()).startsWith("1 saved");
-    assertThat(runCommand("watch", "meter/B2", connection[0], connection[1], "--token", ingestToken, "--seconds=2").errors()).contains("role viewer");
-    assertThat(runCommand("watch", "meter/B2", connection[0], connection[1], "--token", viewerToken, "--seconds=2").output()).contains("power_w=5");
+    assertThat(
+            runCommand("ingest", file, connection[0], connection[1], "--token", viewerToken)
+                .errors())
+        .contains("role ingest");
+    assertThat(
+            runCommand("ingest", file, connection[0], connection[1], "--token", ingestToken)
+                .output())
+        .startsWith("1 saved");
+    assertThat(
+            runCommand(
+                    "watch",
+                    "meter/B2",
+                    connection[0],
+                    connection[1],
+                    "--token",
+                    ingestToken,
+                    "--seconds=2")
+                .errors())
+        .contains("role viewer");
+    assertThat(
+            runCommand(
+                    "watch",
+                    "meter/B2",
+                    connection[0],
+                    connection[1],
+                    "--token",
+                    viewerToken,
+                    "--seconds=2")
+                .output())
+        .contains("power_w=5");
   }
 
   @Test
-void alertsAndPanelsUseOnlyMetricsThatExistAndPassPromtool() throws Exception {
-await().atMost(TIMEOUT).until(() -> postReading(ingestToken) == 200);
-String metrics = nodes.get("/metrics").response().body();
-Path deploy = Path.of("..", "deploy");
-String queries = Files.readString(deploy.resolve("prometheus/alerts.yaml")) + Files.readString(deploy.resolve("grafana/dashboard.json"));
-assertThat(Pattern.compile("\\b(tieline|process|disk)_\\w+").matcher(queries).results()).isNotEmpty()
-.allSatisfy(name -> assertThat(metrics).contains("\n" + name.group() + "{"));
+  void alertsAndPanelsUseOnlyMetricsThatExistAndPassPromtool() throws Exception {
+    await().atMost(TIMEOUT).until(() -> postReading(ingestToken) == 200);
+    String metrics = nodes.get("/metrics").response().body();
+    Path deploy = Path.of("..", "deploy");
+    String queries =
+        Files.readString(deploy.resolve("prometheus/alerts.yaml"))
+            + Files.readString(deploy.resolve("grafana/dashboard.json"));
+    assertThat(Pattern.compile("\\b(tieline|process|disk)_\\w+").matcher(queries).results())
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(metrics).contains("\n" + name.group() + "{"));
 
-assumeTrue(new ProcessBuilder("sh", "-c", "command -v promtool").start().waitFor() == 0, "promtool is not installed");
-File metricsFile = Files.writeString(secrets.resolveSibling("metrics.txt"), metrics).toFile();
-checkSuccess(new ProcessBuilder("promtool", "check", "metrics").redirectInput(metricsFile));
-checkSuccess(new ProcessBuilder("promtool", "test", "rules", deploy.resolve("prometheus/alerts_test.yaml").toString()));
-}
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", "command -v promtool").start().waitFor() == 0,
+        "promtool is not installed");
+    File metricsFile = Files.writeString(secrets.resolveSibling("metrics.txt"), metrics).toFile();
+    checkSuccess(new ProcessBuilder("promtool", "check", "metrics").redirectInput(metricsFile));
+    checkSuccess(
+        new ProcessBuilder(
+            "promtool", "test", "rules", deploy.resolve("prometheus/alerts_test.yaml").toString()));
+  }
 
-private static void checkSuccess(ProcessBuilder command) throws Exception {
-Process process = command.redirectErrorStream(true).start();
-String output = process.inputReader().readAllAsString();
-assertThat(process.waitFor()).as("%s", output).isZero();
-}
+  private static void checkSuccess(ProcessBuilder command) throws Exception {
+    Process process = command.redirectErrorStream(true).start();
+    String output = process.inputReader().readAllAsString();
+    assertThat(process.waitFor()).as("%s", output).isZero();
+  }
 
-@Test
+  @Test
   void revocationClosesAWebSocket() {
     assertThatThrownBy(() -> openSocket(ingestToken)).hasStackTraceContaining("403");
     WebSocket revoked = openSocket(revocableToken);
     WebSocket kept = openSocket(viewerToken);
-    assertThat(runCommand("security", "revoke-token", "visitor", "--directory", secrets.toString()).exitCode()).isZero();
+    assertThat(
+            runCommand("security", "revoke-token", "visitor", "--directory", secrets.toString())
+                .exitCode())
+        .isZero();
     await().atMost(TIMEOUT).until(revoked::isInputClosed);
     assertThat(kept.isInputClosed()).isFalse();
   }

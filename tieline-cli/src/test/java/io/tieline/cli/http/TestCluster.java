@@ -24,10 +24,14 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Two sites of one real node each. Requests go to the node of site a; meters A0.. are there, and B0.. in site b. */
+/**
+ * Two sites of one real node each. Requests go to the node of site a; meters A0.. are there, and
+ * B0.. in site b.
+ */
 final class TestCluster implements AutoCloseable {
   static final int METERS_PER_SITE = 16_000;
-  static final List<String> UNUSUAL_IDS = List.of("a/b", "a//b/", "..", ".", "é 1+2%", "x?y#z;", "<b>");
+  static final List<String> UNUSUAL_IDS =
+      List.of("a/b", "a//b/", "..", ".", "é 1+2%", "x?y#z;", "<b>");
 
   record Reply(int status, HttpResponse<String> response) {
     JsonNode parseJson() {
@@ -40,7 +44,9 @@ final class TestCluster implements AutoCloseable {
 
     /** Returns the status and the reason of a problem response. */
     String describeProblem() {
-      return getHeader("Content-Type").equals("application/problem+json") ? status + " " + parseJson().get("reason").asString() : status + " " + response.body();
+      return getHeader("Content-Type").equals("application/problem+json")
+          ? status + " " + parseJson().get("reason").asString()
+          : status + " " + response.body();
     }
   }
 
@@ -55,13 +61,24 @@ final class TestCluster implements AutoCloseable {
   final HttpClient http;
 
   TestCluster(Path directory, boolean tls) throws IOException, InterruptedException {
-    StringBuilder topology = new StringBuilder("meter_id,transformer_id,substation_id,region_id,site\n");
+    StringBuilder topology =
+        new StringBuilder("meter_id,transformer_id,substation_id,region_id,site\n");
     for (int index = 0; index < METERS_PER_SITE; index++) {
-      topology.append("A%d,TA%d,SA,R1,a\nB%d,TB%d,SB,R1,b\n".formatted(index, index / 100, index, index / 100));
+      topology.append(
+          "A%d,TA%d,SA,R1,a\nB%d,TB%d,SB,R1,b\n".formatted(index, index / 100, index, index / 100));
     }
     UNUSUAL_IDS.forEach(id -> topology.append(id).append(",unusual,SA,R1,a\n"));
-    Graph graph = Application.find("grid").readTopology(Files.writeString(directory.resolve("topology.csv"), topology), List.of(), Map.of());
-    cluster = LocalCluster.start(directory.resolve("cluster"), LocalClusterOptions.create("grid", List.of("a", "b")).withNodesPerSite(1).withTls(tls), graph);
+    Graph graph =
+        Application.find("grid")
+            .readTopology(
+                Files.writeString(directory.resolve("topology.csv"), topology),
+                List.of(),
+                Map.of());
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            LocalClusterOptions.create("grid", List.of("a", "b")).withNodesPerSite(1).withTls(tls),
+            graph);
     url = cluster.getNode("a-1").httpUrl();
     http = cluster.getCredentials().createHttpClient();
   }
@@ -75,7 +92,8 @@ final class TestCluster implements AutoCloseable {
   }
 
   Reply send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    HttpResponse<String> response =
+        http.send(request.build(), HttpResponse.BodyHandlers.ofString());
     return new Reply(response.statusCode(), response);
   }
 
@@ -83,11 +101,18 @@ final class TestCluster implements AutoCloseable {
     return send(createRequest(path));
   }
 
-  Reply post(String path, String contentType, String body) throws IOException, InterruptedException {
-    return send(createRequest(path).header("Content-Type", contentType).POST(HttpRequest.BodyPublishers.ofString(body)));
+  Reply post(String path, String contentType, String body)
+      throws IOException, InterruptedException {
+    return send(
+        createRequest(path)
+            .header("Content-Type", contentType)
+            .POST(HttpRequest.BodyPublishers.ofString(body)));
   }
 
-  /** Sends a request head that an HTTP client would refuse to, and returns the response's status line. */
+  /**
+   * Sends a request head that an HTTP client would refuse to, and returns the response's status
+   * line.
+   */
   String sendRaw(String... lines) throws IOException {
     try (Socket socket = new Socket(URI.create(url).getHost(), URI.create(url).getPort())) {
       socket.setSoTimeout(10_000);
@@ -98,7 +123,11 @@ final class TestCluster implements AutoCloseable {
 
   static CommandResult runCommand(StringWriter output, String... arguments) {
     StringWriter errors = new StringWriter();
-    int exitCode = Main.createCommandLine().setOut(new PrintWriter(output)).setErr(new PrintWriter(errors)).execute(arguments);
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(arguments);
     return new CommandResult(exitCode, output.toString(), errors.toString());
   }
 

@@ -1,6 +1,5 @@
 package io.tieline.client.transport;
 
-import java.util.Locale;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -19,6 +18,7 @@ import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,7 +164,7 @@ final class SocketConnection extends AbstractConnection {
     Role role =
         fromClient ? loop.getAdmission().authenticator().findRole(handshake.token()) : Role.NODE;
     Role requiredRole = findRequiredRole(handshake.service());
-String tlsRefusal =
+    String tlsRefusal =
         channel != null && loop.getOptions().credentials().usesTls()
             ? PeerCertificates.findRefusal(channel, handshake.nodeName())
             : "";
@@ -178,8 +178,15 @@ String tlsRefusal =
               ? "the node requires a token"
               : "the token is unknown or revoked");
     } else if (requiredRole != null && !role.includes(requiredRole)) {
-refuse(("the " + handshake.service() + " service needs the role " + requiredRole + "; the token has the role " + role).toLowerCase(Locale.ROOT));
-} else if (fromClient
+      refuse(
+          ("the "
+                  + handshake.service()
+                  + " service needs the role "
+                  + requiredRole
+                  + "; the token has the role "
+                  + role)
+              .toLowerCase(Locale.ROOT));
+    } else if (fromClient
         && loop.getClientConnectionCount() >= loop.getAdmission().maxConnectionCount()) {
       refuse(
           "the node has reached its limit of "
@@ -208,16 +215,16 @@ refuse(("the " + handshake.service() + " service needs the role " + requiredRole
   }
 
   /** Returns null for the control service, whose methods have their own roles. */
-private static @Nullable Role findRequiredRole(Service service) {
-return switch (service) {
-case REPLICATION -> Role.NODE;
-case LINK -> Role.VIEWER;
-case INGEST -> Role.INGEST;
-case CONTROL -> null;
-};
-}
+  private static @Nullable Role findRequiredRole(Service service) {
+    return switch (service) {
+      case REPLICATION -> Role.NODE;
+      case LINK -> Role.VIEWER;
+      case INGEST -> Role.INGEST;
+      case CONTROL -> null;
+    };
+  }
 
-/** Closes the connection once its token has lost its role. */
+  /** Closes the connection once its token has lost its role. */
   private void checkToken(String token) {
     if (loop.getAdmission().authenticator().findRole(token) != getPeer().role()) {
       rejectInput("the token was revoked");

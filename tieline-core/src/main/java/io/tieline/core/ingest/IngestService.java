@@ -9,11 +9,13 @@ import io.tieline.protocol.runtime.Service;
 public final class IngestService {
   private final long[] eventCounts = new long[EventResult.values().length];
 
-public IngestService(EventLoop loop, IngestTargets targets) {
-    loop.listen(Service.INGEST, connection -> new IngestSession(loop, targets, connection, eventCounts)); }
+  public IngestService(EventLoop loop, IngestTargets targets) {
+    loop.listen(
+        Service.INGEST, connection -> new IngestSession(loop, targets, connection, eventCounts));
+  }
 
-/** Returns the number of events to which this node gave {@code result}. */
-public long getEventCount(EventResult result) {
-return eventCounts[result.ordinal()];
-}
+  /** Returns the number of events to which this node gave {@code result}. */
+  public long getEventCount(EventResult result) {
+    return eventCounts[result.ordinal()];
+  }
 }

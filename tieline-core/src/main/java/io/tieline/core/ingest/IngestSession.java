@@ -32,10 +32,11 @@ final class IngestSession implements ConnectionListener {
   private final Timer timer;
   private final WireWriter replies = new WireWriter();
   private final long[] eventCounts;
-private int pendingCount;
+  private int pendingCount;
 
-  IngestSession(EventLoop loop, IngestTargets targets, Connection connection, long[] eventCounts) { this.loop = loop;
-this.eventCounts = eventCounts;
+  IngestSession(EventLoop loop, IngestTargets targets, Connection connection, long[] eventCounts) {
+    this.loop = loop;
+    this.eventCounts = eventCounts;
     this.targets = targets;
     this.connection = connection;
     timer = loop.createTimer(this::flushReplies);
@@ -139,10 +140,10 @@ this.eventCounts = eventCounts;
   private final class BatchReply implements IngestTarget.Callback {
     private final int partitionId;
     private final long number;
-private final int submittedCount;
+    private final int submittedCount;
 
     BatchReply(int partitionId, long number, int submittedCount) {
-this.submittedCount = submittedCount;
+      this.submittedCount = submittedCount;
       this.partitionId = partitionId;
       this.number = number;
     }
@@ -153,18 +154,18 @@ this.submittedCount = submittedCount;
       WireWriter output = startReply(IngestMessage.APPLIED, partitionId).writeVarLong(number);
       if (results == null) {
         output.writeVarLong(0);
-eventCounts[EventResult.SAVED.ordinal()] += eventCount;
+        eventCounts[EventResult.SAVED.ordinal()] += eventCount;
       } else {
         output.writeVarLong(eventCount).writeRaw(results, 0, eventCount);
-for (int index = 0; index < eventCount; index++) {
-eventCounts[results[index]]++;
-}
+        for (int index = 0; index < eventCount; index++) {
+          eventCounts[results[index]]++;
+        }
       }
     }
 
     @Override
     public void onRefused(EventResult reason) {
-eventCounts[reason.ordinal()] += submittedCount;
+      eventCounts[reason.ordinal()] += submittedCount;
       pendingCount--;
       startReply(IngestMessage.REFUSED, partitionId)
           .writeVarLong(number)

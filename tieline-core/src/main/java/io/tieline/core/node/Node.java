@@ -1,6 +1,5 @@
 package io.tieline.core.node;
 
-import io.tieline.core.storage.LogStore;
 import io.tieline.api.Application;
 import io.tieline.core.catalog.CatalogService;
 import io.tieline.core.catalog.NodeDirectory;
@@ -11,6 +10,7 @@ import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.ReplicationHost;
 import io.tieline.core.replication.StateMachine;
 import io.tieline.core.storage.Disk;
+import io.tieline.core.storage.LogStore;
 import io.tieline.core.storage.WriteAheadLog;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -35,8 +35,8 @@ public final class Node {
   private final LinkService linkService;
   private final IngestRouter ingestRouter;
   private final LogStore logStore;
-private final IngestService ingestService;
-private boolean replicating;
+  private final IngestService ingestService;
+  private boolean replicating;
 
   public Node(EventLoop loop, Disk disk, NodeInfo self, Application application) {
     controlServer = new ControlServer(loop);
@@ -47,13 +47,9 @@ private boolean replicating;
     partitionHost = new PartitionHost(loop, application);
     partitionHost.registerControlMethods(controlServer);
     logStore = new WriteAheadLog(loop, disk);
-replicationHost =
+    replicationHost =
         new ReplicationHost(
-            loop,
-            self.name(),
-            logStore,
-            directory::findEndpoint,
-            this::createStateMachine);
+            loop, self.name(), logStore, directory::findEndpoint, this::createStateMachine);
     catalogService =
         new CatalogService(
             loop, directory, controlServer, controlClient, replicationHost, partitionHost);
@@ -118,11 +114,15 @@ replicationHost =
     return linkService;
   }
 
-  public LogStore getLogStore() { return logStore; }
+  public LogStore getLogStore() {
+    return logStore;
+  }
 
-public IngestService getIngestService() { return ingestService; }
+  public IngestService getIngestService() {
+    return ingestService;
+  }
 
-public IngestRouter getIngestRouter() {
+  public IngestRouter getIngestRouter() {
     return ingestRouter;
   }
 }

@@ -1,7 +1,5 @@
 package io.tieline.core.relay;
 
-import io.tieline.protocol.link.Proof;
-import java.util.function.ObjIntConsumer;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -9,8 +7,10 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.link.LinkCache;
 import io.tieline.protocol.link.LinkServer;
 import io.tieline.protocol.link.OwnedTables;
+import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Service;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The links of a node. Its partitions and its HTTP layer read from one cache of copies, and the
@@ -39,12 +39,14 @@ public final class LinkService extends LinkCache {
     updatePins();
   }
 
-  /** Passes the proof and the partition id of each pinned view that this node holds for its site. */
-public void forEachPinnedProof(ObjIntConsumer<Proof> consumer) {
-pinnedCopies.forEachProof(consumer);
-}
+  /**
+   * Passes the proof and the partition id of each pinned view that this node holds for its site.
+   */
+  public void forEachPinnedProof(ObjIntConsumer<Proof> consumer) {
+    pinnedCopies.forEachProof(consumer);
+  }
 
-public LinkServer getServer() {
+  public LinkServer getServer() {
     return server;
   }
 

@@ -1,18 +1,18 @@
 package io.tieline.core.relay;
 
-import io.tieline.protocol.link.RowTable;
-import io.tieline.protocol.link.Proof;
-import java.util.function.ObjIntConsumer;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.link.LinkCache;
+import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RelayLayout;
+import io.tieline.protocol.link.RowTable;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 
 /** Keeps links open to the pinned views that this node holds for its site. */
 final class PinnedCopies {
@@ -28,15 +28,16 @@ final class PinnedCopies {
   }
 
   /** Passes the proof and the partition id of each pinned view that this node holds. */
-void forEachProof(ObjIntConsumer<Proof> consumer) {
-slots.forEach((pin, slot) -> {
-RowTable table = cache.getTable(pin.partitionId());
-boolean present = table.getState(slot) == RowTable.State.PRESENT;
-consumer.accept(present ? table.getProof(table.getProofGroup(slot)) : Proof.NONE, pin.partitionId());
-});
-}
+  void forEachProof(ObjIntConsumer<Proof> consumer) {
+    slots.forEach((pin, slot) -> {
+      RowTable table = cache.getTable(pin.partitionId());
+      boolean present = table.getState(slot) == RowTable.State.PRESENT;
+      consumer.accept(
+          present ? table.getProof(table.getProofGroup(slot)) : Proof.NONE, pin.partitionId());
+    });
+  }
 
-/** Opens and closes links to match {@code map}. */
+  /** Opens and closes links to match {@code map}. */
   void updatePins(ClusterMap map, SiteMap ownSite) {
     Set<Pin> required = new LinkedHashSet<>();
     for (SiteMap site : map.getSites()) {

@@ -88,12 +88,13 @@ public final class EventBuffer {
   }
 
   /** Returns the source id of an event that was added by id. */
-public String getId(int index) {
-long idRange = ~rows[index * rowLength + SOURCE];
-return new String(ids.getArray(), (int) (idRange >>> 32), (int) idRange, StandardCharsets.UTF_8);
-}
+  public String getId(int index) {
+    long idRange = ~rows[index * rowLength + SOURCE];
+    return new String(
+        ids.getArray(), (int) (idRange >>> 32), (int) idRange, StandardCharsets.UTF_8);
+  }
 
-public void clear() {
+  public void clear() {
     count = 0;
     ids.reset();
   }

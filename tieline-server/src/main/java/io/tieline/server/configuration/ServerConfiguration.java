@@ -1,12 +1,8 @@
 package io.tieline.server.configuration;
 
-import io.tieline.client.transport.ClientAdmission;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Locale;
-import java.util.Set;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
+import io.tieline.client.transport.ClientAdmission;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.server.security.NodeSecurity;
@@ -16,8 +12,12 @@ import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,8 @@ public record ServerConfiguration(
     Endpoint httpAddress,
     Application application,
     Map<Endpoint, Endpoint> dialAddresses,
-    Set<String> httpHostNames, @Nullable NodeSecurity security,
+    Set<String> httpHostNames,
+    @Nullable NodeSecurity security,
     Limits limits) {
   private static final Endpoint DEFAULT_LISTEN_ADDRESS = new Endpoint("127.0.0.1", 7400);
   private static final Endpoint DEFAULT_HTTP_ADDRESS = new Endpoint("127.0.0.1", 7480);
@@ -54,7 +55,9 @@ public record ServerConfiguration(
         "data_directory",
         "listen_address",
         "advertised_address",
-        "http_address", "http_host_names", "application",
+        "http_address",
+        "http_host_names",
+        "application",
         "dial_addresses",
         "security",
         "limits");
@@ -98,30 +101,37 @@ public record ServerConfiguration(
         httpAddress,
         readApplication(root),
         readDialAddresses(root.getSection("dial_addresses")),
-        secure || !isLoopback(httpAddress) ? Set.of() : listHostNames(root, httpHost), secure
+        secure || !isLoopback(httpAddress) ? Set.of() : listHostNames(root, httpHost),
+        secure
             ? NodeSecurity.load(root.getSection("security"), name, advertisedAddress.host())
             : null,
         Limits.read(root.getSection("limits")));
   }
 
   /** Returns the clients that both ports accept. */
-public ClientAdmission createAdmission() {
-return new ClientAdmission(security == null ? ClientAdmission.OPEN.authenticator() : security.tokens(), limits.maxConnectionCount());
-}
+  public ClientAdmission createAdmission() {
+    return new ClientAdmission(
+        security == null ? ClientAdmission.OPEN.authenticator() : security.tokens(),
+        limits.maxConnectionCount());
+  }
 
-private static Set<String> listHostNames(YamlSection root, String httpHost) {
-return Stream.concat(Stream.of("localhost", httpHost), root.getList("http_host_names", String.class).stream()).map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toUnmodifiableSet());
-}
+  private static Set<String> listHostNames(YamlSection root, String httpHost) {
+    return Stream.concat(
+            Stream.of("localhost", httpHost),
+            root.getList("http_host_names", String.class).stream())
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .collect(Collectors.toUnmodifiableSet());
+  }
 
-private static boolean isLoopback(Endpoint address) {
-try {
-return InetAddress.getByName(address.host()).isLoopbackAddress();
-} catch (UnknownHostException exception) {
-throw new IllegalArgumentException("unknown host '" + address.host() + "'", exception);
-}
-}
+  private static boolean isLoopback(Endpoint address) {
+    try {
+      return InetAddress.getByName(address.host()).isLoopbackAddress();
+    } catch (UnknownHostException exception) {
+      throw new IllegalArgumentException("unknown host '" + address.host() + "'", exception);
+    }
+  }
 
-private static String parseName(String text) {
+  private static String parseName(String text) {
     if (!ActorAddress.isValidId(text) || text.chars().anyMatch(Character::isISOControl)) {
       throw new IllegalArgumentException(
           "expected 1 to " + ActorAddress.MAX_ID_BYTES + " bytes without control characters");
@@ -144,10 +154,10 @@ private static String parseName(String text) {
   private static Endpoint parseListenAddress(String text, boolean anyAddressAllowed) {
     Endpoint address = parseAddress(text);
     if (!isLoopback(address) && !anyAddressAllowed) {
-        throw new IllegalArgumentException(
-            address
-                + " is not a loopback address, and without TLS anyone who reaches it can read and write; add a security section, or pass --insecure to accept that");
-      }
+      throw new IllegalArgumentException(
+          address
+              + " is not a loopback address, and without TLS anyone who reaches it can read and write; add a security section, or pass --insecure to accept that");
+    }
     return address;
   }
 

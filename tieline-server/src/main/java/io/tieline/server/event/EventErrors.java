@@ -10,9 +10,14 @@ import java.util.Locale;
 public final class EventErrors {
   private EventErrors() {}
 
-  /** Returns the snake_case code, such as {@code unknown_meter} for a source type named {@code meter}. */
+  /**
+   * Returns the snake_case code, such as {@code unknown_meter} for a source type named {@code
+   * meter}.
+   */
   public static String getReason(EventResult result, ActorSchema source) {
-    return result == EventResult.UNKNOWN_SOURCE ? "unknown_" + source.name() : result.name().toLowerCase(Locale.ROOT);
+    return result == EventResult.UNKNOWN_SOURCE
+        ? "unknown_" + source.name()
+        : result.name().toLowerCase(Locale.ROOT);
   }
 
   /** Explains the result of an event of the source {@code id}. */
@@ -20,13 +25,22 @@ public final class EventErrors {
     String subject = source.name() + " " + CsvException.quoteText(id);
     return switch (result) {
       case SAVED, DUPLICATE -> "the event of " + subject + " is saved";
-      case OWNER_UNREACHABLE, MOVED -> "the owner of " + subject + " did not confirm the event in time";
+      case OWNER_UNREACHABLE, MOVED ->
+          "the owner of " + subject + " did not confirm the event in time";
       case OVERLOADED -> "the queue to the owner of " + subject + " is full";
       case UNKNOWN_SOURCE -> "the topology has no " + subject;
       case INVALID_FIELD -> "a field of the event of " + subject + " is out of range";
-      case EXPIRED -> "the event is too old for " + subject + " to tell whether it was already saved";
-      case TIMESTAMP_IN_FUTURE -> "timestamp_ms of " + subject + " is more than " + EventValidator.MAX_FUTURE_MS + " ms ahead of the owner's clock, and there is no sequence";
-      case SEQUENCE_CONFLICT -> subject + " already used this sequence for an earlier event; after a counter reset, raise generation";
+      case EXPIRED ->
+          "the event is too old for " + subject + " to tell whether it was already saved";
+      case TIMESTAMP_IN_FUTURE ->
+          "timestamp_ms of "
+              + subject
+              + " is more than "
+              + EventValidator.MAX_FUTURE_MS
+              + " ms ahead of the owner's clock, and there is no sequence";
+      case SEQUENCE_CONFLICT ->
+          subject
+              + " already used this sequence for an earlier event; after a counter reset, raise generation";
     };
   }
 }

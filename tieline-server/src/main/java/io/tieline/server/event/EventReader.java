@@ -30,7 +30,7 @@ public abstract class EventReader {
 
   private final EventValidator validator;
   private final long[] values;
-private final long[] fields;
+  private final long[] fields;
   private @Nullable String error;
 
   EventReader(EventSchema schema) {
@@ -38,7 +38,7 @@ private final long[] fields;
     validator = new EventValidator(schema);
     valueNames = listValueNames(schema);
     values = new long[valueNames.size()];
-fields = new long[schema.fields().size()];
+    fields = new long[schema.fields().size()];
   }
 
   /** Returns the names of an event's values, in order. */
@@ -124,17 +124,23 @@ fields = new long[schema.fields().size()];
     return id;
   }
 
-  public final long getGeneration() { return values[GENERATION]; }
+  public final long getGeneration() {
+    return values[GENERATION];
+  }
 
-public final long getSequence() { return values[SEQUENCE]; }
+  public final long getSequence() {
+    return values[SEQUENCE];
+  }
 
-public final long getTimestampMs() { return values[TIMESTAMP]; }
+  public final long getTimestampMs() {
+    return values[TIMESTAMP];
+  }
 
-/** Returns the schema's fields, in an array that the next event overwrites. */
-public final long[] getFields() {
-System.arraycopy(values, FIRST_FIELD, fields, 0, fields.length);
-return fields;
-}
+  /** Returns the schema's fields, in an array that the next event overwrites. */
+  public final long[] getFields() {
+    System.arraycopy(values, FIRST_FIELD, fields, 0, fields.length);
+    return fields;
+  }
 
   /** Returns the line, counted from 1, on which the event starts. */
   public final long getLineNumber() {

@@ -85,6 +85,7 @@ abstract class JsonEventReader extends EventReader {
         + exception
             .getOriginalMessage()
             .replaceFirst(
-                "(?s)( \\(start marker| \\(for \\w+ starting|: enable `| \\(not recognized).*", "").replaceAll("\\p{Cc}", "?");
+                "(?s)( \\(start marker| \\(for \\w+ starting|: enable `| \\(not recognized).*", "")
+            .replaceAll("\\p{Cc}", "?");
   }
 }

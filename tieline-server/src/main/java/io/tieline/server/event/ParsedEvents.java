@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
 
-/** One message's events: the valid ones ready for routing, and the positions and causes of the invalid ones. */
+/**
+ * One message's events: the valid ones ready for routing, and the positions and causes of the
+ * invalid ones.
+ */
 public final class ParsedEvents {
   /** Bounds the memory for an input that is all errors; later errors keep only their position. */
   private static final int MAX_MESSAGE_COUNT = 10_000;
@@ -23,17 +26,25 @@ public final class ParsedEvents {
   }
 
   /**
-   * Reads {@code input} to its end, or until it has more than {@code maxCount} events. A valid event's tag is its line number.
+   * Reads {@code input} to its end, or until it has more than {@code maxCount} events. A valid
+   * event's tag is its line number.
    *
    * @throws MalformedInputException if the input as a whole cannot be read
    */
-  public static ParsedEvents parse(EventFormat format, InputStream input, EventSchema schema, int maxCount) throws IOException {
+  public static ParsedEvents parse(
+      EventFormat format, InputStream input, EventSchema schema, int maxCount) throws IOException {
     ParsedEvents events = new ParsedEvents(schema);
     EventReader reader = format.openReader(input, schema);
     while (events.getCount() <= maxCount && reader.readEvent()) {
       String error = reader.getError();
       if (error == null) {
-        events.validEvents.addEvent(reader.getId(), reader.getGeneration(), reader.getSequence(), reader.getTimestampMs(), reader.getFields(), reader.getLineNumber());
+        events.validEvents.addEvent(
+            reader.getId(),
+            reader.getGeneration(),
+            reader.getSequence(),
+            reader.getTimestampMs(),
+            reader.getFields(),
+            reader.getLineNumber());
       } else {
         events.invalidIndexes.addInt(events.getCount());
         events.invalidLineNumbers.addInt((int) reader.getLineNumber());
@@ -67,6 +78,8 @@ public final class ParsedEvents {
   }
 
   public String getInvalidMessage(int invalidIndex) {
-    return invalidIndex < messages.size() ? messages.get(invalidIndex) : "only the first " + MAX_MESSAGE_COUNT + " invalid events have their cause";
+    return invalidIndex < messages.size()
+        ? messages.get(invalidIndex)
+        : "only the first " + MAX_MESSAGE_COUNT + " invalid events have their cause";
   }
 }

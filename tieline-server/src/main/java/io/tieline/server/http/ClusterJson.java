@@ -12,16 +12,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** The body of {@code GET /v1/cluster}. Before {@code cluster init} it names only the answering node. */
+/**
+ * The body of {@code GET /v1/cluster}. Before {@code cluster init} it names only the answering
+ * node.
+ */
 final class ClusterJson {
   private ClusterJson() {}
 
   static void writeMembers(JsonGenerator json, NodeInfo self, @Nullable ClusterMap map) {
     List<SiteMap> sites = map == null ? List.of() : map.getSites();
-    json.writeStringProperty("cluster_id", map == null ? null : HexFormat.of().toHexDigits(map.getSettings().clusterId()));
+    json.writeStringProperty(
+        "cluster_id",
+        map == null ? null : HexFormat.of().toHexDigits(map.getSettings().clusterId()));
     writeNode(json.writeName("node"), self);
     json.writeArrayPropertyStart("nodes");
-    (map == null ? List.of(self) : sites.stream().flatMap(site -> site.nodes().stream()).toList()).forEach(node -> writeNode(json, node));
+    (map == null ? List.of(self) : sites.stream().flatMap(site -> site.nodes().stream()).toList())
+        .forEach(node -> writeNode(json, node));
     json.writeEndArray();
     ViewJson.writeStrings(json, "sites", sites.stream().map(SiteMap::name).toList());
     if (map != null) {
@@ -45,7 +51,9 @@ final class ClusterJson {
   }
 
   private static void writeType(JsonGenerator json, ActorSchema schema) {
-    json.writeStartObject().writeStringProperty("name", schema.name()).writeBooleanProperty("pinned", schema.pinned());
+    json.writeStartObject()
+        .writeStringProperty("name", schema.name())
+        .writeBooleanProperty("pinned", schema.pinned());
     ViewJson.writeStrings(json, "fields", schema.fields());
     EventSchema events = schema.events();
     if (events != null) {

@@ -1,11 +1,11 @@
 package io.tieline.server.http;
 
-import io.vertx.core.http.HttpMethod;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.tieline.csv.CsvException;
 import io.vertx.core.http.HttpClosedException;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
@@ -29,22 +29,28 @@ final class Failures {
             + "; /v1/openapi.yaml lists the paths");
   }
 
-  /** Throws a 405 problem unless the request has the method {@code expected}, or HEAD in place of GET. */
-static void checkMethod(RoutingContext routing, HttpMethod expected) {
-HttpMethod method = routing.request().method();
-boolean isGet = expected.equals(HttpMethod.GET);
-if (!method.equals(expected) && !(isGet && method.equals(HttpMethod.HEAD))) {
-routing.response().putHeader(HttpHeaders.ALLOW, isGet ? "GET, HEAD" : expected.name());
-throw new HttpProblem(405, "method_not_allowed", "this path takes " + expected.name() + ", got " + CsvException.quoteText(method.name()));
-}
-}
+  /**
+   * Throws a 405 problem unless the request has the method {@code expected}, or HEAD in place of
+   * GET.
+   */
+  static void checkMethod(RoutingContext routing, HttpMethod expected) {
+    HttpMethod method = routing.request().method();
+    boolean isGet = expected.equals(HttpMethod.GET);
+    if (!method.equals(expected) && !(isGet && method.equals(HttpMethod.HEAD))) {
+      routing.response().putHeader(HttpHeaders.ALLOW, isGet ? "GET, HEAD" : expected.name());
+      throw new HttpProblem(
+          405,
+          "method_not_allowed",
+          "this path takes " + expected.name() + ", got " + CsvException.quoteText(method.name()));
+    }
+  }
 
-/** Clients reset connections and fail handshakes all the time, so these are not warnings. */
-static void logConnectionFailure(Throwable failure) {
-LOGGER.debug("HTTP connection failed", failure);
-}
+  /** Clients reset connections and fail handshakes all the time, so these are not warnings. */
+  static void logConnectionFailure(Throwable failure) {
+    LOGGER.debug("HTTP connection failed", failure);
+  }
 
-/** Answers a request whose handler failed or that no route matched. */
+  /** Answers a request whose handler failed or that no route matched. */
   static void handleFailure(RoutingContext routing) {
     HttpServerResponse response = routing.response();
     if (response.closed() || response.ended() || routing.failure() instanceof HttpClosedException) {

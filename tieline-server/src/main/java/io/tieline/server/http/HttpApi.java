@@ -1,7 +1,6 @@
 package io.tieline.server.http;
 
 import io.micrometer.core.instrument.Gauge;
-import java.util.concurrent.Executors;
 import io.tieline.client.transport.NettyLoop;
 import io.tieline.core.node.Node;
 import io.tieline.server.configuration.ServerConfiguration;
@@ -19,6 +18,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,6 +32,7 @@ public final class HttpApi {
 
   /** A feed token grows with the number of partitions. */
   private static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
+
   private static final long DRAIN_TIMEOUT_MS = 1_500;
   private static final long TOKEN_RELOAD_INTERVAL_MS = 2_000;
 
@@ -42,66 +43,105 @@ public final class HttpApi {
   private final AtomicInteger connectionCount = new AtomicInteger();
 
   /** Starts listening. */
-  public HttpApi(ServerConfiguration configuration, Node node, NodeBridge bridge, ServerMetrics metrics) throws IOException, InterruptedException {
+  public HttpApi(
+      ServerConfiguration configuration, Node node, NodeBridge bridge, ServerMetrics metrics)
+      throws IOException, InterruptedException {
     this.metrics = metrics;
-    guard = new RequestGuard(configuration.createAdmission().authenticator(), configuration.httpHostNames());
-    Gauge.builder("tieline.http.connections", connectionCount::get).description("Open HTTP and WebSocket connections").register(metrics.getRegistry());
+    guard =
+        new RequestGuard(
+            configuration.createAdmission().authenticator(), configuration.httpHostNames());
+    Gauge.builder("tieline.http.connections", connectionCount::get)
+        .description("Open HTTP and WebSocket connections")
+        .register(metrics.getRegistry());
     vertx = createVertx();
     Router router = Router.router(vertx);
-    for (Route route : new Routes(configuration.self(), node, bridge, metrics).createRoutes(guard)) {
-      router.routeWithRegex(route.toRegex()).useNormalizedPath(false).handler(request -> handleRequest(route, request));
+    for (Route route :
+        new Routes(configuration.self(), node, bridge, metrics).createRoutes(guard)) {
+      router
+          .routeWithRegex(route.toRegex())
+          .useNormalizedPath(false)
+          .handler(request -> handleRequest(route, request));
     }
-    router.route().useNormalizedPath(false).handler(request -> request.fail(404)).failureHandler(Failures::handleFailure);
-    router.uncaughtErrorHandler(Failures::handleFailure).errorHandler(400, Failures::handleFailure).errorHandler(404, Failures::handleFailure);
-    server = vertx.createHttpServer(createServerOptions(configuration))
-        .connectionHandler(connection -> admitConnection(connection, configuration.limits().maxConnectionCount()))
-        .invalidRequestHandler(Failures::handleInvalidRequest)
-        .exceptionHandler(Failures::logConnectionFailure)
-        .requestHandler(router);
+    router
+        .route()
+        .useNormalizedPath(false)
+        .handler(request -> request.fail(404))
+        .failureHandler(Failures::handleFailure);
+    router
+        .uncaughtErrorHandler(Failures::handleFailure)
+        .errorHandler(400, Failures::handleFailure)
+        .errorHandler(404, Failures::handleFailure);
+    server =
+        vertx
+            .createHttpServer(createServerOptions(configuration))
+            .connectionHandler(connection ->
+                admitConnection(connection, configuration.limits().maxConnectionCount()))
+            .invalidRequestHandler(Failures::handleInvalidRequest)
+            .exceptionHandler(Failures::logConnectionFailure)
+            .requestHandler(router);
     try {
       server.listen().toCompletionStage().toCompletableFuture().get();
     } catch (ExecutionException exception) {
       vertx.close();
-      throw new IOException("cannot listen on http_address " + configuration.httpAddress() + ": " + exception.getCause(), exception);
+      throw new IOException(
+          "cannot listen on http_address "
+              + configuration.httpAddress()
+              + ": "
+              + exception.getCause(),
+          exception);
     }
     NodeSecurity security = configuration.security();
     if (security != null) {
-      vertx.setPeriodic(TOKEN_RELOAD_INTERVAL_MS, ignored -> vertx.executeBlocking(Executors.callable(security.tokens()::reloadTokens)));
+      vertx.setPeriodic(
+          TOKEN_RELOAD_INTERVAL_MS,
+          ignored -> vertx.executeBlocking(Executors.callable(security.tokens()::reloadTokens)));
     }
   }
 
   private static Vertx createVertx() {
     System.setProperty("vertx.disableDnsResolver", "true");
-    return Vertx.vertx(new VertxOptions()
-        .setEventLoopPoolSize(1)
-        .setWorkerPoolSize(WORKER_COUNT)
-        .setInternalBlockingPoolSize(1)
-        .setPreferNativeTransport(true)
-        .setBlockedThreadCheckInterval(TimeUnit.MINUTES.toMillis(1))
-        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false)));
+    return Vertx.vertx(
+        new VertxOptions()
+            .setEventLoopPoolSize(1)
+            .setWorkerPoolSize(WORKER_COUNT)
+            .setInternalBlockingPoolSize(1)
+            .setPreferNativeTransport(true)
+            .setBlockedThreadCheckInterval(TimeUnit.MINUTES.toMillis(1))
+            .setFileSystemOptions(
+                new FileSystemOptions()
+                    .setClassPathResolvingEnabled(false)
+                    .setFileCachingEnabled(false)));
   }
 
   private static HttpServerOptions createServerOptions(ServerConfiguration configuration) {
-    HttpServerOptions options = new HttpServerOptions()
-        .setHost(configuration.httpAddress().host())
-        .setPort(configuration.httpAddress().port())
-        .setAcceptBacklog(4096)
-        .setHttp2ClearTextEnabled(false)
-        .setUseSemicolonAsQueryParamDelimiter(false)
-        .setIdleTimeout(IDLE_TIMEOUT_S)
-        .setMaxChunkSize(MAX_CHUNK_BYTES)
-        .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-        .setPerFrameWebSocketCompressionSupported(false)
-        .setPerMessageWebSocketCompressionSupported(false);
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setHost(configuration.httpAddress().host())
+            .setPort(configuration.httpAddress().port())
+            .setAcceptBacklog(4096)
+            .setHttp2ClearTextEnabled(false)
+            .setUseSemicolonAsQueryParamDelimiter(false)
+            .setIdleTimeout(IDLE_TIMEOUT_S)
+            .setMaxChunkSize(MAX_CHUNK_BYTES)
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setPerFrameWebSocketCompressionSupported(false)
+            .setPerMessageWebSocketCompressionSupported(false);
     NodeSecurity security = configuration.security();
     if (security != null) {
-      options.setSsl(true).setKeyCertOptions(new PemKeyCertOptions().setCertPath(security.certificateFile().toString()).setKeyPath(security.privateKeyFile().toString()));
+      options
+          .setSsl(true)
+          .setKeyCertOptions(
+              new PemKeyCertOptions()
+                  .setCertPath(security.certificateFile().toString())
+                  .setKeyPath(security.privateKeyFile().toString()));
     }
     return options;
   }
 
   private void admitConnection(HttpConnection connection, int maxConnectionCount) {
-    connection.closeHandler(ignored -> connectionCount.decrementAndGet()).exceptionHandler(Failures::logConnectionFailure);
+    connection
+        .closeHandler(ignored -> connectionCount.decrementAndGet())
+        .exceptionHandler(Failures::logConnectionFailure);
     if (connectionCount.incrementAndGet() > maxConnectionCount) {
       connection.close();
     }
@@ -109,13 +149,17 @@ public final class HttpApi {
 
   private void handleRequest(Route route, RoutingContext request) {
     long startNs = NettyLoop.readClockNs();
-    request.addBodyEndHandler(ignored -> metrics.recordRequest(route.path(), request.response().getStatusCode(), NettyLoop.readClockNs() - startNs));
-    request.response()
+    request.addBodyEndHandler(ignored ->
+        metrics.recordRequest(
+            route.path(), request.response().getStatusCode(), NettyLoop.readClockNs() - startNs));
+    request
+        .response()
         .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
         .putHeader("X-Content-Type-Options", "nosniff")
         .putHeader("Cross-Origin-Resource-Policy", "same-origin");
     guard.checkRequest(request, route.access());
-    // The ingest path matches any name; its handler tells an unknown collection from a wrong method.
+    // The ingest path matches any name; its handler tells an unknown collection from a wrong
+    // method.
     if (!route.path().equals(INGEST_PATH)) {
       Failures.checkMethod(request, route.method());
     }
@@ -125,7 +169,9 @@ public final class HttpApi {
   /** Stops accepting connections, and gives the requests in progress time for their replies. */
   public void stop() {
     try {
-      server.shutdown(DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS).await(2 * DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      server
+          .shutdown(DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+          .await(2 * DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     } catch (TimeoutException exception) {
       Failures.logConnectionFailure(exception);
     } finally {

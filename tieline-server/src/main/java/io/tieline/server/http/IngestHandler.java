@@ -26,20 +26,32 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code POST /v1/{collection}}. The body is parsed completely before anything is sent, so a 400 or 413 has saved
- * nothing. A large body is parsed on a worker thread, and delays neither reads nor the node.
+ * {@code POST /v1/{collection}}. The body is parsed completely before anything is sent, so a 400 or
+ * 413 has saved nothing. A large body is parsed on a worker thread, and delays neither reads nor
+ * the node.
  */
 final class IngestHandler {
   private static final int MAX_INLINE_BYTES = 64 << 10;
   private static final int MAX_EVENT_COUNT = 1_000_000;
   private static final long NS_PER_MS = 1_000_000;
 
-  /** From the end of the body; the rest of the promised 1.5 s is for a stalled loop and for writing the reply. */
+  /**
+   * From the end of the body; the rest of the promised 1.5 s is for a stalled loop and for writing
+   * the reply.
+   */
   private static final long OWNER_TIMEOUT_MS = 1_200;
+
   private static final long MIN_OWNER_TIMEOUT_MS = 300;
   private static final long LOOP_MARGIN_MS = 120;
 
-  private record Submission(int typeIndex, ActorSchema source, EventSchema schema, EventFormat format, String feed, boolean backfill, @Nullable FeedToken feedToken) {}
+  private record Submission(
+      int typeIndex,
+      ActorSchema source,
+      EventSchema schema,
+      EventFormat format,
+      String feed,
+      boolean backfill,
+      @Nullable FeedToken feedToken) {}
 
   private final NodeBridge node;
   private final IngestRouter router;
@@ -54,19 +66,25 @@ final class IngestHandler {
 
   Future<?> postEvents(RoutingContext request) {
     Submission submission = parseHead(request);
-    return bodies.readBody(request, body -> {
-      long deadlineNs = NettyLoop.readClockNs() + OWNER_TIMEOUT_MS * NS_PER_MS;
-      Future<ParsedEvents> parsed = body.getLength() <= MAX_INLINE_BYTES
-          ? Future.succeededFuture(parseBody(submission, body))
-          : request.vertx().executeBlocking(() -> parseBody(submission, body), false);
-      return parsed.compose(events -> submitEvents(submission, events, deadlineNs).compose(reply -> {
-        IngestResponse response = new IngestResponse(request, submission.source(), events, reply);
-        for (EventResult result : EventResult.values()) {
-          metrics.countEvents(submission.source(), result, response.getCount(result));
-        }
-        return response.send();
-      }));
-    });
+    return bodies.readBody(
+        request,
+        body -> {
+          long deadlineNs = NettyLoop.readClockNs() + OWNER_TIMEOUT_MS * NS_PER_MS;
+          Future<ParsedEvents> parsed =
+              body.getLength() <= MAX_INLINE_BYTES
+                  ? Future.succeededFuture(parseBody(submission, body))
+                  : request.vertx().executeBlocking(() -> parseBody(submission, body), false);
+          return parsed.compose(events ->
+              submitEvents(submission, events, deadlineNs)
+                  .compose(reply -> {
+                    IngestResponse response =
+                        new IngestResponse(request, submission.source(), events, reply);
+                    for (EventResult result : EventResult.values()) {
+                      metrics.countEvents(submission.source(), result, response.getCount(result));
+                    }
+                    return response.send();
+                  }));
+        });
   }
 
   private Submission parseHead(RoutingContext request) {
@@ -78,22 +96,41 @@ final class IngestHandler {
         Failures.checkMethod(request, HttpMethod.POST);
         Parameters.checkNames(request, "feed", "feed_token", "backfill");
         String feed = Parameters.getText(request, "feed");
-        return new Submission(typeIndex, schemas.get(typeIndex), schema, getFormat(request), feed, Parameters.getBoolean(request, "backfill"), parseFeedToken(feed, Parameters.getText(request, "feed_token")));
+        return new Submission(
+            typeIndex,
+            schemas.get(typeIndex),
+            schema,
+            getFormat(request),
+            feed,
+            Parameters.getBoolean(request, "backfill"),
+            parseFeedToken(feed, Parameters.getText(request, "feed_token")));
       }
     }
     throw Failures.createUnknownPath(request);
   }
 
-  /** A browser sends the other types across origins without asking, so they must never be accepted. */
+  /**
+   * A browser sends the other types across origins without asking, so they must never be accepted.
+   */
   private static EventFormat getFormat(RoutingContext request) {
     String encoding = request.request().getHeader(HttpHeaders.CONTENT_ENCODING);
     if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-      throw new HttpProblem(415, "unsupported_media_type", "Content-Encoding " + CsvException.quoteText(encoding) + " is not supported; send the body uncompressed");
+      throw new HttpProblem(
+          415,
+          "unsupported_media_type",
+          "Content-Encoding "
+              + CsvException.quoteText(encoding)
+              + " is not supported; send the body uncompressed");
     }
-    String contentType = Objects.requireNonNullElse(request.request().getHeader(HttpHeaders.CONTENT_TYPE), "");
+    String contentType =
+        Objects.requireNonNullElse(request.request().getHeader(HttpHeaders.CONTENT_TYPE), "");
     EventFormat format = EventFormat.findByContentType(contentType);
     if (format == null) {
-      throw new HttpProblem(415, "unsupported_media_type", "Content-Type must be application/json, application/x-ndjson or text/csv, got " + CsvException.quoteText(contentType));
+      throw new HttpProblem(
+          415,
+          "unsupported_media_type",
+          "Content-Type must be application/json, application/x-ndjson or text/csv, got "
+              + CsvException.quoteText(contentType));
     }
     return format;
   }
@@ -112,9 +149,17 @@ final class IngestHandler {
   private static ParsedEvents parseBody(Submission submission, Body body) {
     boolean isHeartbeat = body.getLength() == 0 && !submission.feed().isEmpty();
     try {
-      ParsedEvents events = ParsedEvents.parse(isHeartbeat ? EventFormat.JSON_LINES : submission.format(), body.openStream(), submission.schema(), MAX_EVENT_COUNT);
+      ParsedEvents events =
+          ParsedEvents.parse(
+              isHeartbeat ? EventFormat.JSON_LINES : submission.format(),
+              body.openStream(),
+              submission.schema(),
+              MAX_EVENT_COUNT);
       if (events.getCount() > MAX_EVENT_COUNT) {
-        throw new HttpProblem(413, "body_too_large", "the body has more than " + MAX_EVENT_COUNT + " events; split it");
+        throw new HttpProblem(
+            413,
+            "body_too_large",
+            "the body has more than " + MAX_EVENT_COUNT + " events; split it");
       }
       return events;
     } catch (MalformedInputException exception) {
@@ -124,13 +169,24 @@ final class IngestHandler {
     }
   }
 
-  private Future<IngestReply> submitEvents(Submission submission, ParsedEvents events, long deadlineNs) {
-    long timeoutMs = Math.max(MIN_OWNER_TIMEOUT_MS, (deadlineNs - NettyLoop.readClockNs()) / NS_PER_MS);
-    IngestRequest request = new IngestRequest(submission.typeIndex(), events.getValidEvents(), submission.feed(), submission.backfill(), submission.feedToken(), timeoutMs * NS_PER_MS);
-    return node.<IngestReply>callNode(timeoutMs + LOOP_MARGIN_MS, reply -> router.submit(request, reply)).otherwise(timeout -> {
-      byte[] results = new byte[events.getValidEvents().getCount()];
-      Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
-      return new IngestReply(results, null);
-    });
+  private Future<IngestReply> submitEvents(
+      Submission submission, ParsedEvents events, long deadlineNs) {
+    long timeoutMs =
+        Math.max(MIN_OWNER_TIMEOUT_MS, (deadlineNs - NettyLoop.readClockNs()) / NS_PER_MS);
+    IngestRequest request =
+        new IngestRequest(
+            submission.typeIndex(),
+            events.getValidEvents(),
+            submission.feed(),
+            submission.backfill(),
+            submission.feedToken(),
+            timeoutMs * NS_PER_MS);
+    return node.<IngestReply>callNode(
+            timeoutMs + LOOP_MARGIN_MS, reply -> router.submit(request, reply))
+        .otherwise(timeout -> {
+          byte[] results = new byte[events.getValidEvents().getCount()];
+          Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
+          return new IngestReply(results, null);
+        });
   }
 }

@@ -16,7 +16,9 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.ByteArrayOutputStream;
 import tools.jackson.core.JsonGenerator;
 
-/** The reply to an ingest request. It lists every error, in chunks that the client's reading paces. */
+/**
+ * The reply to an ingest request. It lists every error, in chunks that the client's reading paces.
+ */
 final class IngestResponse {
   private static final int ERRORS_PER_CHUNK = 2_000;
   private static final long WRITE_TIMEOUT_MS = 30_000;
@@ -33,7 +35,8 @@ final class IngestResponse {
   private int validIndex;
   private int invalidIndex;
 
-  IngestResponse(RoutingContext request, ActorSchema source, ParsedEvents events, IngestReply reply) {
+  IngestResponse(
+      RoutingContext request, ActorSchema source, ParsedEvents events, IngestReply reply) {
     this.request = request;
     this.source = source;
     this.events = events;
@@ -49,7 +52,8 @@ final class IngestResponse {
   }
 
   Future<Void> send() {
-    int errorCount = events.getCount() - getCount(EventResult.SAVED) - getCount(EventResult.DUPLICATE);
+    int errorCount =
+        events.getCount() - getCount(EventResult.SAVED) - getCount(EventResult.DUPLICATE);
     boolean needsRetry = false;
     for (EventResult result : RESULTS) {
       needsRetry |= result.isRetryable() && getCount(result) > 0;
@@ -67,10 +71,15 @@ final class IngestResponse {
     json.writeArrayPropertyStart("errors");
     if (errorCount >= ERRORS_PER_CHUNK) {
       response.setChunked(true);
-      long timerId = request.vertx().setTimer(WRITE_TIMEOUT_MS, ignored -> {
-        request.request().connection().close();
-        written.tryComplete();
-      });
+      long timerId =
+          request
+              .vertx()
+              .setTimer(
+                  WRITE_TIMEOUT_MS,
+                  ignored -> {
+                    request.request().connection().close();
+                    written.tryComplete();
+                  });
       written.future().onComplete(ignored -> request.vertx().cancelTimer(timerId));
     }
     writeChunk();
@@ -91,7 +100,9 @@ final class IngestResponse {
     json.flush();
     Buffer chunk = Buffer.buffer(output.toByteArray());
     output.reset();
-    request.response().write(chunk)
+    request
+        .response()
+        .write(chunk)
         .onSuccess(ignored -> request.vertx().runOnContext(next -> writeChunk()))
         .onFailure(ignored -> written.tryComplete());
   }
@@ -99,7 +110,8 @@ final class IngestResponse {
   /** Advances by one event, and returns whether it had an error. */
   private boolean writeNextEvent() {
     int position = validIndex + invalidIndex;
-    if (invalidIndex < events.getInvalidCount() && events.getInvalidPosition(invalidIndex) == position) {
+    if (invalidIndex < events.getInvalidCount()
+        && events.getInvalidPosition(invalidIndex) == position) {
       startError(position, EventResult.INVALID_FIELD)
           .writeStringProperty("message", events.getInvalidMessage(invalidIndex))
           .writeNumberProperty("line", events.getInvalidLineNumber(invalidIndex++))
@@ -114,7 +126,8 @@ final class IngestResponse {
     startError(position, result);
     if (!result.isRetryable()) {
       EventBuffer valid = events.getValidEvents();
-      json.writeStringProperty("message", EventErrors.describeResult(result, source, valid.getId(index)))
+      json.writeStringProperty(
+              "message", EventErrors.describeResult(result, source, valid.getId(index)))
           .writeNumberProperty("line", valid.getTag(index));
     }
     json.writeEndObject();

@@ -28,16 +28,21 @@ final class LinkUpgrade {
     }
     String token = RequestGuard.getToken(request);
     Vertx vertx = request.vertx();
-    return request.request().toWebSocket().onSuccess(socket -> {
-      sessions.handle(socket);
-      if (!token.isEmpty()) {
-        vertx.setPeriodic(TOKEN_CHECK_INTERVAL_MS, timerId -> {
-          if (socket.isClosed() || !guard.hasAccess(token, Access.VIEWER)) {
-            vertx.cancelTimer(timerId);
-            socket.close(POLICY_VIOLATION, "the token was revoked");
+    return request
+        .request()
+        .toWebSocket()
+        .onSuccess(socket -> {
+          sessions.handle(socket);
+          if (!token.isEmpty()) {
+            vertx.setPeriodic(
+                TOKEN_CHECK_INTERVAL_MS,
+                timerId -> {
+                  if (socket.isClosed() || !guard.hasAccess(token, Access.VIEWER)) {
+                    vertx.cancelTimer(timerId);
+                    socket.close(POLICY_VIOLATION, "the token was revoked");
+                  }
+                });
           }
         });
-      }
-    });
   }
 }

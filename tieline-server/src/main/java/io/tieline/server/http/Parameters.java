@@ -20,15 +20,19 @@ public final class Parameters {
   }
 
   /** Refuses any other parameter: ignoring a misspelt one would silently drop a guarantee. */
-public static void checkNames(RoutingContext request, String... knownNames) {
-for (String name : request.queryParams().names()) {
-if (!List.of(knownNames).contains(name)) {
-throw HttpProblem.createInvalidParameter("unknown parameter " + CsvException.quoteText(name) + "; the parameters are " + String.join(", ", knownNames));
-}
-}
-}
+  public static void checkNames(RoutingContext request, String... knownNames) {
+    for (String name : request.queryParams().names()) {
+      if (!List.of(knownNames).contains(name)) {
+        throw HttpProblem.createInvalidParameter(
+            "unknown parameter "
+                + CsvException.quoteText(name)
+                + "; the parameters are "
+                + String.join(", ", knownNames));
+      }
+    }
+  }
 
-public static long getInteger(
+  public static long getInteger(
       RoutingContext request, String name, long minimum, long defaultValue) {
     String text = getText(request, name);
     if (text.isEmpty()) {

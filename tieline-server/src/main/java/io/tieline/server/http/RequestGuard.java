@@ -16,18 +16,21 @@ import java.util.Set;
 /**
  * Decides whether a request may proceed: by its origin, its host name and its token.
  *
- * <p>A browser lets any page send requests to loopback. It marks those of other origins with {@code Origin} or {@code
- * Sec-Fetch-Site}, WebSockets included. A page that points its own DNS name at loopback counts as the same origin, but
- * that name is then in {@code Host}.
+ * <p>A browser lets any page send requests to loopback. It marks those of other origins with {@code
+ * Origin} or {@code Sec-Fetch-Site}, WebSockets included. A page that points its own DNS name at
+ * loopback counts as the same origin, but that name is then in {@code Host}.
  */
 final class RequestGuard {
   private static final String ROLE_KEY = "role";
-private static final String BEARER_PREFIX = "Bearer ";
+  private static final String BEARER_PREFIX = "Bearer ";
 
   private final Authenticator authenticator;
   private final Set<String> hostNames;
 
-  /** {@code hostNames} are the lower-case DNS names that the node answers to; if it is empty, all are. */
+  /**
+   * {@code hostNames} are the lower-case DNS names that the node answers to; if it is empty, all
+   * are.
+   */
   RequestGuard(Authenticator authenticator, Set<String> hostNames) {
     this.authenticator = authenticator;
     this.hostNames = hostNames;
@@ -43,20 +46,31 @@ private static final String BEARER_PREFIX = "Bearer ";
     Role role = authenticator.findRole(getToken(routing));
     if (role == null) {
       routing.response().putHeader("WWW-Authenticate", "Bearer");
-      throw new HttpProblem(401, "unauthenticated", getToken(routing).isEmpty() ? "the node requires a token: 'Authorization: Bearer TOKEN'" : "the token is unknown or revoked");
+      throw new HttpProblem(
+          401,
+          "unauthenticated",
+          getToken(routing).isEmpty()
+              ? "the node requires a token: 'Authorization: Bearer TOKEN'"
+              : "the token is unknown or revoked");
     }
     routing.put(ROLE_KEY, role);
-if (!grantsAccess(role, access)) {
-      throw new HttpProblem(403, "forbidden", "the request needs the role " + ViewJson.formatName(access) + "; the token has the role " + ViewJson.formatName(role));
+    if (!grantsAccess(role, access)) {
+      throw new HttpProblem(
+          403,
+          "forbidden",
+          "the request needs the role "
+              + ViewJson.formatName(access)
+              + "; the token has the role "
+              + ViewJson.formatName(role));
     }
   }
 
   /** Returns the role of a request that needed a token. */
-static Role getRole(RoutingContext routing) {
-return routing.get(ROLE_KEY);
-}
+  static Role getRole(RoutingContext routing) {
+    return routing.get(ROLE_KEY);
+  }
 
-/** Returns whether a token that was accepted earlier still has {@code access}. */
+  /** Returns whether a token that was accepted earlier still has {@code access}. */
   boolean hasAccess(String token, Access access) {
     Role role = authenticator.findRole(token);
     return role != null && grantsAccess(role, access);
@@ -71,13 +85,17 @@ return routing.get(ROLE_KEY);
     };
   }
 
-  /** A browser cannot set headers on a WebSocket, so only there the token may be a query parameter. */
+  /**
+   * A browser cannot set headers on a WebSocket, so only there the token may be a query parameter.
+   */
   static String getToken(RoutingContext routing) {
     String header = routing.request().getHeader(HttpHeaders.AUTHORIZATION);
     if (header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       return header.substring(BEARER_PREFIX.length()).strip();
     }
-    return routing.request().canUpgradeToWebSocket() ? Parameters.getText(routing, "access_token") : "";
+    return routing.request().canUpgradeToWebSocket()
+        ? Parameters.getText(routing, "access_token")
+        : "";
   }
 
   private void checkHost(HttpServerRequest request) {
@@ -86,8 +104,15 @@ return routing.get(ROLE_KEY);
       return;
     }
     String host = authority.host().toLowerCase(Locale.ROOT);
-    if (!hostNames.contains(host) && !NetUtil.isValidIpV4Address(host) && !NetUtil.isValidIpV6Address(host)) {
-      throw new HttpProblem(403, "unknown_host", "this node does not answer to the name " + CsvException.quoteText(host) + "; use its address, or add the name to http_host_names");
+    if (!hostNames.contains(host)
+        && !NetUtil.isValidIpV4Address(host)
+        && !NetUtil.isValidIpV6Address(host)) {
+      throw new HttpProblem(
+          403,
+          "unknown_host",
+          "this node does not answer to the name "
+              + CsvException.quoteText(host)
+              + "; use its address, or add the name to http_host_names");
     }
   }
 
@@ -96,14 +121,21 @@ return routing.get(ROLE_KEY);
     boolean foreign;
     if (origin != null) {
       String host = Objects.requireNonNullElse(request.getHeader(HttpHeaders.HOST), "");
-      foreign = !origin.equalsIgnoreCase("https://" + host) && (request.isSSL() || !origin.equalsIgnoreCase("http://" + host));
+      foreign =
+          !origin.equalsIgnoreCase("https://" + host)
+              && (request.isSSL() || !origin.equalsIgnoreCase("http://" + host));
     } else {
       // A link from another page may open the console, which holds no data itself.
       String site = request.getHeader("Sec-Fetch-Site");
-      foreign = access != Access.PUBLIC && site != null && !site.equals("same-origin") && !site.equals("none");
+      foreign =
+          access != Access.PUBLIC
+              && site != null
+              && !site.equals("same-origin")
+              && !site.equals("none");
     }
     if (foreign) {
-      throw new HttpProblem(403, "foreign_origin", "a page from another origin may not use this node");
+      throw new HttpProblem(
+          403, "foreign_origin", "a page from another origin may not use this node");
     }
   }
 }

@@ -21,8 +21,9 @@ public final class Responses {
   private Responses() {}
 
   /** Sends one JSON object, whose members {@code memberWriter} writes. */
-  public static Future<Void> sendObject(HttpServerResponse response, Consumer<JsonGenerator> memberWriter) { return 
-    sendObject(response, JSON, memberWriter);
+  public static Future<Void> sendObject(
+      HttpServerResponse response, Consumer<JsonGenerator> memberWriter) {
+    return sendObject(response, JSON, memberWriter);
   }
 
   /** Sends an RFC 9457 problem. */

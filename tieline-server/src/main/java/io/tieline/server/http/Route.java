@@ -8,10 +8,12 @@ import java.util.function.Function;
 /**
  * One operation of the HTTP interface.
  *
- * @param path as in the OpenAPI file. {@code {id}} and {@code {file}} match the rest of the path; other variables match one segment
+ * @param path as in the OpenAPI file. {@code {id}} and {@code {file}} match the rest of the path;
+ *     other variables match one segment
  * @param handler sends the response, or throws or fails with an {@link HttpProblem}
  */
-public record Route(HttpMethod method, String path, Access access, Function<RoutingContext, Future<?>> handler) {
+public record Route(
+    HttpMethod method, String path, Access access, Function<RoutingContext, Future<?>> handler) {
   /** Who may call an operation. Without TLS, everyone is an administrator. */
   public enum Access {
     PUBLIC,
@@ -21,11 +23,15 @@ public record Route(HttpMethod method, String path, Access access, Function<Rout
     ADMIN
   }
 
-  public static Route createGet(String path, Access access, Function<RoutingContext, Future<?>> handler) {
+  public static Route createGet(
+      String path, Access access, Function<RoutingContext, Future<?>> handler) {
     return new Route(HttpMethod.GET, path, access, handler);
   }
 
   String toRegex() {
-    return path.replace(".", "\\.").replace("{id}", ".+").replace("{file}", ResourceHandler.FILE_PATTERN).replaceAll("\\{[a-z]+}", "[^/]+");
+    return path.replace(".", "\\.")
+        .replace("{id}", ".+")
+        .replace("{file}", ResourceHandler.FILE_PATTERN)
+        .replaceAll("\\{[a-z]+}", "[^/]+");
   }
 }

@@ -1,12 +1,12 @@
 package io.tieline.server.http;
 
-import io.tieline.server.websocket.LinkSocketHandler;
 import static io.tieline.server.http.Route.createGet;
 
 import io.tieline.core.node.Node;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.http.Route.Access;
 import io.tieline.server.metrics.ServerMetrics;
+import io.tieline.server.websocket.LinkSocketHandler;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -36,45 +36,76 @@ final class Routes {
   List<Route> createRoutes(RequestGuard guard) {
     ViewHandler views = new ViewHandler(bridge, node.getDirectory(), node.getLinkService());
     IngestHandler ingest = new IngestHandler(bridge, node.getIngestRouter(), metrics);
-    LinkUpgrade links = new LinkUpgrade(guard, new LinkSocketHandler(bridge.getLoop(), node.getLinkService(), node.getDirectory()));
-ResourceHandler resources = new ResourceHandler();
+    LinkUpgrade links =
+        new LinkUpgrade(
+            guard,
+            new LinkSocketHandler(bridge.getLoop(), node.getLinkService(), node.getDirectory()));
+    ResourceHandler resources = new ResourceHandler();
     return List.of(
         createGet("/v1/views/{type}/{id}", Access.VIEWER, views::getView),
         createGet("/v1/views/{type}", Access.VIEWER, views::listViews),
         createGet("/v1/links", Access.VIEWER, links::openSocket),
-createGet("/v1/cluster", Access.ANY_TOKEN, this::getCluster),
-        createGet("/v1/openapi.yaml", Access.PUBLIC, request -> resources.sendResource(request, "io/tieline/server/openapi.yaml")),
+        createGet("/v1/cluster", Access.ANY_TOKEN, this::getCluster),
+        createGet(
+            "/v1/openapi.yaml",
+            Access.PUBLIC,
+            request -> resources.sendResource(request, "io/tieline/server/openapi.yaml")),
         new Route(HttpMethod.POST, HttpApi.INGEST_PATH, Access.INGEST, ingest::postEvents),
         createGet("/healthz", Access.PUBLIC, this::getLiveness),
         createGet("/readyz", Access.PUBLIC, this::getReadiness),
         createGet("/metrics", Access.VIEWER, this::getMetrics),
-        createGet("/", Access.PUBLIC, request -> resources.sendResource(request, "console/index.html")),
-        createGet("/{file}", Access.PUBLIC, request -> resources.sendResource(request, "console" + request.request().path())));
+        createGet(
+            "/", Access.PUBLIC, request -> resources.sendResource(request, "console/index.html")),
+        createGet(
+            "/{file}",
+            Access.PUBLIC,
+            request -> resources.sendResource(request, "console" + request.request().path())));
   }
 
   private Future<?> getCluster(RoutingContext request) {
-    return Responses.sendObject(request.response(), json -> ClusterJson.writeMembers(json.writeStringProperty("role", ViewJson.formatName(RequestGuard.getRole(request))), self, bridge.findMap()));
+    return Responses.sendObject(
+        request.response(),
+        json ->
+            ClusterJson.writeMembers(
+                json.writeStringProperty(
+                    "role", ViewJson.formatName(RequestGuard.getRole(request))),
+                self,
+                bridge.findMap()));
   }
 
   private Future<?> getLiveness(RoutingContext request) {
-    return bridge.<String>callNode(LIVENESS_TIMEOUT_MS, reply -> reply.accept("alive")).compose(status -> sendStatus(request, status));
+    return bridge
+        .<String>callNode(LIVENESS_TIMEOUT_MS, reply -> reply.accept("alive"))
+        .compose(status -> sendStatus(request, status));
   }
 
   private Future<?> getReadiness(RoutingContext request) {
-    return bridge.<String>callNode(NODE_TIMEOUT_MS, reply -> reply.accept(node.getReadinessProblem()))
-        .compose(problem -> problem.isEmpty() ? sendStatus(request, "ready") : Future.failedFuture(new HttpProblem(503, "not_ready", problem)));
+    return bridge
+        .<String>callNode(NODE_TIMEOUT_MS, reply -> reply.accept(node.getReadinessProblem()))
+        .compose(problem ->
+            problem.isEmpty()
+                ? sendStatus(request, "ready")
+                : Future.failedFuture(new HttpProblem(503, "not_ready", problem)));
   }
 
   private static Future<Void> sendStatus(RoutingContext request, String status) {
-    return Responses.sendObject(request.response(), json -> json.writeStringProperty("status", status));
+    return Responses.sendObject(
+        request.response(), json -> json.writeStringProperty("status", status));
   }
 
   private Future<?> getMetrics(RoutingContext request) {
-    return bridge.<Boolean>callNode(NODE_TIMEOUT_MS, reply -> {
-          metrics.sampleNode();
-          reply.accept(true);
-        })
+    return bridge
+        .<Boolean>callNode(
+            NODE_TIMEOUT_MS,
+            reply -> {
+              metrics.sampleNode();
+              reply.accept(true);
+            })
         .compose(sampled -> request.vertx().executeBlocking(metrics::formatMetrics, false))
-        .compose(text -> request.response().putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8").end(text));
+        .compose(text ->
+            request
+                .response()
+                .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")
+                .end(text));
   }
 }

@@ -79,9 +79,10 @@ final class ViewHandler {
   Future<?> getView(RoutingContext request) {
     ActorAddress address = parseAddress(request, node.getMap());
     Parameters.checkNames(request, "min_version");
-long minVersion = Parameters.getInteger(request, "min_version", 0, 0);
+    long minVersion = Parameters.getInteger(request, "min_version", 0, 0);
     return readView(address, minVersion)
-        .compose(snapshot -> Responses.sendObject(request.response(), json -> writeView(json, address, snapshot)));
+        .compose(snapshot ->
+            Responses.sendObject(request.response(), json -> writeView(json, address, snapshot)));
   }
 
   /** Completes with a copy, or with a 404 or 503 problem. */
@@ -122,7 +123,7 @@ long minVersion = Parameters.getInteger(request, "min_version", 0, 0);
     ClusterMap map = node.getMap();
     String type = Parameters.getPathSuffix(request, 2);
     Parameters.checkNames(request, "limit", "cursor");
-int limit =
+    int limit =
         (int) Math.min(MAX_LIMIT, Parameters.getInteger(request, "limit", 1, DEFAULT_LIMIT));
     return listIds(
             map,

@@ -16,11 +16,12 @@ import java.time.format.DateTimeFormatterBuilder;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs to standard error, without the start-up cost of parsing XML. {@code TIELINE_LOG_LEVEL} sets Tieline's level, and
- * {@code -Dlogback.configurationFile} replaces all of this.
+ * Logs to standard error, without the start-up cost of parsing XML. {@code TIELINE_LOG_LEVEL} sets
+ * Tieline's level, and {@code -Dlogback.configurationFile} replaces all of this.
  */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
-  private static final DateTimeFormatter TIME_FORMAT = new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
@@ -28,13 +29,22 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
     LayoutWrappingEncoder<ILoggingEvent> encoder = new LayoutWrappingEncoder<>();
-    encoder.setLayout(new LayoutBase<>() {
-      @Override
-      public String doLayout(ILoggingEvent event) {
-        String line = TIME_FORMAT.format(Instant.ofEpochMilli(event.getTimeStamp())) + " " + event.getLevel() + " " + event.getFormattedMessage() + "\n";
-        return event.getThrowableProxy() == null ? line : line + ThrowableProxyUtil.asString(event.getThrowableProxy());
-      }
-    });
+    encoder.setLayout(
+        new LayoutBase<>() {
+          @Override
+          public String doLayout(ILoggingEvent event) {
+            String line =
+                TIME_FORMAT.format(Instant.ofEpochMilli(event.getTimeStamp()))
+                    + " "
+                    + event.getLevel()
+                    + " "
+                    + event.getFormattedMessage()
+                    + "\n";
+            return event.getThrowableProxy() == null
+                ? line
+                : line + ThrowableProxyUtil.asString(event.getThrowableProxy());
+          }
+        });
     ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
     appender.setContext(loggerContext);
     appender.setTarget("System.err");
@@ -49,12 +59,15 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
   /** Makes INFO the default level, as a node has it. */
   public static void enableNodeLogging() {
-    if (System.getProperty("logback.configurationFile") == null && LoggerFactory.getILoggerFactory() instanceof LoggerContext loggerContext) {
+    if (System.getProperty("logback.configurationFile") == null
+        && LoggerFactory.getILoggerFactory() instanceof LoggerContext loggerContext) {
       setLevel(loggerContext, Level.INFO);
     }
   }
 
   private static void setLevel(LoggerContext loggerContext, Level defaultLevel) {
-    loggerContext.getLogger("io.tieline").setLevel(Level.toLevel(System.getenv("TIELINE_LOG_LEVEL"), defaultLevel));
+    loggerContext
+        .getLogger("io.tieline")
+        .setLevel(Level.toLevel(System.getenv("TIELINE_LOG_LEVEL"), defaultLevel));
   }
 }

@@ -31,7 +31,8 @@ record NodeSample(
   /** {@code maxAgeNs} covers only the copies that have a proof. */
   record ViewCounts(int count, int staleCount, long maxAgeNs) {
     ViewCounts add(ViewCounts other) {
-      return new ViewCounts(count + other.count, staleCount + other.staleCount, Math.max(maxAgeNs, other.maxAgeNs));
+      return new ViewCounts(
+          count + other.count, staleCount + other.staleCount, Math.max(maxAgeNs, other.maxAgeNs));
     }
   }
 
@@ -41,10 +42,14 @@ record NodeSample(
     ClusterMap map = node.getDirectory().getMap();
     if (map != null) {
       long staleAfterNs = map.getSettings().staleAfterMs() * 1_000_000;
-      node.getLinkService().forEachPinnedProof((proof, partitionId) -> {
-        long ageNs = proof.hasTime() ? loop.getNowNs() - proof.timeNs() : 0;
-        pinnedViews.merge(map.getHomeSite(partitionId).name(), new ViewCounts(1, !proof.hasTime() || ageNs > staleAfterNs ? 1 : 0, ageNs), ViewCounts::add);
-      });
+      node.getLinkService()
+          .forEachPinnedProof((proof, partitionId) -> {
+            long ageNs = proof.hasTime() ? loop.getNowNs() - proof.timeNs() : 0;
+            pinnedViews.merge(
+                map.getHomeSite(partitionId).name(),
+                new ViewCounts(1, !proof.hasTime() || ageNs > staleAfterNs ? 1 : 0, ageNs),
+                ViewCounts::add);
+          });
     }
     return new NodeSample(
         node.getReadinessProblem().isEmpty(),

@@ -25,18 +25,41 @@ final class ProcessMetrics {
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
-    FunctionCounter.builder("process.cpu.seconds", ProcessHandle.current(), process -> process.info().totalCpuDuration().map(time -> time.toNanos() / 1e9).orElse(Double.NaN))
-        .description("User and system CPU time").register(registry);
-    FunctionCounter.builder("jvm.gc.seconds", ProcessHandle.current(), process -> ManagementFactory.getGarbageCollectorMXBeans().stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum() / 1e3)
-        .description("Time in garbage collection").register(registry);
+    FunctionCounter.builder(
+            "process.cpu.seconds",
+            ProcessHandle.current(),
+            process ->
+                process
+                    .info()
+                    .totalCpuDuration()
+                    .map(time -> time.toNanos() / 1e9)
+                    .orElse(Double.NaN))
+        .description("User and system CPU time")
+        .register(registry);
+    FunctionCounter.builder(
+            "jvm.gc.seconds",
+            ProcessHandle.current(),
+            process ->
+                ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum()
+                    / 1e3)
+        .description("Time in garbage collection")
+        .register(registry);
     if (Files.exists(STATUS_FILE)) {
-      Gauge.builder("process.resident.memory.bytes", ProcessMetrics::readResidentBytes).description("Resident set size").register(registry);
+      Gauge.builder("process.resident.memory.bytes", ProcessMetrics::readResidentBytes)
+          .description("Resident set size")
+          .register(registry);
     }
   }
 
   private static double readResidentBytes() {
     try (Stream<String> lines = Files.lines(STATUS_FILE)) {
-      return lines.filter(line -> line.startsWith("VmRSS:")).mapToDouble(line -> 1024 * Double.parseDouble(line.replaceAll("\\D", ""))).findFirst().orElse(Double.NaN);
+      return lines
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToDouble(line -> 1024 * Double.parseDouble(line.replaceAll("\\D", "")))
+          .findFirst()
+          .orElse(Double.NaN);
     } catch (IOException exception) {
       return Double.NaN;
     }

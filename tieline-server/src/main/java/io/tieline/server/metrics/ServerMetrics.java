@@ -7,7 +7,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
-import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tieline.api.ActorSchema;
@@ -35,13 +34,17 @@ import org.jspecify.annotations.Nullable;
 /** The registry. The node's own state is sampled once per scrape, so its hot paths pay nothing. */
 public final class ServerMetrics {
   private static final long PROBE_INTERVAL_NS = 250_000_000;
-  private static final Duration[] BUCKETS = LongStream.of(1, 5, 25, 100, 250, 1000, 1500).mapToObj(Duration::ofMillis).toArray(Duration[]::new);
+  private static final Duration[] BUCKETS =
+      LongStream.of(1, 5, 25, 100, 250, 1000, 1500)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
 
   private record RequestKind(String path, int status) {}
 
   private record EventKind(String type, EventResult result) {}
 
-  private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final ServerConfiguration configuration;
   private final NettyLoop loop;
   private final Node node;
@@ -56,8 +59,14 @@ public final class ServerMetrics {
     this.configuration = configuration;
     this.loop = loop;
     this.node = node;
-    registry.config().commonTags("node", configuration.self().name(), "site", configuration.self().site());
-    Timer loopDelay = Timer.builder("tieline.loop.delay").description("How late the node's event loop ran a timer").serviceLevelObjectives(BUCKETS).register(registry);
+    registry
+        .config()
+        .commonTags("node", configuration.self().name(), "site", configuration.self().site());
+    Timer loopDelay =
+        Timer.builder("tieline.loop.delay")
+            .description("How late the node's event loop ran a timer")
+            .serviceLevelObjectives(BUCKETS)
+            .register(registry);
     loop.execute(() -> probeLoop(loopDelay));
   }
 
@@ -68,22 +77,39 @@ public final class ServerMetrics {
 
   private void probeLoop(Timer loopDelay) {
     probeDeadlineNs = loop.getNowNs() + PROBE_INTERVAL_NS - loop.getNowNs() % PROBE_INTERVAL_NS;
-    loop.createTimer(() -> {
-      loopDelay.record(loop.getNowNs() - probeDeadlineNs, TimeUnit.NANOSECONDS);
-      probeLoop(loopDelay);
-    }).scheduleBy(probeDeadlineNs);
+    loop.createTimer(
+            () -> {
+              loopDelay.record(loop.getNowNs() - probeDeadlineNs, TimeUnit.NANOSECONDS);
+              probeLoop(loopDelay);
+            })
+        .scheduleBy(probeDeadlineNs);
   }
 
   /** {@code path} is a route's template, so users cannot add label values. */
   public void recordRequest(String path, int status, long durationNs) {
-    requestTimers.computeIfAbsent(new RequestKind(path, status), kind -> Timer.builder("tieline.http.request").description("Time from a request's head to the end of its response")
-        .tags("path", path, "status", Integer.toString(status)).serviceLevelObjectives(BUCKETS).register(registry)).record(durationNs, TimeUnit.NANOSECONDS);
+    requestTimers
+        .computeIfAbsent(
+            new RequestKind(path, status),
+            kind ->
+                Timer.builder("tieline.http.request")
+                    .description("Time from a request's head to the end of its response")
+                    .tags("path", path, "status", Integer.toString(status))
+                    .serviceLevelObjectives(BUCKETS)
+                    .register(registry))
+        .record(durationNs, TimeUnit.NANOSECONDS);
   }
 
   /** Counts results of events that were posted to this node. */
   public void countEvents(ActorSchema source, EventResult result, int count) {
-    eventCounters.computeIfAbsent(new EventKind(source.name(), result), kind -> Counter.builder("tieline.http.events").description("Events posted to this node, by result")
-        .tag("result", EventErrors.getReason(result, source)).register(registry)).increment(count);
+    eventCounters
+        .computeIfAbsent(
+            new EventKind(source.name(), result),
+            kind ->
+                Counter.builder("tieline.http.events")
+                    .description("Events posted to this node, by result")
+                    .tag("result", EventErrors.getReason(result, source))
+                    .register(registry))
+        .increment(count);
   }
 
   /** Call it on the node's loop, before {@link #formatMetrics}. */
@@ -91,11 +117,14 @@ public final class ServerMetrics {
     sample = NodeSample.capture(loop, node);
   }
 
-  /** Returns the Prometheus text. The first call loads the management classes, which a node without scrapes never needs. */
+  /**
+   * Returns the Prometheus text. The first call loads the management classes, which a node without
+   * scrapes never needs.
+   */
   public synchronized String formatMetrics() {
     if (!scraped) {
       scraped = true;
-      
+
       ProcessMetrics.registerMeters(registry, configuration.dataDirectory());
       registerNodeMeters();
     }
@@ -111,23 +140,63 @@ public final class ServerMetrics {
     addReplicaGauge("leading", GroupStatus::leading);
     addReplicaGauge("following", group -> !group.leading() && group.waitReason().isEmpty());
     addReplicaGauge("waiting", group -> !group.leading() && !group.waitReason().isEmpty());
-    addGauge("tieline.replica.terms", "Sum of the replicas' terms, which each election raises", state -> state.groups().stream().mapToLong(GroupStatus::term).sum());
-    addGauge("tieline.unapplied.entries", "Log entries that are not applied yet", state -> state.groups().stream().mapToLong(group -> group.lastIndex() - group.appliedIndex()).sum());
-    addGauge("tieline.log.sync.delay.seconds", "How long the oldest unfinished fsync has waited", state -> state.syncDelayNs() / 1e9);
-    addGauge("tieline.buffered.events", "Events that this node forwards and that have no result yet", NodeSample::bufferedEventCount);
-    addGauge("tieline.link.copies", "Actors of which this node holds a copy", NodeSample::copyCount);
-    addGauge("tieline.link.subscribers", "Nodes and clients that subscribe at this node", NodeSample::subscriberCount);
-    addGauge("tieline.client.connections", "Open client connections on the binary port", NodeSample::clientConnectionCount);
-    addCounter("tieline.link.sent.rows", "Rows sent to subscribers", Tags.empty(), NodeSample::sentRowCount);
+    addGauge(
+        "tieline.replica.terms",
+        "Sum of the replicas' terms, which each election raises",
+        state -> state.groups().stream().mapToLong(GroupStatus::term).sum());
+    addGauge(
+        "tieline.unapplied.entries",
+        "Log entries that are not applied yet",
+        state ->
+            state.groups().stream()
+                .mapToLong(group -> group.lastIndex() - group.appliedIndex())
+                .sum());
+    addGauge(
+        "tieline.log.sync.delay.seconds",
+        "How long the oldest unfinished fsync has waited",
+        state -> state.syncDelayNs() / 1e9);
+    addGauge(
+        "tieline.buffered.events",
+        "Events that this node forwards and that have no result yet",
+        NodeSample::bufferedEventCount);
+    addGauge(
+        "tieline.link.copies", "Actors of which this node holds a copy", NodeSample::copyCount);
+    addGauge(
+        "tieline.link.subscribers",
+        "Nodes and clients that subscribe at this node",
+        NodeSample::subscriberCount);
+    addGauge(
+        "tieline.client.connections",
+        "Open client connections on the binary port",
+        NodeSample::clientConnectionCount);
+    addCounter(
+        "tieline.link.sent.rows",
+        "Rows sent to subscribers",
+        Tags.empty(),
+        NodeSample::sentRowCount);
     for (EventResult result : EventResult.values()) {
-      addCounter("tieline.owner.events", "Events that reached this node as their presumed owner, by result", Tags.of("result", result.name().toLowerCase(Locale.ROOT)), state -> state.eventCounts().get(result.ordinal()));
+      addCounter(
+          "tieline.owner.events",
+          "Events that reached this node as their presumed owner, by result",
+          Tags.of("result", result.name().toLowerCase(Locale.ROOT)),
+          state -> state.eventCounts().get(result.ordinal()));
     }
-    addSiteGauge("tieline.pinned.views", "Copies of pinned views that this node holds for its site", ViewCounts::count);
-    addSiteGauge("tieline.pinned.stale.views", "Those copies that are stale", ViewCounts::staleCount);
-    addSiteGauge("tieline.pinned.view.max.age.seconds", "The highest proven age among those copies", counts -> counts.maxAgeNs() / 1e9);
+    addSiteGauge(
+        "tieline.pinned.views",
+        "Copies of pinned views that this node holds for its site",
+        ViewCounts::count);
+    addSiteGauge(
+        "tieline.pinned.stale.views", "Those copies that are stale", ViewCounts::staleCount);
+    addSiteGauge(
+        "tieline.pinned.view.max.age.seconds",
+        "The highest proven age among those copies",
+        counts -> counts.maxAgeNs() / 1e9);
     NodeSecurity security = configuration.security();
     if (security != null) {
-      addGauge("tieline.certificate.expiry.timestamp.seconds", "When the node's certificate expires", state -> security.certificateExpiry().getEpochSecond());
+      addGauge(
+          "tieline.certificate.expiry.timestamp.seconds",
+          "When the node's certificate expires",
+          state -> security.certificateExpiry().getEpochSecond());
     }
   }
 
@@ -141,16 +210,32 @@ public final class ServerMetrics {
   }
 
   private void addReplicaGauge(String state, Predicate<GroupStatus> filter) {
-    Gauge.builder("tieline.replicas", () -> readSample(current -> current.groups().stream().filter(filter).count())).description("Replicas on this node, by state").tag("state", state).register(registry);
+    Gauge.builder(
+            "tieline.replicas",
+            () -> readSample(current -> current.groups().stream().filter(filter).count()))
+        .description("Replicas on this node, by state")
+        .tag("state", state)
+        .register(registry);
   }
 
-  private void addCounter(String name, String description, Tags tags, ToDoubleFunction<NodeSample> reader) {
-    FunctionCounter.builder(name, this, metrics -> metrics.readSample(reader)).description(description).tags(tags).register(registry);
+  private void addCounter(
+      String name, String description, Tags tags, ToDoubleFunction<NodeSample> reader) {
+    FunctionCounter.builder(name, this, metrics -> metrics.readSample(reader))
+        .description(description)
+        .tags(tags)
+        .register(registry);
   }
 
   private void addSiteGauge(String name, String description, ToDoubleFunction<ViewCounts> reader) {
     MultiGauge gauge = MultiGauge.builder(name).description(description).register(registry);
-    siteGauges.add(current -> gauge.register(current.pinnedViews().entrySet().stream()
-        .<MultiGauge.Row<?>>map(entry -> MultiGauge.Row.of(Tags.of("owner_site", entry.getKey()), reader.applyAsDouble(entry.getValue()))).toList(), true));
+    siteGauges.add(current ->
+        gauge.register(
+            current.pinnedViews().entrySet().stream()
+                .<MultiGauge.Row<?>>map(entry ->
+                    MultiGauge.Row.of(
+                        Tags.of("owner_site", entry.getKey()),
+                        reader.applyAsDouble(entry.getValue())))
+                .toList(),
+            true));
   }
 }

@@ -37,7 +37,14 @@ class EventReaderTest {
           reader.getError() != null
               ? "line " + reader.getLineNumber() + ": " + reader.getError()
               : reader.getId()
-                  + Arrays.toString(new long[] {reader.getGeneration(), reader.getSequence(), reader.getTimestampMs(), reader.getFields()[0], reader.getFields()[1]})
+                  + Arrays.toString(
+                          new long[] {
+                            reader.getGeneration(),
+                            reader.getSequence(),
+                            reader.getTimestampMs(),
+                            reader.getFields()[0],
+                            reader.getFields()[1]
+                          })
                       .replace(Long.toString(ActorSchema.NULL), "-"));
     }
     return events;

@@ -8,7 +8,6 @@ import io.tieline.client.transport.TransportOptions;
 import io.tieline.core.node.Node;
 import io.tieline.server.configuration.ServerConfiguration;
 import io.tieline.server.disk.FileDisk;
-import io.tieline.server.http.Route.Access;
 import io.tieline.server.metrics.ServerMetrics;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -30,24 +29,47 @@ class RoutesTest {
       document = new YAMLMapper().readTree(input);
     }
     List<String> documented = new ArrayList<>();
-    document.get("paths").forEachEntry((path, methods) -> methods.forEachEntry((method, operation) -> {
-      String summary = operation.get("summary").asString();
-      String access = operation.has("security") ? "public" : summary.contains("Needs the role") ? summary.replaceFirst(".*Needs the role (\\w+).*", "$1") : "any_token";
-      documented.add((method + " " + access).toUpperCase(Locale.ROOT) + " " + path);
-    }));
-    assertThat(createRoutes(directory)).map(route -> route.method() + " " + route.access() + " " + route.path()).containsExactlyInAnyOrderElementsOf(documented);
-    assertThat(document.findValuesAsString("$ref")).isNotEmpty().noneMatch(reference -> document.at(reference.substring(1)).isMissingNode());
+    document
+        .get("paths")
+        .forEachEntry((path, methods) ->
+            methods.forEachEntry((method, operation) -> {
+              String summary = operation.get("summary").asString();
+              String access =
+                  operation.has("security")
+                      ? "public"
+                      : summary.contains("Needs the role")
+                          ? summary.replaceFirst(".*Needs the role (\\w+).*", "$1")
+                          : "any_token";
+              documented.add((method + " " + access).toUpperCase(Locale.ROOT) + " " + path);
+            }));
+    assertThat(createRoutes(directory))
+        .map(route -> route.method() + " " + route.access() + " " + route.path())
+        .containsExactlyInAnyOrderElementsOf(documented);
+    assertThat(document.findValuesAsString("$ref"))
+        .isNotEmpty()
+        .noneMatch(reference -> document.at(reference.substring(1)).isMissingNode());
   }
 
   private static List<Route> createRoutes(Path directory) throws Exception {
-    ServerConfiguration configuration = ServerConfiguration.read(Files.writeString(directory.resolve("node.yaml"), "{name: a, site: a, data_directory: data}"), false);
-    try (NettyLoop loop = new NettyLoop(TransportOptions.forClient("a", Throwable::printStackTrace));
+    ServerConfiguration configuration =
+        ServerConfiguration.read(
+            Files.writeString(
+                directory.resolve("node.yaml"), "{name: a, site: a, data_directory: data}"),
+            false);
+    try (NettyLoop loop =
+            new NettyLoop(TransportOptions.forClient("a", Throwable::printStackTrace));
         FileDisk disk = new FileDisk(configuration.dataDirectory(), loop)) {
-      return loop.submit(() -> {
-        Node node = new Node(loop, disk, configuration.self(), configuration.application());
-        return new Routes(configuration.self(), node, new NodeBridge(loop, node.getDirectory()), new ServerMetrics(configuration, loop, node))
-            .createRoutes(new RequestGuard(ClientAdmission.OPEN.authenticator(), Set.of()));
-      }).get();
+      return loop.submit(
+              () -> {
+                Node node = new Node(loop, disk, configuration.self(), configuration.application());
+                return new Routes(
+                        configuration.self(),
+                        node,
+                        new NodeBridge(loop, node.getDirectory()),
+                        new ServerMetrics(configuration, loop, node))
+                    .createRoutes(new RequestGuard(ClientAdmission.OPEN.authenticator(), Set.of()));
+              })
+          .get();
     }
   }
 }
