@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       WatchCommand.class,
       IngestCommand.class,
       SecurityCommand.class,
+      io.tieline.cli.local.DemoCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

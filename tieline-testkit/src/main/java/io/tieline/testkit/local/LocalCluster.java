@@ -5,6 +5,7 @@ import io.tieline.api.Graph;
 import io.tieline.client.transport.Credentials;
 import io.tieline.core.catalog.operation.ClusterDefinition;
 import io.tieline.server.admin.AdminSession;
+import io.tieline.testkit.process.FileTrees;
 import io.tieline.testkit.process.JavaProcess;
 import io.tieline.testkit.process.JsonFiles;
 import io.tieline.testkit.process.Polling;
@@ -33,6 +34,8 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final LocalNetwork network;
   private final Thread shutdownHook = new Thread(this::stopUnchecked, "stop-local-cluster");
+
+  private volatile boolean temporary;
 
   private interface Update {
     ClusterFile apply(ClusterFile cluster) throws IOException, InterruptedException;
@@ -68,7 +71,19 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster start(Path directory, LocalClusterOptions options, Graph graph)
       throws IOException, InterruptedException {
-    LocalCluster cluster = create(directory, options);
+    return start(create(directory, options), graph);
+  }
+
+  /** Like {@link #start}, in a temporary directory that is deleted when the cluster stops. */
+  public static LocalCluster startTemporary(LocalClusterOptions options, Graph graph)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = create(Files.createTempDirectory("tieline-"), options);
+    cluster.temporary = true;
+    return start(cluster, graph);
+  }
+
+  private static LocalCluster start(LocalCluster cluster, Graph graph)
+      throws IOException, InterruptedException {
     cluster.stopOnExit();
     try {
       cluster.startProcesses();
@@ -208,10 +223,13 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void stopUnchecked() {
+  private synchronized void stopUnchecked() {
     try {
       if (exists(directory)) {
         stop();
+      }
+      if (temporary) {
+        FileTrees.deleteTree(directory);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

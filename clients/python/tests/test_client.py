@@ -1,0 +1,61 @@
+"""The client against a local cluster."""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from tieline import Client, TielineError
+
+LAUNCHER = Path(__file__).parents[3] / "bin" / "tieline"
+
+
+async def wait_until(subscription, condition):
+    async with asyncio.timeout(60):
+        view = subscription.read()
+        while not condition(view):
+            view = await subscription.wait_for_change(view)
+        return view
+
+
+class ClientTest(unittest.IsolatedAsyncioTestCase):
+    @classmethod
+    def setUpClass(cls):
+        directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        topology = directory / "topology.csv"
+        topology.write_text("meter_id,transformer_id,substation_id,region_id,site\nM1,T1,S1,R1,a\nM2,T2,S2,R2,b\n")
+        start = [LAUNCHER, "local", "start", "--directory", directory, "--topology", topology, "--nodes-per-site", "1"]
+        subprocess.run(start, check=True, stdout=subprocess.DEVNULL)
+        stop = [LAUNCHER, "local", "stop", "--directory", directory]
+        cls.addClassCleanup(subprocess.run, stop, check=True, stdout=subprocess.DEVNULL)
+        cls.nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
+
+    async def test_copy_turns_stale_while_the_node_is_frozen(self):
+        async with Client(self.nodes[0]["http_url"]) as client:
+            subscription = client.subscribe("region/R2")
+            reading = {"meter_id": "M2", "timestamp_ms": 1000, "power_w": 21}
+            result = await client.post_events("readings", [reading, reading])
+            self.assertEqual((result.saved_count, result.duplicate_count), (1, 1))
+            fresh = await wait_until(subscription, lambda view: view.status == "fresh")
+            self.assertEqual(fresh.value["power_w"], 21)
+
+            os.kill(self.nodes[0]["pid"], signal.SIGSTOP)
+            try:
+                stale = await wait_until(subscription, lambda view: view.status == "stale")
+            finally:
+                os.kill(self.nodes[0]["pid"], signal.SIGCONT)
+            self.assertEqual(stale.value["power_w"], 21)
+            self.assertGreater(stale.age_ms, 1000)
+            resumed = await wait_until(subscription, lambda view: view.status != "stale")
+            self.assertGreaterEqual(resumed.version, stale.version)
+
+    async def test_reports_unknown_names(self):
+        async with Client(self.nodes[0]["http_url"]) as client:
+            view = await wait_until(client.subscribe("region/missing"), lambda view: view.reason == "not_found")
+            self.assertIsNone(view.value)
+            with self.assertRaisesRegex(TielineError, "missing"):
+                await client.post_events("missing", [])
