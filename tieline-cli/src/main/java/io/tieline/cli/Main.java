@@ -3,6 +3,7 @@ package io.tieline.cli;
 import io.tieline.cli.ingest.IngestCommand;
 import io.tieline.cli.node.ServerCommand;
 import io.tieline.cli.security.SecurityCommand;
+import io.tieline.cli.view.ExplainCommand;
 import io.tieline.cli.view.GetCommand;
 import io.tieline.cli.view.WatchCommand;
 import picocli.CommandLine;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       GetCommand.class,
       WatchCommand.class,
+      ExplainCommand.class,
       IngestCommand.class,
       SecurityCommand.class,
       io.tieline.cli.local.DemoCommand.class,

@@ -74,6 +74,46 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/ViewPage"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/explain/{type}/{id}:
+    get:
+      operationId: explainView
+      summary: Find the input, link or feed that makes a view stale or degraded. Needs the role viewer.
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The node's copy, and the view as its owner sees it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [copy, path, owner]
+                properties:
+                  copy: {$ref: "#/components/schemas/View"}
+                  path: {type: array, items: {type: string}, description: The nodes up to the owner; empty if it is unreachable.}
+                  owner: {$ref: "#/components/schemas/Finding"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inputs/{type}/{id}:
+    get:
+      operationId: listInputs
+      summary: List the actors that a view links directly. Needs the role viewer.
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Id"
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, default: 100}, description: "At most 10,000 are listed."}
+      responses:
+        "200":
+          description: The first inputs, views before sources, and the number of all.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [inputs, input_count]
+                properties:
+                  inputs: {type: array, items: {type: string}}
+                  input_count: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/links:
     get:
       operationId: openLinks
@@ -193,7 +233,7 @@ components:
       required: [view, version, status, reason, age_ms, value]
       properties:
         view: {type: string}
-        version: {type: [integer, "null"], format: int64, description: "Null only in a list, for a view without a copy."}
+        version: {type: [integer, "null"], format: int64, description: "Null in a list or an explanation if the node has no copy."}
         status: {type: string, enum: [fresh, degraded, stale]}
         reason: {type: [string, "null"]}
         age_ms: {type: [integer, "null"], format: int64, description: Null without a proof.}
@@ -205,6 +245,16 @@ components:
         description: The application's attributes, such as a region's local_views.
         type: array
         items: {type: string}
+    Finding:
+      type: object
+      required: [kind, subject, status, age_ms, message, causes]
+      properties:
+        kind: {type: string, enum: [view, link, feed, silence, owner, not_found]}
+        subject: {type: string, description: A view's address or a feed's name.}
+        status: {type: string, enum: [fresh, degraded, stale]}
+        age_ms: {type: [integer, "null"], format: int64}
+        message: {type: string}
+        causes: {type: array, items: {$ref: "#/components/schemas/Finding"}}
     ViewPage:
       type: object
       required: [views, next_cursor]

@@ -242,6 +242,17 @@ class HttpApiTest {
   }
 
   @Test
+  void listsAViewsInputs() throws Exception {
+    JsonNode reply = nodes.get("/v1/inputs/transformer/TB0?limit=2").parseJson();
+    assertThat(reply.toString())
+        .isEqualTo("{\"inputs\":[\"meter/B0\",\"meter/B1\"],\"input_count\":100}");
+    assertThat(nodes.get("/v1/inputs/transformer/none").describeProblem())
+        .isEqualTo("404 unknown_view");
+    assertThat(nodes.get("/v1/explain/transformer/none").describeProblem())
+        .isEqualTo("404 unknown_view");
+  }
+
+  @Test
   void refusesPagesOfOtherOrigins() throws Exception {
     assertThat(nodes.send(nodes.createRequest("/v1/cluster").header("Origin", nodes.url)).status())
         .isEqualTo(200);
@@ -330,6 +341,8 @@ class HttpApiTest {
                 .get("reason")
                 .asString("")
                 .equals("feed_behind"));
+    assertThat(runCommand("explain", "meter/A900", "--url", nodes.url).output())
+        .contains("stale (feed_behind)", "feed gateway (stale");
   }
 
   @Test
@@ -350,6 +363,8 @@ class HttpApiTest {
       assertThat(remote.get("view").asString() + " " + remote.get("status").asString())
           .isEqualTo("substation/SB stale");
       assertThat(remote.get("age_ms").asLong()).isGreaterThan(1000);
+      assertThat(runCommand("explain", "substation/SB", "--url", nodes.url).output())
+          .contains("no link to the owner", "owner substation/SB (stale");
     } finally {
       nodes.cluster.getNetwork().heal();
     }

@@ -1,28 +1,28 @@
 package io.tieline.server.http;
 
+import io.tieline.client.transport.NettyLoop;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The hand-over between the HTTP thread and the node's event loop. */
 public final class NodeBridge {
-  private final Executor loop;
+  private final NettyLoop loop;
   private volatile @Nullable ClusterMap map;
 
   /** Call it on {@code loop}. */
-  public NodeBridge(Executor loop, Directory directory) {
+  public NodeBridge(NettyLoop loop, Directory directory) {
     this.loop = loop;
     map = directory.getMap();
     directory.addMapListener(() -> map = directory.getMap());
   }
 
-  public Executor getLoop() {
+  public NettyLoop getLoop() {
     return loop;
   }
 

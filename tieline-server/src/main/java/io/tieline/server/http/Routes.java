@@ -3,6 +3,7 @@ package io.tieline.server.http;
 import static io.tieline.server.http.Route.createGet;
 
 import io.tieline.core.node.Node;
+import io.tieline.core.partition.explain.Explainer;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.http.Route.Access;
 import io.tieline.server.metrics.ServerMetrics;
@@ -40,10 +41,18 @@ final class Routes {
         new LinkUpgrade(
             guard,
             new LinkSocketHandler(bridge.getLoop(), node.getLinkService(), node.getDirectory()));
+    ExplainHandler explain =
+        new ExplainHandler(
+            bridge,
+            new Explainer(bridge.getLoop(), node.getDirectory(), node.getControlClient()),
+            node.getLinkService(),
+            views);
     ResourceHandler resources = new ResourceHandler();
     return List.of(
         createGet("/v1/views/{type}/{id}", Access.VIEWER, views::getView),
         createGet("/v1/views/{type}", Access.VIEWER, views::listViews),
+        createGet("/v1/explain/{type}/{id}", Access.VIEWER, explain::explainView),
+        createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
         createGet("/v1/links", Access.VIEWER, links::openSocket),
         createGet("/v1/cluster", Access.ANY_TOKEN, this::getCluster),
         createGet(
