@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       IngestCommand.class,
       SecurityCommand.class,
       io.tieline.cli.local.DemoCommand.class,
+      io.tieline.cli.verify.VerifyCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -1,5 +1,6 @@
 package io.tieline.core.node;
 
+import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.api.Application;
 import io.tieline.core.catalog.CatalogService;
 import io.tieline.core.catalog.NodeDirectory;
@@ -39,6 +40,10 @@ public final class Node {
   private boolean replicating;
 
   public Node(EventLoop loop, Disk disk, NodeInfo self, Application application) {
+    this(loop, disk, self, application, ReplicationLimits.DEFAULT);
+  }
+
+  public Node(EventLoop loop, Disk disk, NodeInfo self, Application application, ReplicationLimits limits) {
     controlServer = new ControlServer(loop);
     controlClient = new ControlClient(loop);
     directory =
@@ -49,7 +54,7 @@ public final class Node {
     logStore = new WriteAheadLog(loop, disk);
     replicationHost =
         new ReplicationHost(
-            loop, self.name(), logStore, directory::findEndpoint, this::createStateMachine);
+            loop, self.name(), logStore, directory::findEndpoint, this::createStateMachine, limits);
     catalogService =
         new CatalogService(
             loop, directory, controlServer, controlClient, replicationHost, partitionHost);

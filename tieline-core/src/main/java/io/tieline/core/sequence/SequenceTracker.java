@@ -177,7 +177,8 @@ public final class SequenceTracker {
         }
       }
     }
-    capacity = Math.max(capacity, encoded.getLength());
+    // A snapshot cannot tell an empty block from none.
+    capacity = Math.max(capacity, Math.max(encoded.getLength(), MIN_BLOCK_BYTES));
     if (block == null || capacity != block.length) {
       block = new byte[capacity];
       setBlock(handle, block);

@@ -19,6 +19,7 @@ final class SimulatedConnection implements Connection {
   private static final long CONNECT_TIMEOUT_NS = 2_000_000_000L;
   private static final long MIN_RETRANSMISSION_NS = 200_000_000L;
   private static final long MAX_RETRANSMISSION_NS = 120_000_000_000L;
+  private static final long PROBE_INTERVAL_NS = 3_000_000_000L;
   private static final long SOCKET_BUFFER_BYTES = 1 << 20;
   private static final int HEADER_BYTES = 56;
 
@@ -26,17 +27,20 @@ final class SimulatedConnection implements Connection {
 
   private final SimulatedLoop local;
   private final SimulatedLoop remote;
+  private final Service service;
   private final ArrayDeque<Segment> unsentSegments = new ArrayDeque<>();
   private final ArrayDeque<byte[]> framesBeforeOpen = new ArrayDeque<>();
   private @Nullable SimulatedConnection otherEnd;
   private @Nullable ConnectionListener listener;
   private boolean open;
   private boolean closed;
+  private boolean probing;
   private long unreadBytes;
   private long lastArrivalNs;
   private long retransmissionNs;
 
-  private SimulatedConnection(SimulatedLoop local, SimulatedLoop remote) {
+  private SimulatedConnection(SimulatedLoop local, SimulatedLoop remote, Service service) {
+    this.service = service;
     this.local = local;
     this.remote = remote;
     local.connections.add(this);
@@ -46,7 +50,7 @@ final class SimulatedConnection implements Connection {
       SimulatedLoop local, String host, Service service, ConnectionListener listener) {
     SimulatedLoop remote = local.world.findProcess(host);
     SimulatedConnection connection =
-        new SimulatedConnection(local, remote == null ? local : remote);
+        new SimulatedConnection(local, remote == null ? local : remote, service);
     connection.listener = listener;
     local.world.schedule(
         CONNECT_TIMEOUT_NS,
@@ -64,12 +68,12 @@ final class SimulatedConnection implements Connection {
       long delayNs =
           local.world.getConditions(local, remote).delayNs()
               + local.world.getConditions(remote, local).delayNs();
-      local.world.schedule(delayNs, () -> connection.transmit(0, () -> connection.accept(service)));
+      local.world.schedule(delayNs, () -> connection.transmit(0, connection::accept));
     }
     return connection;
   }
 
-  private void accept(Service service) {
+  private void accept() {
     ConnectionAcceptor acceptor = remote.acceptors.get(service);
     if (closed) {
       return;
@@ -78,7 +82,7 @@ final class SimulatedConnection implements Connection {
       resetFromPeer("connection refused");
       return;
     }
-    SimulatedConnection accepted = new SimulatedConnection(remote, local);
+    SimulatedConnection accepted = new SimulatedConnection(remote, local, service);
     accepted.otherEnd = this;
     otherEnd = accepted;
     accepted.transmit(0, this::completeHandshake);
@@ -112,7 +116,8 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void transmitFrame(byte[] frame) {
+  private void transmitFrame(byte[] sentFrame) {
+    byte[] frame = local.world.filterFrame(local, remote, service, sentFrame);
     local.sentFrameCount++;
     local.sentByteCount += frame.length;
     transmit(
@@ -177,8 +182,21 @@ final class SimulatedConnection implements Connection {
         unreadBytes -= segment.length();
         segment.delivery().run();
       });
-    } else {
+    } else if (!probing) {
+      probing = true;
+      probeCrashedPeer();
+    }
+  }
+
+  /** A host without power answers nothing; a running one resets unknown connections. */
+  private void probeCrashedPeer() {
+    boolean isSilent =
+        (remote.poweredOff && local.world.findProcess(remote.getHost()) == remote)
+            || local.world.getConditions(remote, local).isBlocked();
+    if (!isSilent) {
       resetFromPeer("connection reset");
+    } else if (!closed) {
+      local.world.schedule(PROBE_INTERVAL_NS, this::probeCrashedPeer);
     }
   }
 
@@ -189,7 +207,7 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void fail(String reason) {
+  void fail(String reason) {
     if (!closed && listener != null) {
       close();
       listener.onClose(this, reason);

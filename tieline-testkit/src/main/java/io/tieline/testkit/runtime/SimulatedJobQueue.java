@@ -60,8 +60,7 @@ final class SimulatedJobQueue implements FileOperations {
         }
       }
     } catch (StorageException exception) {
-      process.logWarning("stopped: " + exception.getMessage());
-      process.crash(true);
+      process.stopAfterFailure(exception);
       return;
     }
     Job job = jobs.remove();

@@ -1,5 +1,6 @@
 package io.tieline.testkit.runtime;
 
+import io.tieline.core.storage.StorageException;
 import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.runtime.ConnectionAcceptor;
 import io.tieline.protocol.runtime.ConnectionListener;
@@ -31,6 +32,7 @@ public final class SimulatedLoop implements EventLoop, EventLog {
 
   long sentFrameCount;
   long sentByteCount;
+  boolean poweredOff;
 
   private final String host;
   private final Peer identity;
@@ -42,6 +44,8 @@ public final class SimulatedLoop implements EventLoop, EventLog {
   private long wallClockOffsetMs;
   private boolean alive = true;
   private boolean paused;
+  private boolean asleep;
+  private long resumeTimeNs = -1;
 
   SimulatedLoop(SimulatedWorld world, String host, Peer identity, RandomGenerator random) {
     this.world = world;
@@ -85,7 +89,16 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     if (alive && (paused || !deferredTasks.isEmpty())) {
       deferredTasks.add(task);
     } else if (alive) {
+      runTask(task);
+    }
+  }
+
+  /** A disk error stops only this process. Any other exception is a bug, and ends the simulation. */
+  private void runTask(Runnable task) {
+    try {
       task.run();
+    } catch (StorageException exception) {
+      stopAfterFailure(exception);
     }
   }
 
@@ -94,13 +107,34 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     paused = true;
   }
 
+  /** Pauses as a suspended machine does: the monotonic clock stops, and the wall clock does not. */
+  public void sleep() {
+    pause();
+    setClockRate(clockRate);
+    asleep = true;
+  }
+
+  public boolean isAsleep() {
+    return asleep;
+  }
+
+  /** Returns whether the process was paused at any true time from {@code timeNs} on. */
+  public boolean wasPausedSince(long timeNs) {
+    return paused || resumeTimeNs >= timeNs;
+  }
+
   public void resume() {
+    resumeTimeNs = world.getTimeNs();
+    if (asleep) {
+      asleep = false;
+      trueOriginNs = world.getTimeNs();
+    }
     paused = false;
     world.schedule(
         0,
         () -> {
           while (alive && !paused && !deferredTasks.isEmpty()) {
-            deferredTasks.remove().run();
+            runTask(deferredTasks.remove());
           }
         });
   }
@@ -111,10 +145,16 @@ public final class SimulatedLoop implements EventLoop, EventLog {
    */
   public void crash(boolean closeConnections) {
     alive = false;
+    poweredOff = !closeConnections;
     deferredTasks.clear();
     for (SimulatedConnection connection : List.copyOf(connections)) {
       connection.abort(closeConnections);
     }
+  }
+
+  /** Breaks every connection of this process, as a firewall's reset does. */
+  public void resetConnections() {
+    execute(() -> List.copyOf(connections).forEach(connection -> connection.fail("connection reset")));
   }
 
   /** Sets the speed of the monotonic clock relative to true time. */
@@ -122,6 +162,12 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     clockOriginNs = getNowNs();
     trueOriginNs = world.getTimeNs();
     clockRate = rate;
+  }
+
+  /** Logs {@code failure} and ends the process, as the server does. */
+  public void stopAfterFailure(RuntimeException failure) {
+    logWarning("stopped: " + failure.getMessage());
+    crash(true);
   }
 
   public void stepWallClock(long stepMs) {

@@ -2,6 +2,7 @@ package io.tieline.testkit.runtime;
 
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.protocol.runtime.Peer;
+import io.tieline.protocol.runtime.Service;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -24,7 +25,15 @@ public final class SimulatedWorld {
     }
   }
 
+  /** Sees each frame as it is sent, and returns the bytes to deliver. */
+  @FunctionalInterface
+  public interface FrameFilter {
+    byte[] filterFrame(SimulatedLoop from, SimulatedLoop to, Service service, byte[] frame);
+  }
+
   private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
+
+  
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<String, SimulatedLoop> processes = new HashMap<>();
@@ -35,8 +44,10 @@ public final class SimulatedWorld {
               ? PathConditions.LOCAL
               : PathConditions.withDelay(20_000_000);
   private Consumer<String> logSink = message -> {};
-  private long timeNs;
+  private FrameFilter frameFilter = (from, to, service, frame) -> frame;
+private long timeNs;
   private long nextSequence;
+  private long frameDigest;
   private int eventCountAtInstant;
 
   public SimulatedWorld(long seed) {
@@ -75,6 +86,10 @@ public final class SimulatedWorld {
     this.conditions = conditions;
   }
 
+  public void setFrameFilter(FrameFilter frameFilter) {
+    this.frameFilter = frameFilter;
+  }
+
   /** Receives what the processes log. */
   public void setLogSink(Consumer<String> logSink) {
     this.logSink = logSink;
@@ -109,6 +124,16 @@ public final class SimulatedWorld {
     return true;
   }
 
+  /** Returns a hash of the times and lengths of all frames so far. */
+  public long getFrameDigest() {
+    return frameDigest;
+  }
+
+  byte[] filterFrame(SimulatedLoop from, SimulatedLoop to, Service service, byte[] frame) {
+    frameDigest = (frameDigest * 31 + timeNs) * 31 + frame.length;
+    return frameFilter.filterFrame(from, to, service, frame);
+  }
+
   PathConditions getConditions(SimulatedLoop from, SimulatedLoop to) {
     return from == to ? PathConditions.LOOPBACK : conditions.apply(from, to);
   }
@@ -117,7 +142,8 @@ public final class SimulatedWorld {
     return processes.get(host);
   }
 
-  void writeLog(String host, String message) {
+  /** Adds a line to the log, with the true time. */
+  public void writeLog(String host, String message) {
     logSink.accept(timeNs / 1_000_000 + " ms " + host + ": " + message);
   }
 }

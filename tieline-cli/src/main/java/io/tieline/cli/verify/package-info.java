@@ -1,0 +1,2 @@
+/** The {@code verify} commands, which check the promises under random faults. */
+package io.tieline.cli.verify;

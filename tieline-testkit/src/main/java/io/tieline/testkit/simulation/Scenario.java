@@ -1,0 +1,76 @@
+package io.tieline.testkit.simulation;
+
+import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.testkit.simulation.fault.FaultKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The shape of a cluster and of its faults. A seed enables only some kinds of fault, so that rare
+ * combinations of those kinds occur often and are not hidden by the others.
+ */
+public record Scenario(
+    List<Integer> nodeCounts,
+    int regionCount,
+    boolean regionsLinkSubstations,
+    int maxPartitionSourceCount,
+    int segmentBytes, ReplicationLimits replicationLimits,
+    long maxSyncUs,
+    long inSiteDelayUs,
+    long crossSiteDelayMs,
+    long silentAfterMs,
+    long replaceAfterMs,
+    List<FaultKind> faultKinds,
+    long meanFaultGapMs,
+    long faultPhaseMs) {
+  private static final int[] SITE_COUNTS = {1, 1, 1, 2, 2, 2, 3, 4};
+  private static final int[] NODE_COUNTS = {3, 3, 3, 3, 4, 5};
+  private static final Set<FaultKind> CROSS_SITE_KINDS = EnumSet.range(FaultKind.SITE_SPLIT, FaultKind.DEGRADED_SITE_LINK);
+
+  /** Returns sites of three nodes with the product's default thresholds, and no faults. */
+  public static Scenario createDefault(int siteCount) {
+    return new Scenario(Collections.nCopies(siteCount, 3), 1, false, 3, 4096, ReplicationLimits.DEFAULT, 1_500, 200, 20,
+        ClusterSettings.DEFAULT_SILENT_AFTER_MS, ClusterSettings.DEFAULT_REPLACE_AFTER_MS, List.of(), 0, 0);
+  }
+
+  public static Scenario pick(RandomGenerator random) {
+    int siteCount = SITE_COUNTS[random.nextInt(SITE_COUNTS.length)];
+    List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
+    if (siteCount == 1) {
+      kinds.removeAll(CROSS_SITE_KINDS);
+    } else if (random.nextInt(5) == 0) {
+      kinds.retainAll(CROSS_SITE_KINDS);
+    }
+    Collections.shuffle(kinds, random);
+    return new Scenario(
+        IntStream.range(0, siteCount).mapToObj(site -> NODE_COUNTS[random.nextInt(NODE_COUNTS.length)]).toList(),
+        random.nextInt(1, 3),
+        random.nextInt(4) == 0,
+        random.nextInt(3, 9),
+        (int) drawLogUniform(random, 1024, 16_384),
+        new ReplicationLimits((int) drawLogUniform(random, 2_000, 100_000), (int) drawLogUniform(random, 2_000, 100_000),
+            (int) drawLogUniform(random, 8_000, 100_000), (int) drawLogUniform(random, 500, 8_000)),
+        drawLogUniform(random, 300, 30_000),
+        drawLogUniform(random, 100, 3_000),
+        random.nextLong(15, 41),
+        random.nextLong(2_500, 6_001),
+        random.nextBoolean() ? 30_000 : random.nextLong(1_500, 5_000),
+        kinds.stream().limit(drawLogUniform(random, 2, 20)).sorted().toList(),
+        drawLogUniform(random, 150, 5_000),
+        random.nextInt(30) == 0 ? random.nextLong(14_000, 40_000) : random.nextLong(4_000, 14_000));
+  }
+
+  public List<String> listSites() {
+    return IntStream.range(0, nodeCounts.size()).mapToObj(index -> "site-" + (char) ('a' + index)).toList();
+  }
+
+  private static long drawLogUniform(RandomGenerator random, double minimum, double maximum) {
+    return (long) (minimum * Math.pow(maximum / minimum, random.nextDouble()));
+  }
+}

@@ -1,0 +1,131 @@
+package io.tieline.testkit.simulation;
+
+import io.tieline.core.catalog.placement.PlacementLimits;
+import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.RegionInputs;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.fault.FaultInjector;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.Violation;
+import io.tieline.testkit.simulation.workload.GridModel;
+import io.tieline.testkit.simulation.workload.Workload;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A cluster under a checked workload. One seed initializes it, injects faults, repairs them, and
+ * demands that it converges under load and then becomes exact.
+ */
+public final class Simulation {
+  private static final long NS_PER_MS = 1_000_000;
+  private static final long POLL_INTERVAL_NS = 50 * NS_PER_MS;
+  private static final long WARM_UP_NS = 500 * NS_PER_MS;
+
+  private final SimulatedWorld world;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final FaultInjector faults;
+
+  /** Initializes the cluster and starts the workload. */
+  public Simulation(SimulatedWorld world, Scenario scenario) {
+    this.world = world;
+    cluster = new SimulatedCluster(world, new GridApplication(), scenario.segmentBytes(), scenario.replicationLimits());
+    long inSiteDelayNs = scenario.inSiteDelayUs() * 1_000;
+    cluster.getNetwork().setBaseConditions(
+        new PathConditions(inSiteDelayNs / 2, inSiteDelayNs, 0, 0),
+        PathConditions.withDelay(scenario.crossSiteDelayMs() * NS_PER_MS));
+    List<String> sites = scenario.listSites();
+    for (int index = 0; index < sites.size(); index++) {
+      for (SimulatedNode node : cluster.addNodes(sites.get(index), scenario.nodeCounts().get(index))) {
+        node.getDisk().setSyncLatency(scenario.maxSyncUs() * 100, scenario.maxSyncUs() * 1_000);
+      }
+    }
+    Map<String, String> settings = scenario.regionsLinkSubstations() ? Map.of(RegionInputs.SETTING, "substations") : Map.of();
+    GridModel grid = new GridModel(world.getRandom(), sites, scenario.regionCount(), settings);
+    cluster.initialize(grid.getGraph(), settings, definition -> definition
+        .withThresholds(ClusterSettings.DEFAULT_STALE_AFTER_MS, scenario.silentAfterMs(), scenario.replaceAfterMs())
+        .withLimits(new PlacementLimits(scenario.maxPartitionSourceCount(), scenario.maxPartitionSourceCount())));
+    Disruptions disruptions = new Disruptions();
+    workload = new Workload(cluster, grid, disruptions, scenario.silentAfterMs());
+    faults = new FaultInjector(cluster, workload, disruptions);
+    world.runFor(WARM_UP_NS);
+  }
+
+  /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
+  public static SeedResult runSeed(long seed, Consumer<String> log) {
+    SimulatedWorld world = new SimulatedWorld(seed);
+    world.setLogSink(line -> {
+      log.accept(line);
+      if (line.contains("malformed frame")) {
+        throw new Violation("protocol", line);
+      }
+    });
+    Scenario scenario = Scenario.pick(world.getRandom());
+    log.accept(scenario.toString());
+    Simulation simulation = null;
+    Throwable failure = null;
+    long recoveryNs = 0;
+    try {
+      simulation = new Simulation(world, scenario);
+      long phaseNs = scenario.faultPhaseMs() * NS_PER_MS;
+      simulation.faults.scheduleFaults(scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
+      world.runFor(phaseNs);
+      recoveryNs = simulation.checkRecovery();
+    } catch (RuntimeException | AssertionError | StackOverflowError exception) {
+      failure = exception;
+    }
+    return new SeedResult(seed, failure,
+        simulation == null ? 0 : simulation.faults.getFaultCount(),
+        simulation == null ? 0 : simulation.workload.getOperationCount(),
+        world.getTimeNs() / NS_PER_MS, recoveryNs / NS_PER_MS, world.getFrameDigest());
+  }
+
+  public SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  public FaultInjector getFaults() {
+    return faults;
+  }
+
+  /**
+   * Call this when the last fault has ended. Checks P5 under load and returns the time that it
+   * took, then stops the meters and checks that every copy has each reading exactly once.
+   */
+  public long checkRecovery() {
+    long healNs = world.getTimeNs();
+    world.writeLog("simulation", "all faults are repaired");
+    waitUntilResolved(healNs, () -> workload.findPendingReading(healNs));
+    waitUntilResolved(healNs, () -> workload.findLaggingCopy(healNs));
+    long recoveryNs = world.getTimeNs() - healNs;
+    waitUntilResolved(healNs, this::findUnreadyNode);
+    workload.stopMeters();
+    long stopNs = world.getTimeNs();
+    waitUntilResolved(stopNs, () -> workload.findPendingReading(Long.MAX_VALUE - 1));
+    // Once a proof is later than the last acknowledgement, the age check admits only exact copies.
+    long lastAcknowledgementNs = world.getTimeNs() + 1;
+    waitUntilResolved(stopNs, () -> workload.findLaggingCopy(lastAcknowledgementNs));
+    return recoveryNs;
+  }
+
+  private String findUnreadyNode() {
+    return cluster.listNodes().stream().filter(node -> !node.isReady()).findFirst()
+        .map(node -> node + " is not ready: " + (node.isRunning() ? node.getNode().getReadinessProblem() : "it has stopped"))
+        .orElse("");
+  }
+
+  private void waitUntilResolved(long startNs, Supplier<String> problemFinder) {
+    for (String problem = problemFinder.get(); !problem.isEmpty(); problem = problemFinder.get()) {
+      if (world.getTimeNs() - startNs >= Disruptions.RECOVERY_NS) {
+        throw new Violation("P5", "10 s after the last repair, " + problem);
+      }
+      world.runFor(POLL_INTERVAL_NS);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.tieline.testkit.simulation.cluster;
+
+import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.api.Application;
+import io.tieline.core.node.Node;
+import io.tieline.core.storage.StorageException;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.runtime.Peer;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.testkit.runtime.SimulatedDisk;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A production {@link Node} and its disk. */
+public final class SimulatedNode extends SimulatedHost {
+  private final NodeInfo info;
+  private final Application application;
+  private final SimulatedDisk disk;
+  private final ReplicationLimits limits;
+  private @Nullable Node node;
+
+  SimulatedNode(SimulatedWorld world, String name, String site, Application application, SimulatedDisk disk, ReplicationLimits limits) {
+    super(world, name, new Peer(name, site, Role.NODE));
+    this.application = application;
+    this.disk = disk; this.limits = limits;
+    info = new NodeInfo(name, site, SimulatedWorld.getEndpoint(name), "http://" + name);
+  }
+
+  public NodeInfo getInfo() {
+    return info;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns the components of the latest process. */
+  public Node getNode() {
+    return Objects.requireNonNull(node, "the node was never started");
+  }
+
+  public boolean isReady() {
+    return isRunning() && getNode().getReadinessProblem().isEmpty();
+  }
+
+  /** Ends the process without a sign to its peers, and loses unsynced writes. */
+  public void losePower() {
+    getLoop().crash(false);
+    disk.losePower();
+  }
+
+  @Override
+  void createComponents(SimulatedLoop process) {
+    try {
+      node = new Node(process, disk.attach(process), info, application, limits);
+    } catch (StorageException exception) {
+      process.stopAfterFailure(exception);
+    }
+  }
+}

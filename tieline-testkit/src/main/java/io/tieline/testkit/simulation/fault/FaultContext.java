@@ -1,0 +1,107 @@
+package io.tieline.testkit.simulation.fault;
+
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedHost;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** What all faults share: their timing, their log, and the rules for what they excuse. */
+final class FaultContext {
+  /** The time in which a site that has lost a single node must be fully available again. */
+  private static final long FAILOVER_NS = 3_000_000_000L;
+
+  final SimulatedCluster cluster;
+  final SimulatedWorld world;
+  final RandomGenerator random;
+  final Disruptions disruptions;
+
+  private final Map<String, Long> faultEndTimesNs = new HashMap<>();
+  private FaultKind kind = FaultKind.KILL;
+  private long durationNs;
+  private int faultCount;
+
+  FaultContext(SimulatedCluster cluster, Disruptions disruptions) {
+    this.cluster = cluster;
+    this.disruptions = disruptions;
+    world = cluster.getWorld();
+    random = world.getRandom().split();
+  }
+
+  void selectFault(FaultKind newKind, long newDurationNs) {
+    kind = newKind;
+    durationNs = newDurationNs;
+  }
+
+  int getFaultCount() {
+    return faultCount;
+  }
+
+  long getDurationNs() {
+    return durationNs;
+  }
+
+  long getEndNs() {
+    return world.getTimeNs() + durationNs;
+  }
+
+  <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Counts and logs the selected fault, and runs {@code repair} at its end. */
+  void beginFault(Object target, Runnable repair) {
+    faultCount++;
+    String description = kind + " " + target;
+    world.writeLog("fault", description + " for " + durationNs / 1_000_000 + " ms");
+    world.schedule(durationNs, () -> {
+      world.writeLog("fault", "end of " + description);
+      repair.run();
+    });
+  }
+
+  void pauseHost(SimulatedHost host) {
+    if (host.isRunning() && !host.getLoop().isPaused()) {
+      host.getLoop().pause();
+      beginFault(host, host.getLoop()::resume);
+    }
+  }
+
+  /** Returns whether the site's last fault is long over and all of its nodes have joined again. */
+  boolean isSettled(String site) {
+    long nowNs = world.getTimeNs();
+    Long faultEndNs = faultEndTimesNs.get(site);
+    return (faultEndNs == null || nowNs > faultEndNs + FAILOVER_NS)
+        && cluster.listNodes(site).stream().allMatch(SimulatedNode::isReady);
+  }
+
+  /** For a fault that takes one node out cleanly: alone in its site, it excuses only the failover. */
+  void excuseNodeOutage(SimulatedNode node) {
+    if (isSettled(node.getSite())) {
+      disruptions.excuseSite(node.getSite(), world.getTimeNs() + FAILOVER_NS);
+      faultEndTimesNs.merge(node.getSite(), getEndNs(), Math::max);
+    } else {
+      excuseSite(node.getSite());
+    }
+    excuseHost(node);
+  }
+
+  /** Excuses the site until it must have recovered from this fault and from those it overlaps. */
+  void excuseSite(String site) {
+    long endNs = faultEndTimesNs.merge(site, getEndNs(), Math::max);
+    disruptions.excuseSite(site, endNs + Disruptions.RECOVERY_NS);
+    disruptions.recordOwnerTimeLoss(site, endNs + Disruptions.RECOVERY_NS);
+  }
+
+  void excuseHost(SimulatedHost host) {
+    disruptions.excuseHost(host.getName(), getEndNs() + Disruptions.RECOVERY_NS);
+  }
+
+  void excuseCrossSiteLinks() {
+    disruptions.excuseCrossSiteLinks(getEndNs() + Disruptions.RECOVERY_NS);
+  }
+}

@@ -1,0 +1,131 @@
+package io.tieline.testkit.simulation.fault;
+
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.workload.Workload;
+import java.util.List;
+
+/** Starts faults of the given kinds at random times. Every fault is repaired by the end. */
+public final class FaultInjector {
+  private static final double MIN_DURATION_NS = 20e6;
+  private static final double MAX_DURATION_NS = 12e9;
+  private static final long IMAGE_INTERVAL_NS = 3_000_000_000L;
+
+  private final FaultContext context;
+  private final NodeFaults nodeFaults;
+  private final NetworkFaults networkFaults;
+  private final Workload workload;
+
+  public FaultInjector(SimulatedCluster cluster, Workload workload, Disruptions disruptions) {
+    this.workload = workload;
+    context = new FaultContext(cluster, disruptions);
+    nodeFaults = new NodeFaults(context);
+    networkFaults = new NetworkFaults(context);
+  }
+
+  /** Schedules the faults of the next {@code phaseNs}, on average {@code meanGapNs} apart. */
+  public void scheduleFaults(List<FaultKind> kinds, long meanGapNs, long phaseNs) {
+    // Overlaps in one site find the most, so that site gets most of the faults.
+    String focusSite = context.pickElement(context.cluster.listSites());
+    for (long startNs = context.random.nextLong(phaseNs / 3); startNs < phaseNs;
+        startNs += (long) (meanGapNs * context.random.nextExponential())) {
+      FaultKind kind = context.pickElement(kinds);
+      String site = context.random.nextInt(3) > 0 ? focusSite : context.pickElement(context.cluster.listSites());
+      double drawnNs = MIN_DURATION_NS * Math.pow(MAX_DURATION_NS / MIN_DURATION_NS, Math.sqrt(context.random.nextDouble()));
+      long durationNs = Math.min((long) drawnNs, phaseNs - startNs);
+      context.world.schedule(startNs, () -> injectFault(kind, context.pickElement(context.cluster.listNodes(site)), durationNs));
+    }
+    for (long timeNs = 0; kinds.contains(FaultKind.OLD_DISK) && timeNs < phaseNs; timeNs += context.random.nextLong(IMAGE_INTERVAL_NS)) {
+      context.world.schedule(timeNs, () -> context.cluster.listNodes().forEach(nodeFaults::captureDiskImage));
+    }
+  }
+
+  public int getFaultCount() {
+    return context.getFaultCount();
+  }
+
+  /** Starts one fault now, at {@code node} or at its site or that site's clients. */
+  public void injectFault(FaultKind kind, SimulatedNode node, long durationNs) {
+    context.selectFault(kind, durationNs);
+    String site = node.getSite();
+    SimulatedClient reader = findClient(workload.getReadingClients(), site);
+    SimulatedClient gateway = findClient(workload.getGateways(), site);
+    switch (kind) {
+      case KILL -> nodeFaults.crashNode(node, SimulatedNode::kill);
+      case POWER_LOSS -> nodeFaults.crashNode(node, SimulatedNode::losePower);
+      case SITE_POWER_LOSS -> nodeFaults.cutSitePower(site);
+      case PAUSE -> nodeFaults.pauseNode(node);
+      case EMPTY_DISK -> nodeFaults.damageDisk(node, target -> target.getDisk().erase());
+      case OLD_DISK -> nodeFaults.damageDisk(node, nodeFaults::restoreOldDisk);
+      case FLIPPED_BIT -> nodeFaults.damageDisk(node, target -> target.getDisk().flipRandomBit());
+      case MISSING_FILE -> nodeFaults.damageDisk(node, target -> target.getDisk().deleteRandomFile());
+      case FULL_DISK -> nodeFaults.failWrites(node, node.getDisk()::setFull);
+      case FAILED_SYNC -> nodeFaults.failWrites(node, node.getDisk()::setFailsNextSync);
+      case STALLED_SYNC -> nodeFaults.stallSyncs(node);
+      case CLOCK_STEP -> nodeFaults.stepClock(context.pickElement(List.of(node, reader, gateway)));
+      case CLOCK_DRIFT -> nodeFaults.driftClock(context.pickElement(List.of(node, reader, gateway)));
+      case SITE_SPLIT -> networkFaults.splitSites(false);
+      case ONE_WAY_SITE_SPLIT -> networkFaults.splitSites(true);
+      case SITE_PAIR_CUT -> networkFaults.cutSitePair();
+      case FLAPPING_SITE -> {
+        context.excuseCrossSiteLinks();
+        networkFaults.flapBoundary(site);
+      }
+      case DEGRADED_SITE_LINK -> {
+        context.excuseCrossSiteLinks();
+        networkFaults.degradeBoundary(site);
+      }
+      case NODE_ISOLATION -> {
+        context.excuseNodeOutage(node);
+        networkFaults.isolateHost(node);
+      }
+      case ONE_WAY_NODE_ISOLATION -> networkFaults.isolateOneWay(node);
+      case NODE_PAIR_CUT -> networkFaults.cutNodePair(node);
+      case FLAPPING_NODE -> {
+        context.excuseSite(site);
+        networkFaults.flapBoundary(node.getName());
+      }
+      case DEGRADED_NODE_LINK -> {
+        context.excuseSite(site);
+        networkFaults.degradeBoundary(node.getName());
+      }
+      case CONNECTION_RESET -> {
+        context.excuseNodeOutage(node);
+        context.beginFault(node, () -> {});
+        node.getLoop().resetConnections();
+      }
+      case READER_PAUSE, READER_SLEEP, READER_RESTART, SLOW_READER -> {
+        context.excuseHost(reader);
+        injectClientFault(kind, reader);
+      }
+      case GATEWAY_PAUSE, GATEWAY_RESTART, GATEWAY_CUT -> {
+        context.disruptions.excuseSite(site, context.getEndNs() + Disruptions.RECOVERY_NS);
+        injectClientFault(kind, gateway);
+      }
+    }
+  }
+
+  private void injectClientFault(FaultKind kind, SimulatedClient client) {
+    switch (kind) {
+      case READER_PAUSE, GATEWAY_PAUSE -> context.pauseHost(client);
+      case READER_SLEEP -> {
+        if (client.isRunning() && !client.getLoop().isPaused()) {
+          client.getLoop().sleep();
+          context.beginFault(client, client.getLoop()::resume);
+        }
+      }
+      case READER_RESTART, GATEWAY_RESTART -> {
+        client.kill();
+        context.beginFault(client, client::start);
+      }
+      case SLOW_READER -> networkFaults.degradeBoundary(client.getName());
+      default -> networkFaults.isolateHost(client);
+    }
+  }
+
+  private static SimulatedClient findClient(List<SimulatedClient> clients, String site) {
+    return clients.stream().filter(client -> client.getSite().equals(site)).findFirst().orElseThrow();
+  }
+}

@@ -1,0 +1,98 @@
+package io.tieline.testkit.simulation.fault;
+
+import static io.tieline.testkit.simulation.cluster.SimulatedNetwork.selectBoundary;
+import static io.tieline.testkit.simulation.cluster.SimulatedNetwork.selectPaths;
+
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.simulation.cluster.SimulatedHost;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/** Partitions and poor links, between sites and around single hosts. */
+final class NetworkFaults {
+  private final FaultContext context;
+  private final SimulatedNetwork network;
+
+  NetworkFaults(FaultContext context) {
+    this.context = context;
+    network = context.cluster.getNetwork();
+  }
+
+  /** Splits the sites into two sides; four sites split two against two in half of the cases. */
+  void splitSites(boolean oneWay) {
+    List<String> sites = shuffleSites();
+    int sideSize = context.random.nextBoolean() ? sites.size() / 2 : 1;
+    Set<String> first = Set.copyOf(sites.subList(0, sideSize));
+    Set<String> second = Set.copyOf(sites.subList(sideSize, sites.size()));
+    context.excuseCrossSiteLinks();
+    context.disruptions.recordCut(first, second, context.world.getTimeNs(), context.getEndNs());
+    if (!oneWay) {
+      context.disruptions.recordCut(second, first, context.world.getTimeNs(), context.getEndNs());
+    }
+    block(sites.subList(0, sideSize) + " from " + sites.subList(sideSize, sites.size()),
+        oneWay ? selectPaths(first, second) : selectBoundary(first));
+  }
+
+  void cutSitePair() {
+    context.excuseCrossSiteLinks();
+    cutPair(shuffleSites().subList(0, 2));
+  }
+
+  void cutNodePair(SimulatedNode node) {
+    List<SimulatedNode> peers = new ArrayList<>(context.cluster.listNodes(node.getSite()));
+    peers.remove(node);
+    context.excuseSite(node.getSite());
+    cutPair(List.of(node.getName(), context.pickElement(peers).getName()));
+  }
+
+  void isolateHost(SimulatedHost host) {
+    block(host, selectBoundary(List.of(host.getName())));
+  }
+
+  void isolateOneWay(SimulatedNode node) {
+    context.excuseNodeOutage(node);
+    boolean outbound = context.random.nextBoolean();
+    block(node + (outbound ? " outbound" : " inbound"), (from, to) -> (outbound ? from : to).getHost().equals(node.getName()));
+  }
+
+  /** Cuts and restores the boundary of a site or host many times. */
+  void flapBoundary(String name) {
+    long periodNs = context.random.nextLong(50_000_000, 1_500_000_000);
+    long blockedNs = context.random.nextLong(periodNs / 10, periodNs);
+    BiPredicate<SimulatedLoop, SimulatedLoop> boundary = selectBoundary(List.of(name));
+    block(name, (from, to) -> context.world.getTimeNs() % periodNs < blockedNs && boundary.test(from, to));
+  }
+
+  /** Adds delay, reordering, loss or a bandwidth cap to the boundary of a site or host. */
+  void degradeBoundary(String name) {
+    int choices = context.random.nextInt(1, 16);
+    long delayNs = (choices & 1) == 0 ? 0 : context.random.nextLong(600_000_000);
+    long jitterNs = (choices & 2) == 0 ? 0 : context.random.nextLong(300_000_000);
+    double loss = (choices & 4) == 0 ? 0 : context.random.nextDouble(0.3);
+    long bitsPerSecond = (choices & 8) == 0 ? 0 : context.random.nextLong(10_000, 200_000);
+    PathConditions extra = new PathConditions(delayNs, jitterNs, loss, bitsPerSecond);
+    SimulatedNetwork.Rule rule = network.addRule(selectBoundary(List.of(name)), base ->
+        new PathConditions(base.delayNs() + delayNs, base.jitterNs() + jitterNs, loss, bitsPerSecond));
+    context.beginFault(name + " " + extra, rule::remove);
+  }
+
+  private void cutPair(List<String> pair) {
+    block(pair, selectPaths(pair.subList(0, 1), pair.subList(1, 2)).or(selectPaths(pair.subList(1, 2), pair.subList(0, 1))));
+  }
+
+  private void block(Object target, BiPredicate<SimulatedLoop, SimulatedLoop> direction) {
+    context.beginFault(target, network.block(direction)::remove);
+  }
+
+  private List<String> shuffleSites() {
+    List<String> sites = new ArrayList<>(context.cluster.listSites());
+    Collections.shuffle(sites, context.random);
+    return sites;
+  }
+}

@@ -1,0 +1,106 @@
+package io.tieline.testkit.simulation.fault;
+
+import io.tieline.testkit.runtime.SimulatedDisk;
+import io.tieline.testkit.simulation.cluster.SimulatedHost;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Faults of processes and disks. Any number of nodes may crash or lose power at once. Synced data
+ * is destroyed on only one node of a site until that site has settled, as P1 assumes.
+ */
+final class NodeFaults {
+  private static final long MAX_CLOCK_STEP_MS = 3_600_000;
+  private static final double MAX_DRIFT = 500e-6;
+
+  private final FaultContext context;
+  private final Map<String, SimulatedNode> damagedNodesBySite = new HashMap<>();
+  private final Map<String, List<Map<String, byte[]>>> diskImagesByNode = new HashMap<>();
+
+  NodeFaults(FaultContext context) {
+    this.context = context;
+  }
+
+  /** Keeps the present disk of {@code node} for a later {@link #restoreOldDisk}. */
+  void captureDiskImage(SimulatedNode node) {
+    diskImagesByNode.computeIfAbsent(node.getName(), name -> new ArrayList<>()).add(node.getDisk().captureImage());
+  }
+
+  void crashNode(SimulatedNode node, Consumer<SimulatedNode> crash) {
+    context.excuseNodeOutage(node);
+    crash.accept(node);
+    context.beginFault(node, node::start);
+  }
+
+  void cutSitePower(String site) {
+    context.excuseSite(site);
+    List<SimulatedNode> nodes = context.cluster.listNodes(site);
+    for (SimulatedNode node : nodes) {
+      context.excuseHost(node);
+      node.losePower();
+      context.world.schedule(context.random.nextLong(context.getDurationNs() / 2, context.getDurationNs() + 1), node::start);
+    }
+    context.beginFault(site, () -> {});
+  }
+
+  void pauseNode(SimulatedNode node) {
+    context.excuseNodeOutage(node);
+    context.pauseHost(node);
+  }
+
+  void damageDisk(SimulatedNode candidate, Consumer<SimulatedNode> damage) {
+    if (context.isSettled(candidate.getSite())) {
+      damagedNodesBySite.remove(candidate.getSite());
+    }
+    SimulatedNode node = damagedNodesBySite.computeIfAbsent(candidate.getSite(), site -> candidate);
+    crashNode(node, context.random.nextBoolean() ? SimulatedNode::kill : SimulatedNode::losePower);
+    damage.accept(node);
+  }
+
+  void restoreOldDisk(SimulatedNode node) {
+    node.getDisk().restoreImage(context.pickElement(diskImagesByNode.getOrDefault(node.getName(), List.of(Map.of()))));
+  }
+
+  /** The node stops at its next write, whenever that is, so the whole duration is excused. */
+  void failWrites(SimulatedNode node, Consumer<Boolean> failureSwitch) {
+    context.excuseSite(node.getSite());
+    context.excuseHost(node);
+    failureSwitch.accept(true);
+    context.beginFault(node, () -> {
+      failureSwitch.accept(false);
+      node.start();
+    });
+  }
+
+  void stallSyncs(SimulatedNode node) {
+    context.excuseNodeOutage(node);
+    SimulatedDisk disk = node.getDisk();
+    disk.stallSyncs(context.getDurationNs());
+    context.beginFault(node, () -> {});
+  }
+
+  /** A forward step looks like a sleep to the host's own readers, until their next proof. */
+  void stepClock(SimulatedHost host) {
+    long stepMs = context.random.nextLong(-MAX_CLOCK_STEP_MS, MAX_CLOCK_STEP_MS) >> context.random.nextInt(12);
+    if (!host.getLoop().isAsleep()) {
+      context.excuseHost(host);
+      host.getLoop().stepWallClock(stepMs);
+      if (host instanceof SimulatedNode) {
+        // A recently started leader takes a logged wall-clock time far in the past for an outage.
+        context.disruptions.recordOwnerTimeLoss(host.getSite(), Long.MAX_VALUE);
+      }
+      context.beginFault(host + " by " + stepMs + " ms", () -> {});
+    }
+  }
+
+  void driftClock(SimulatedHost host) {
+    if (!host.getLoop().isAsleep()) {
+      host.getLoop().setClockRate(context.random.nextBoolean() ? 1 + MAX_DRIFT : 1 - MAX_DRIFT);
+      context.beginFault(host, () -> {});
+    }
+  }
+}

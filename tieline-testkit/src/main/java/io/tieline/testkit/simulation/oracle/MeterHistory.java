@@ -1,0 +1,170 @@
+package io.tieline.testkit.simulation.oracle;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The readings of one meter, numbered from 1, with the true times of their sending and
+ * acknowledgement.
+ *
+ * <p>Each meter of a region has its own digit, in base {@link #RADIX}, of either {@code power_w} or
+ * {@code energy_wh}, and a reading's value is its number in that digit. The sums of any view
+ * therefore show exactly which reading of each meter the view holds.
+ */
+public final class MeterHistory {
+  /** The largest base whose four digits fit in the range of {@code power_w}. */
+  public static final int RADIX = 316;
+
+  public static final int DIGIT_COUNT = 8;
+  public static final long NEVER = Long.MAX_VALUE;
+  static final long BASE_VOLTAGE_MV = 230_000;
+
+  private static final int DIGITS_PER_FIELD = DIGIT_COUNT / 2;
+  private static final long BASE_TIMESTAMP_MS = 1_700_000_000_000L;
+
+  private final String id;
+  private final String site;
+  private final boolean usesPower;
+  private final long digitWeight;
+  private final long firstSequence;
+  private final int swapNumber;
+  private final long[] sendTimesNs = new long[RADIX];
+  private final long[] acknowledgementTimesNs = new long[RADIX];
+  private final BitSet sentNumbers = new BitSet();
+  private final BitSet savedNumbers = new BitSet();
+
+  /** In order of acknowledgement: its time, and the highest number acknowledged until then. */
+  private final long[] orderedTimesNs = new long[RADIX];
+
+  private final int[] orderedHighestNumbers = new int[RADIX];
+  private int acknowledgedCount;
+  private int createdCount;
+  private boolean hasFeed;
+
+  /** From reading {@code swapNumber} on, the meter has a new generation and its sequence restarts. */
+  public MeterHistory(String id, String site, int digitIndex, long firstSequence, int swapNumber) {
+    this.id = id;
+    this.site = site;
+    this.firstSequence = firstSequence;
+    this.swapNumber = swapNumber;
+    usesPower = digitIndex < DIGITS_PER_FIELD;
+    digitWeight = Math.powExact((long) RADIX, digitIndex % DIGITS_PER_FIELD);
+    Arrays.fill(sendTimesNs, NEVER);
+    Arrays.fill(acknowledgementTimesNs, NEVER);
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public String getSite() {
+    return site;
+  }
+
+  /** Declares that one feed sends all readings, so views must prove that they have the sent ones. */
+  public void markAsFed() {
+    hasFeed = true;
+  }
+
+  /** Returns the number of a new reading, or 0 once the digit's range is used up. */
+  public int createReading() {
+    return createdCount == RADIX - 1 ? 0 : ++createdCount;
+  }
+
+  /** Adds a reading to {@code events}, and records that it is sent at {@code nowNs}. */
+  public void sendReading(int number, EventBuffer events, long tag, long nowNs) {
+    sendTimesNs[number] = Math.min(sendTimesNs[number], nowNs);
+    sentNumbers.set(number);
+    long value = number * digitWeight;
+    long[] fields = {usesPower ? value : 0, BASE_VOLTAGE_MV + number, usesPower ? ActorSchema.NULL : value};
+    boolean swapped = number >= swapNumber;
+    events.addEvent(id, swapped ? 1 : 0, swapped ? number - swapNumber : firstSequence + number,
+        BASE_TIMESTAMP_MS + number, fields, tag);
+  }
+
+  /** Records a writer's result. Every reading is valid, so a rejection is a violation. */
+  public void recordResult(int number, EventResult result, long nowNs) {
+    if (result.isRetryable()) {
+      return;
+    }
+    if (!result.isAcknowledged()) {
+      throw new Violation("P5", "valid reading " + number + " of " + id + " was rejected as " + result);
+    }
+    if (result == EventResult.SAVED) {
+      if (savedNumbers.get(number)) {
+        throw new Violation("P5", "reading " + number + " of " + id + " was saved twice");
+      }
+      savedNumbers.set(number);
+    }
+    if (acknowledgementTimesNs[number] == NEVER) {
+      acknowledgementTimesNs[number] = nowNs;
+      int highestNumber = Math.max(number, getHighestNumber(acknowledgedCount));
+      orderedTimesNs[acknowledgedCount] = nowNs;
+      orderedHighestNumbers[acknowledgedCount++] = highestNumber;
+    }
+  }
+
+  /** Returns when the oldest unacknowledged reading was first sent, or {@link #NEVER}. */
+  public long findOldestPendingNs() {
+    long oldestNs = NEVER;
+    for (int number = createdCount; number > 0; number--) {
+      if (acknowledgementTimesNs[number] == NEVER) {
+        oldestNs = Math.min(oldestNs, sendTimesNs[number]);
+      }
+    }
+    return oldestNs;
+  }
+
+  public int getAcknowledgedCount() {
+    return acknowledgedCount;
+  }
+
+  boolean hasFeed() {
+    return hasFeed;
+  }
+
+  int decodeNumber(long powerW, long energyWh) {
+    return (int) ((usesPower ? powerW : energyWh) / digitWeight % RADIX);
+  }
+
+  long getPowerW(int number) {
+    return usesPower ? number * digitWeight : 0;
+  }
+
+  long getEnergyWh(int number) {
+    return usesPower ? 0 : number * digitWeight;
+  }
+
+  long getSendTimeNs(int number) {
+    return number < RADIX ? sendTimesNs[number] : NEVER;
+  }
+
+  long getAcknowledgementTimeNs(int number) {
+    return acknowledgementTimesNs[number];
+  }
+
+  int countSentUpTo(int number) {
+    int count = number;
+    for (int unsent = sentNumbers.nextClearBit(1); unsent <= number; unsent = sentNumbers.nextClearBit(unsent + 1)) {
+      count--;
+    }
+    return count;
+  }
+
+  int countAcknowledgedBefore(long timeNs) {
+    int count = acknowledgedCount;
+    while (count > 0 && orderedTimesNs[count - 1] >= timeNs) {
+      count--;
+    }
+    return count;
+  }
+
+  /** Returns the highest number among the first {@code count} acknowledgements, or 0. */
+  int getHighestNumber(int count) {
+    return count == 0 ? 0 : orderedHighestNumbers[count - 1];
+  }
+
+}

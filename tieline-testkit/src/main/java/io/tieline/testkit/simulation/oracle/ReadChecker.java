@@ -1,0 +1,155 @@
+package io.tieline.testkit.simulation.oracle;
+
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.ViewSnapshot;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.simulation.oracle.ViewHistory.Version;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the reads of one subscription against the true history. */
+public final class ReadChecker {
+  private static final long NS_PER_MS = 1_000_000;
+
+  /** The tolerance on the silence timeout, for the granularity of owner time and for failovers. */
+  private static final long SILENCE_TOLERANCE_NS = 1_000_000_000L;
+
+  private final ViewHistory view;
+  private final String host;
+  private final String site;
+  private final Disruptions disruptions;
+  private final long silentAfterNs;
+  private @Nullable ViewSnapshot lastSnapshot;
+  private @Nullable Version version;
+  private long provenTimeNs = Long.MIN_VALUE;
+
+  /** Checks a subscription of the process on {@code host}, which is in {@code site}. */
+  public ReadChecker(ViewHistory view, String host, String site, Disruptions disruptions, long silentAfterMs) {
+    this.view = view;
+    this.host = host;
+    this.site = site;
+    this.disruptions = disruptions;
+    silentAfterNs = silentAfterMs * NS_PER_MS;
+  }
+
+  /** Checks a copy as it arrives. */
+  public void checkUpdate(ViewSnapshot snapshot) {
+    decodeCopy(snapshot);
+  }
+
+  private Version decodeCopy(ViewSnapshot snapshot) {
+    if (snapshot == lastSnapshot && version != null) {
+      return version;
+    }
+    if (version != null && snapshot.getVersion() < version.version()) {
+      throw createViolation("P3", "version " + snapshot.getVersion() + " arrived after " + version.version());
+    }
+    lastSnapshot = snapshot;
+    version = view.recordVersion(snapshot);
+    return version;
+  }
+
+  /** Checks a read at true time {@code nowNs} that found no copy. */
+  public void checkMissingCopy(boolean notFound, long nowNs) {
+    if (notFound || version != null) {
+      throw createViolation("P4", notFound ? "the actor is reported as not found" : "the copy disappeared");
+    }
+    checkStaleIsExcused("there is no copy", nowNs);
+  }
+
+  /** Checks a read at true time {@code nowNs}. */
+  public void checkRead(ViewSnapshot snapshot, Freshness freshness, long nowNs) {
+    Version current = decodeCopy(snapshot);
+    if (freshness.ageMs() != Freshness.UNKNOWN) {
+      long claimedNs = nowNs - freshness.ageMs() * NS_PER_MS;
+      provenTimeNs = claimedNs;
+      checkAge(current, claimedNs, freshness);
+    }
+    if (freshness.status() == ViewStatus.STALE) {
+      checkStaleIsExcused("the copy is stale: " + freshness, nowNs);
+      provenTimeNs = Long.MIN_VALUE;
+      return;
+    }
+    if (freshness.ageMs() == Freshness.UNKNOWN || disruptions.mustBeStale(view.getSites(), site, nowNs)) {
+      throw createViolation("P4", "the copy is cut off or has no proof, but reads " + freshness);
+    }
+    if (current.meterCount() != view.getMeters().size()) {
+      throw createViolation("value", "meter_count is " + current.meterCount() + " in a copy that is not stale");
+    }
+    if (!view.isMeter()) {
+      checkSilence(current, provenTimeNs, nowNs);
+    }
+  }
+
+  /** Returns whether the last read was proven up to {@code timeNs} and had no stale input. */
+  public boolean isCompleteUpTo(long timeNs) {
+    return provenTimeNs >= timeNs && version != null && version.staleInputCount() == 0;
+  }
+
+  @Override
+  public String toString() {
+    return view.getAddress() + " on " + host;
+  }
+
+  /** The copy must include every reading that was acknowledged, or that a feed had, by then. */
+  private void checkAge(Version current, long claimedNs, Freshness freshness) {
+    long acknowledgedCount = 0;
+    for (int index = 0; index < current.numbers().length; index++) {
+      MeterHistory meter = view.getMeters().get(index);
+      int heldNumber = current.numbers()[index];
+      int count = meter.countAcknowledgedBefore(claimedNs);
+      int requiredNumber = meter.getHighestNumber(count);
+      acknowledgedCount += count;
+      if (heldNumber < requiredNumber) {
+        throw createViolation("P1/P4", "version " + ViewHistory.describe(current) + " claims age " + freshness.ageMs()
+            + " ms, but lacks reading " + requiredNumber + " of " + meter.getId() + ", acknowledged at "
+            + meter.getAcknowledgementTimeNs(requiredNumber) / NS_PER_MS + " ms");
+      }
+      // The next reading may be withheld as backfill, so the one after it decides.
+      long unheldSendNs = Math.max(meter.getSendTimeNs(heldNumber + 1), meter.getSendTimeNs(heldNumber + 2));
+      if (meter.hasFeed() && unheldSendNs < claimedNs && !mayBeSilent(meter, requiredNumber, claimedNs + freshness.ageMs() * NS_PER_MS)) {
+        throw createViolation("feed", "version " + ViewHistory.describe(current) + " claims age " + freshness.ageMs()
+            + " ms, but lacks a reading of " + meter.getId() + " that its feed had at " + unheldSendNs / NS_PER_MS + " ms");
+      }
+    }
+    if (current.readingCount() < acknowledgedCount) {
+      throw createViolation("P1/P4", "version " + ViewHistory.describe(current) + " claims age " + freshness.ageMs()
+          + " ms, but " + acknowledgedCount + " readings were acknowledged by then");
+    }
+  }
+
+  private void checkSilence(Version current, long claimedNs, long nowNs) {
+    int minCount = 0;
+    int maxCount = 0;
+    for (int index = 0; index < current.numbers().length; index++) {
+      MeterHistory meter = view.getMeters().get(index);
+      int number = current.numbers()[index];
+      if (number == 0 || meter.getAcknowledgementTimeNs(number) < claimedNs - silentAfterNs - SILENCE_TOLERANCE_NS) {
+        minCount++;
+      }
+      if (mayBeSilent(meter, number, nowNs)) {
+        maxCount++;
+      }
+    }
+    if (current.silentCount() < minCount || current.silentCount() > maxCount) {
+      throw createViolation("silence", "version " + ViewHistory.describe(current) + " has silent_meter_count "
+          + current.silentCount() + "; expected " + minCount + " to " + maxCount);
+    }
+  }
+
+  private boolean mayBeSilent(MeterHistory meter, int number, long nowNs) {
+    return number == 0
+        || meter.getSendTimeNs(number) < nowNs - silentAfterNs + SILENCE_TOLERANCE_NS
+        || disruptions.mayHaveLostOwnerTime(meter.getSite(), meter.getSendTimeNs(number));
+  }
+
+  private void checkStaleIsExcused(String observation, long nowNs) {
+    if (!disruptions.isHostExcused(host, nowNs) && !disruptions.mayBeStale(view.getSites(), site, nowNs)) {
+      boolean isLocal = view.getSites().size() == 1 && view.getSites().contains(site);
+      throw createViolation(isLocal ? "P6" : "P4", "no fault excuses that " + observation);
+    }
+  }
+
+  private Violation createViolation(String promise, String message) {
+    return new Violation(promise, this + ": " + message);
+  }
+}

@@ -1,0 +1,133 @@
+package io.tieline.testkit.simulation.oracle;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.protocol.link.ViewSnapshot;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Every version of one actor that any reader has seen, and the checks that need no clock. */
+public final class ViewHistory {
+  /**
+   * A decoded row.
+   *
+   * @param numbers for each of the view's meters, the reading that the row holds; 0 for none
+   */
+  record Version(long version, long[] row, int[] numbers, long readingCount, long meterCount, long silentCount, long staleInputCount) {}
+
+  private final ActorAddress address;
+  private final List<MeterHistory> meters;
+  private final List<String> sites;
+  private final TreeMap<Long, Version> versions = new TreeMap<>();
+
+  /** {@code sites} own the actor or anything that it links, directly or not. */
+  public ViewHistory(ActorAddress address, List<MeterHistory> meters, List<String> sites) {
+    this.address = address;
+    this.meters = List.copyOf(meters);
+    this.sites = List.copyOf(sites);
+  }
+
+  public ActorAddress getAddress() {
+    return address;
+  }
+
+  public List<String> getSites() {
+    return sites;
+  }
+
+  public List<MeterHistory> getMeters() {
+    return meters;
+  }
+
+  public boolean isMeter() {
+    return address.type().equals("meter");
+  }
+
+  /** Checks a copy against what was sent, and against the other versions that were seen. */
+  Version recordVersion(ViewSnapshot snapshot) {
+    long[] row = snapshot.copyRow();
+    Version version = versions.get(snapshot.getVersion());
+    if (version != null) {
+      if (!Arrays.equals(version.row(), row)) {
+        throw new Violation("P2", snapshot + " has two values: " + Arrays.toString(version.row()) + " and " + Arrays.toString(row));
+      }
+      return version;
+    }
+    version = decodeVersion(snapshot, row);
+    Map.Entry<Long, Version> lower = versions.lowerEntry(version.version());
+    Map.Entry<Long, Version> higher = versions.higherEntry(version.version());
+    if (lower != null) {
+      checkProgress(lower.getValue(), version);
+    }
+    if (higher != null) {
+      checkProgress(version, higher.getValue());
+    }
+    versions.put(version.version(), version);
+    return version;
+  }
+
+  private Version decodeVersion(ViewSnapshot snapshot, long[] row) {
+    long powerW = getSum(snapshot, "power_w");
+    long energyWh = getSum(snapshot, "energy_wh");
+    int[] numbers = meters.stream().mapToInt(meter -> meter.decodeNumber(powerW, energyWh)).toArray();
+    long expectedPowerW = 0;
+    long expectedEnergyWh = 0;
+    long minReadingCount = 0;
+    long maxReadingCount = 0;
+    for (int index = 0; index < numbers.length; index++) {
+      MeterHistory meter = meters.get(index);
+      if (numbers[index] < 0 || (numbers[index] > 0 && meter.getSendTimeNs(numbers[index]) == MeterHistory.NEVER)) {
+        throw new Violation("P5", snapshot + " holds reading " + numbers[index] + " of " + meter.getId() + ", which was not sent");
+      }
+      expectedPowerW += meter.getPowerW(numbers[index]);
+      expectedEnergyWh += meter.getEnergyWh(numbers[index]);
+      minReadingCount += Math.min(1, numbers[index]);
+      maxReadingCount += meter.countSentUpTo(numbers[index]);
+    }
+    long readingCount = getSum(snapshot, "reading_count");
+    if (powerW != expectedPowerW || energyWh != expectedEnergyWh || readingCount < minReadingCount || readingCount > maxReadingCount) {
+      throw new Violation("P5", snapshot + " is no sum of distinct readings: row " + Arrays.toString(row)
+          + ", reading numbers " + Arrays.toString(numbers) + ", at most " + maxReadingCount + " readings");
+    }
+    if (isMeter()) {
+      return new Version(snapshot.getVersion(), row, numbers, readingCount, 1, 0, 0);
+    }
+    Version version = new Version(snapshot.getVersion(), row, numbers, readingCount,
+        getSum(snapshot, "meter_count"), getSum(snapshot, "silent_meter_count"), getSum(snapshot, "stale_input_count"));
+    checkVoltages(snapshot, version);
+    return version;
+  }
+
+  private void checkVoltages(ViewSnapshot snapshot, Version version) {
+    if (version.meterCount() == meters.size() && version.silentCount() == 0) {
+      var numbers = Arrays.stream(version.numbers()).summaryStatistics();
+      if (snapshot.getField("min_voltage_mv") != MeterHistory.BASE_VOLTAGE_MV + numbers.getMin()
+          || snapshot.getField("max_voltage_mv") != MeterHistory.BASE_VOLTAGE_MV + numbers.getMax()) {
+        throw new Violation("value", snapshot + " has voltages that are not those of readings "
+            + Arrays.toString(version.numbers()) + ": row " + Arrays.toString(version.row()));
+      }
+    }
+  }
+
+  /** Only committed state is visible, so what one version holds is in every later one. */
+  private void checkProgress(Version earlier, Version later) {
+    boolean regressed = later.readingCount() < earlier.readingCount();
+    for (int index = 0; index < meters.size(); index++) {
+      regressed |= later.numbers()[index] < earlier.numbers()[index];
+    }
+    if (regressed) {
+      throw new Violation("P3", address + " lost readings between version " + describe(earlier) + " and version " + describe(later));
+    }
+  }
+
+  static String describe(Version version) {
+    return version.version() + " (reading numbers " + Arrays.toString(version.numbers()) + ", reading_count " + version.readingCount() + ")";
+  }
+
+  private static long getSum(ViewSnapshot snapshot, String field) {
+    long value = snapshot.getField(field);
+    return value == ActorSchema.NULL ? 0 : value;
+  }
+}

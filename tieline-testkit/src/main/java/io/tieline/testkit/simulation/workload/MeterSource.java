@@ -1,0 +1,61 @@
+package io.tieline.testkit.simulation.workload;
+
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.oracle.MeterHistory;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+
+/** A meter that reports at its own rate, with backfill, repeated readings and outages. */
+final class MeterSource {
+  private static final int MAX_WITHHELD_COUNT = 4;
+  private static final long MAX_OUTAGE_NS = 9_000_000_000L;
+
+  private final SimulatedWorld world;
+  private final RandomGenerator random;
+  private final MeterHistory meter;
+  private final ReadingWriter writer;
+  private final long intervalNs;
+  private final ArrayDeque<Integer> withheldNumbers = new ArrayDeque<>();
+  private boolean stopped;
+
+  MeterSource(SimulatedWorld world, MeterHistory meter, ReadingWriter writer) {
+    this.world = world;
+    this.meter = meter;
+    this.writer = writer;
+    random = world.getRandom().split();
+    intervalNs = (long) (90e6 * Math.pow(8, random.nextDouble()));
+    world.schedule(random.nextLong(intervalNs), this::reportReading);
+  }
+
+  /** Sends the withheld readings, and no new ones. */
+  void stop() {
+    stopped = true;
+    while (!withheldNumbers.isEmpty()) {
+      sendWithheldReading();
+    }
+  }
+
+  private void reportReading() {
+    int number = stopped ? 0 : meter.createReading();
+    if (number == 0) {
+      return;
+    }
+    int choice = random.nextInt(100);
+    if (choice < 5 && number % 2 == 0 && withheldNumbers.size() < MAX_WITHHELD_COUNT) {
+      withheldNumbers.add(number);
+    } else {
+      writer.addReading(new Reading(meter, number, false));
+      if (choice > 90 && !withheldNumbers.isEmpty()) {
+        sendWithheldReading();
+      } else if (choice > 85) {
+        writer.addReading(new Reading(meter, random.nextInt(number) | 1, true));
+      }
+    }
+    long outageNs = random.nextInt(150) == 0 ? random.nextLong(MAX_OUTAGE_NS) : 0;
+    world.schedule(outageNs + random.nextLong(intervalNs / 2, intervalNs * 3 / 2), this::reportReading);
+  }
+
+  private void sendWithheldReading() {
+    writer.addReading(new Reading(meter, withheldNumbers.remove(), true));
+  }
+}

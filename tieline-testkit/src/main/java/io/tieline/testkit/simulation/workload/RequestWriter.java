@@ -1,0 +1,95 @@
+package io.tieline.testkit.simulation.workload;
+
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP gateway. Each request has all unacknowledged readings and goes to a random node without
+ * waiting for earlier requests, so retries through different nodes race each other.
+ */
+final class RequestWriter implements ReadingWriter {
+  private static final long REQUEST_TIMEOUT_NS = 1_200_000_000L;
+  private static final long REPLY_LIMIT_NS = 1_500_000_000L;
+  private static final long INTERVAL_NS = 200_000_000;
+
+  private final SimulatedWorld world;
+  private final List<SimulatedNode> nodes;
+  private final Disruptions disruptions;
+  private final String feed;
+  private final List<Reading> pendingReadings = new ArrayList<>();
+  private @Nullable FeedToken feedToken;
+  private long tokenRequestNs;
+
+  RequestWriter(SimulatedWorld world, List<SimulatedNode> nodes, Disruptions disruptions, String feed) {
+    this.world = world;
+    this.nodes = nodes;
+    this.disruptions = disruptions;
+    this.feed = feed;
+    world.schedule(0, this::sendRequests);
+  }
+
+  @Override
+  public void addReading(Reading reading) {
+    pendingReadings.add(reading);
+  }
+
+  private void sendRequests() {
+    long nowNs = world.getTimeNs();
+    // A feed is expected to stay fresh, so it avoids faulty nodes as a load balancer would.
+    List<SimulatedNode> candidates =
+        nodes.stream().filter(node -> feed.isEmpty() || !disruptions.isHostExcused(node.getName(), nowNs)).toList();
+    candidates = candidates.isEmpty() ? nodes : candidates;
+    SimulatedNode node = candidates.get(world.getRandom().nextInt(candidates.size()));
+    if (node.isRunning() && node.getNode().getDirectory().getMap() != null) {
+      sendRequest(node, false);
+      sendRequest(node, true);
+    }
+    world.schedule(world.getRandom().nextLong(INTERVAL_NS / 2, INTERVAL_NS), this::sendRequests);
+  }
+
+  private void sendRequest(SimulatedNode node, boolean backfill) {
+    List<Reading> readings = pendingReadings.stream().filter(reading -> reading.backfill() == backfill).toList();
+    if (readings.isEmpty() && (backfill || feed.isEmpty())) {
+      return;
+    }
+    long sendNs = world.getTimeNs();
+    EventBuffer events = new EventBuffer(Reading.FIELD_COUNT);
+    readings.forEach(reading -> reading.meter().sendReading(reading.number(), events, 0, sendNs));
+    IngestRequest request = new IngestRequest(Reading.TYPE_INDEX, events, feed, backfill, feedToken, REQUEST_TIMEOUT_NS);
+    SimulatedLoop loop = node.getLoop();
+    boolean[] replied = {false};
+    loop.execute(() -> node.getNode().getIngestRouter().submit(request, reply -> {
+      replied[0] = true;
+      recordReply(readings, reply, sendNs);
+    }));
+    world.schedule(REPLY_LIMIT_NS, () -> {
+      if (!replied[0] && loop.isAlive() && !loop.wasPausedSince(sendNs)) {
+        throw new Violation("P2", node + " did not answer a write within " + REPLY_LIMIT_NS / 1_000_000 + " ms");
+      }
+    });
+  }
+
+  private void recordReply(List<Reading> readings, IngestReply reply, long sendNs) {
+    for (int index = 0; index < readings.size(); index++) {
+      Reading reading = readings.get(index);
+      reading.meter().recordResult(reading.number(), reply.getResult(index), world.getTimeNs());
+      if (reply.getResult(index).isAcknowledged()) {
+        pendingReadings.remove(reading);
+      }
+    }
+    if (reply.feedToken() != null && sendNs >= tokenRequestNs) {
+      feedToken = reply.feedToken();
+      tokenRequestNs = sendNs;
+    }
+  }
+}
