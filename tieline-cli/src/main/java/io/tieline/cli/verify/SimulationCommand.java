@@ -14,23 +14,36 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code verify simulation}. Exits with 1 if any seed fails. */
-@Command(name = "simulation", description = "Run the cluster under seeded faults in virtual time, and check every read.")
+@Command(
+    name = "simulation",
+    description = "Run the cluster under seeded faults in virtual time, and check every read.")
 final class SimulationCommand implements Callable<Integer> {
   private static final long PROGRESS_INTERVAL_NS = 10_000_000_000L;
 
   @Spec private CommandSpec command;
   @Mixin private OutputOptions output;
 
-  @Option(names = "--seeds", paramLabel = "N", description = "The number of seeds (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--seeds",
+      paramLabel = "N",
+      description = "The number of seeds (default: ${DEFAULT-VALUE}).")
   private long seedCount = 100;
 
-  @Option(names = "--first-seed", paramLabel = "S", description = "The first seed (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--first-seed",
+      paramLabel = "S",
+      description = "The first seed (default: ${DEFAULT-VALUE}).")
   private long firstSeed = 1;
 
-  @Option(names = "--threads", paramLabel = "N", description = "The number of seeds that run at once (default: one per core).")
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "The number of seeds that run at once (default: one per core).")
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
-  @Option(names = "--verbose", description = "Print each seed's scenario, faults and node logs, on one thread.")
+  @Option(
+      names = "--verbose",
+      description = "Print each seed's scenario, faults and node logs, on one thread.")
   private boolean verbose;
 
   private long finishedCount;
@@ -39,12 +52,18 @@ final class SimulationCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     if (seedCount < 1 || threadCount < 1) {
-      throw new IllegalArgumentException("--seeds and --threads must be at least 1, got " + seedCount + " and " + threadCount);
+      throw new IllegalArgumentException(
+          "--seeds and --threads must be at least 1, got " + seedCount + " and " + threadCount);
     }
     PrintWriter errors = command.commandLine().getErr();
     Consumer<String> log = verbose ? errors::println : line -> {};
-    SimulationBatch.Summary summary = SimulationBatch.runSeeds(
-        firstSeed, seedCount, verbose ? 1 : (int) Math.min(threadCount, seedCount), log, result -> reportResult(result, errors));
+    SimulationBatch.Summary summary =
+        SimulationBatch.runSeeds(
+            firstSeed,
+            seedCount,
+            verbose ? 1 : (int) Math.min(threadCount, seedCount),
+            log,
+            result -> reportResult(result, errors));
     output.printResult(summary);
     return summary.violationCount() == 0 ? 0 : 1;
   }
@@ -52,8 +71,13 @@ final class SimulationCommand implements Callable<Integer> {
   private void reportResult(SeedResult result, PrintWriter errors) {
     Throwable failure = result.failure();
     if (failure != null) {
-      errors.println("seed " + result.seed() + " failed at " + result.timeMs() + " ms: "
-          + (failure instanceof Violation ? failure.getMessage() : failure.toString()));
+      errors.println(
+          "seed "
+              + result.seed()
+              + " failed at "
+              + result.timeMs()
+              + " ms: "
+              + (failure instanceof Violation ? failure.getMessage() : failure.toString()));
       errors.println("  replay: " + result.getReplayCommand());
       if (verbose) {
         failure.printStackTrace(errors);

@@ -93,7 +93,9 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     }
   }
 
-  /** A disk error stops only this process. Any other exception is a bug, and ends the simulation. */
+  /**
+   * A disk error stops only this process. Any other exception is a bug, and ends the simulation.
+   */
   private void runTask(Runnable task) {
     try {
       task.run();
@@ -154,7 +156,8 @@ public final class SimulatedLoop implements EventLoop, EventLog {
 
   /** Breaks every connection of this process, as a firewall's reset does. */
   public void resetConnections() {
-    execute(() -> List.copyOf(connections).forEach(connection -> connection.fail("connection reset")));
+    execute(
+        () -> List.copyOf(connections).forEach(connection -> connection.fail("connection reset")));
   }
 
   /** Sets the speed of the monotonic clock relative to true time. */

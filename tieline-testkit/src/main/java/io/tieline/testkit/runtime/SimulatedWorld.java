@@ -33,8 +33,6 @@ public final class SimulatedWorld {
 
   private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
 
-  
-
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<String, SimulatedLoop> processes = new HashMap<>();
   private final SplittableRandom random;
@@ -45,7 +43,7 @@ public final class SimulatedWorld {
               : PathConditions.withDelay(20_000_000);
   private Consumer<String> logSink = message -> {};
   private FrameFilter frameFilter = (from, to, service, frame) -> frame;
-private long timeNs;
+  private long timeNs;
   private long nextSequence;
   private long frameDigest;
   private int eventCountAtInstant;

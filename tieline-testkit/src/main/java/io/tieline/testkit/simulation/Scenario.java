@@ -20,7 +20,8 @@ public record Scenario(
     int regionCount,
     boolean regionsLinkSubstations,
     int maxPartitionSourceCount,
-    int segmentBytes, ReplicationLimits replicationLimits,
+    int segmentBytes,
+    ReplicationLimits replicationLimits,
     long maxSyncUs,
     long inSiteDelayUs,
     long crossSiteDelayMs,
@@ -31,12 +32,26 @@ public record Scenario(
     long faultPhaseMs) {
   private static final int[] SITE_COUNTS = {1, 1, 1, 2, 2, 2, 3, 4};
   private static final int[] NODE_COUNTS = {3, 3, 3, 3, 4, 5};
-  private static final Set<FaultKind> CROSS_SITE_KINDS = EnumSet.range(FaultKind.SITE_SPLIT, FaultKind.DEGRADED_SITE_LINK);
+  private static final Set<FaultKind> CROSS_SITE_KINDS =
+      EnumSet.range(FaultKind.SITE_SPLIT, FaultKind.DEGRADED_SITE_LINK);
 
   /** Returns sites of three nodes with the product's default thresholds, and no faults. */
   public static Scenario createDefault(int siteCount) {
-    return new Scenario(Collections.nCopies(siteCount, 3), 1, false, 3, 4096, ReplicationLimits.DEFAULT, 1_500, 200, 20,
-        ClusterSettings.DEFAULT_SILENT_AFTER_MS, ClusterSettings.DEFAULT_REPLACE_AFTER_MS, List.of(), 0, 0);
+    return new Scenario(
+        Collections.nCopies(siteCount, 3),
+        1,
+        false,
+        3,
+        4096,
+        ReplicationLimits.DEFAULT,
+        1_500,
+        200,
+        20,
+        ClusterSettings.DEFAULT_SILENT_AFTER_MS,
+        ClusterSettings.DEFAULT_REPLACE_AFTER_MS,
+        List.of(),
+        0,
+        0);
   }
 
   public static Scenario pick(RandomGenerator random) {
@@ -49,13 +64,18 @@ public record Scenario(
     }
     Collections.shuffle(kinds, random);
     return new Scenario(
-        IntStream.range(0, siteCount).mapToObj(site -> NODE_COUNTS[random.nextInt(NODE_COUNTS.length)]).toList(),
+        IntStream.range(0, siteCount)
+            .mapToObj(site -> NODE_COUNTS[random.nextInt(NODE_COUNTS.length)])
+            .toList(),
         random.nextInt(1, 3),
         random.nextInt(4) == 0,
         random.nextInt(3, 9),
         (int) drawLogUniform(random, 1024, 16_384),
-        new ReplicationLimits((int) drawLogUniform(random, 2_000, 100_000), (int) drawLogUniform(random, 2_000, 100_000),
-            (int) drawLogUniform(random, 8_000, 100_000), (int) drawLogUniform(random, 500, 8_000)),
+        new ReplicationLimits(
+            (int) drawLogUniform(random, 2_000, 100_000),
+            (int) drawLogUniform(random, 2_000, 100_000),
+            (int) drawLogUniform(random, 8_000, 100_000),
+            (int) drawLogUniform(random, 500, 8_000)),
         drawLogUniform(random, 300, 30_000),
         drawLogUniform(random, 100, 3_000),
         random.nextLong(15, 41),
@@ -67,7 +87,9 @@ public record Scenario(
   }
 
   public List<String> listSites() {
-    return IntStream.range(0, nodeCounts.size()).mapToObj(index -> "site-" + (char) ('a' + index)).toList();
+    return IntStream.range(0, nodeCounts.size())
+        .mapToObj(index -> "site-" + (char) ('a' + index))
+        .toList();
   }
 
   private static long drawLogUniform(RandomGenerator random, double minimum, double maximum) {

@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param recoveryMs the time from the last repair until all copies were complete again
  * @param frameDigest a hash of the times and lengths of all frames; equal in each replay
  */
-public record SeedResult(long seed, @Nullable Throwable failure, int faultCount, long operationCount,
-    long timeMs, long recoveryMs, long frameDigest) {
+public record SeedResult(
+    long seed,
+    @Nullable Throwable failure,
+    int faultCount,
+    long operationCount,
+    long timeMs,
+    long recoveryMs,
+    long frameDigest) {
   public String getReplayCommand() {
     return "bin/tieline verify simulation --first-seed " + seed + " --seeds 1 --verbose";
   }

@@ -35,22 +35,37 @@ public final class Simulation {
   /** Initializes the cluster and starts the workload. */
   public Simulation(SimulatedWorld world, Scenario scenario) {
     this.world = world;
-    cluster = new SimulatedCluster(world, new GridApplication(), scenario.segmentBytes(), scenario.replicationLimits());
+    cluster =
+        new SimulatedCluster(
+            world, new GridApplication(), scenario.segmentBytes(), scenario.replicationLimits());
     long inSiteDelayNs = scenario.inSiteDelayUs() * 1_000;
-    cluster.getNetwork().setBaseConditions(
-        new PathConditions(inSiteDelayNs / 2, inSiteDelayNs, 0, 0),
-        PathConditions.withDelay(scenario.crossSiteDelayMs() * NS_PER_MS));
+    cluster
+        .getNetwork()
+        .setBaseConditions(
+            new PathConditions(inSiteDelayNs / 2, inSiteDelayNs, 0, 0),
+            PathConditions.withDelay(scenario.crossSiteDelayMs() * NS_PER_MS));
     List<String> sites = scenario.listSites();
     for (int index = 0; index < sites.size(); index++) {
-      for (SimulatedNode node : cluster.addNodes(sites.get(index), scenario.nodeCounts().get(index))) {
+      for (SimulatedNode node :
+          cluster.addNodes(sites.get(index), scenario.nodeCounts().get(index))) {
         node.getDisk().setSyncLatency(scenario.maxSyncUs() * 100, scenario.maxSyncUs() * 1_000);
       }
     }
-    Map<String, String> settings = scenario.regionsLinkSubstations() ? Map.of(RegionInputs.SETTING, "substations") : Map.of();
+    Map<String, String> settings =
+        scenario.regionsLinkSubstations() ? Map.of(RegionInputs.SETTING, "substations") : Map.of();
     GridModel grid = new GridModel(world.getRandom(), sites, scenario.regionCount(), settings);
-    cluster.initialize(grid.getGraph(), settings, definition -> definition
-        .withThresholds(ClusterSettings.DEFAULT_STALE_AFTER_MS, scenario.silentAfterMs(), scenario.replaceAfterMs())
-        .withLimits(new PlacementLimits(scenario.maxPartitionSourceCount(), scenario.maxPartitionSourceCount())));
+    cluster.initialize(
+        grid.getGraph(),
+        settings,
+        definition ->
+            definition
+                .withThresholds(
+                    ClusterSettings.DEFAULT_STALE_AFTER_MS,
+                    scenario.silentAfterMs(),
+                    scenario.replaceAfterMs())
+                .withLimits(
+                    new PlacementLimits(
+                        scenario.maxPartitionSourceCount(), scenario.maxPartitionSourceCount())));
     Disruptions disruptions = new Disruptions();
     workload = new Workload(cluster, grid, disruptions, scenario.silentAfterMs());
     faults = new FaultInjector(cluster, workload, disruptions);
@@ -74,16 +89,21 @@ public final class Simulation {
     try {
       simulation = new Simulation(world, scenario);
       long phaseNs = scenario.faultPhaseMs() * NS_PER_MS;
-      simulation.faults.scheduleFaults(scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
+      simulation.faults.scheduleFaults(
+          scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
       world.runFor(phaseNs);
       recoveryNs = simulation.checkRecovery();
     } catch (RuntimeException | AssertionError | StackOverflowError exception) {
       failure = exception;
     }
-    return new SeedResult(seed, failure,
+    return new SeedResult(
+        seed,
+        failure,
         simulation == null ? 0 : simulation.faults.getFaultCount(),
         simulation == null ? 0 : simulation.workload.getOperationCount(),
-        world.getTimeNs() / NS_PER_MS, recoveryNs / NS_PER_MS, world.getFrameDigest());
+        world.getTimeNs() / NS_PER_MS,
+        recoveryNs / NS_PER_MS,
+        world.getFrameDigest());
   }
 
   public SimulatedCluster getCluster() {
@@ -115,8 +135,13 @@ public final class Simulation {
   }
 
   private String findUnreadyNode() {
-    return cluster.listNodes().stream().filter(node -> !node.isReady()).findFirst()
-        .map(node -> node + " is not ready: " + (node.isRunning() ? node.getNode().getReadinessProblem() : "it has stopped"))
+    return cluster.listNodes().stream()
+        .filter(node -> !node.isReady())
+        .findFirst()
+        .map(node ->
+            node
+                + " is not ready: "
+                + (node.isRunning() ? node.getNode().getReadinessProblem() : "it has stopped"))
         .orElse("");
   }
 

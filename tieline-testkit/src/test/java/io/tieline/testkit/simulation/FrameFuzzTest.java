@@ -19,7 +19,6 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +30,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class FrameFuzzTest {
   private static final long STEP_NS = 20_000_000;
-  private static final Graph GRAPH = GridGraph.build(TopologyGenerator.generate(GridShape.create(20, 1, 1)));
+  private static final Graph GRAPH =
+      GridGraph.build(TopologyGenerator.generate(GridShape.create(20, 1, 1)));
   private static final long[] BOUNDARY_VALUES = {
     0, 1, -1, Integer.MAX_VALUE, 1L << 20, 1L << 31, 1L << 32, Long.MAX_VALUE, Long.MIN_VALUE
   };
@@ -52,16 +52,22 @@ class FrameFuzzTest {
     SimulatedCluster cluster = SimulatedCluster.start(seed, GRAPH);
     SplittableRandom random = new SplittableRandom(seed);
     int[] mutationCount = {0};
-    cluster.getWorld().setFrameFilter((from, to, service, frame) -> {
-      if (service != fuzzedService || from.getPeer().role() == Role.NODE || random.nextInt(3) > 0) {
-        return frame;
-      }
-      mutationCount[0]++;
-      return mutateFrame(frame, random);
-    });
+    cluster
+        .getWorld()
+        .setFrameFilter((from, to, service, frame) -> {
+          if (service != fuzzedService
+              || from.getPeer().role() == Role.NODE
+              || random.nextInt(3) > 0) {
+            return frame;
+          }
+          mutationCount[0]++;
+          return mutateFrame(frame, random);
+        });
     for (int round = 0; round < 60; round++) {
       SimulatedClient client = cluster.addClient("site-a");
-      GRAPH.views().forEach(view -> client.getLinkClient().subscribe(view.address(), subscription -> {}));
+      GRAPH
+          .views()
+          .forEach(view -> client.getLinkClient().subscribe(view.address(), subscription -> {}));
       runClientWithMutatedFrames(cluster, client, random, round);
       client.kill();
     }
@@ -69,26 +75,47 @@ class FrameFuzzTest {
     cluster.getWorld().setFrameFilter((from, to, service, frame) -> frame);
     SimulatedClient reader = cluster.addClient("site-a");
     SimulatedLoop loop = reader.getLoop();
-    ViewSubscription region = reader.getLinkClient().subscribe(new ActorAddress("region", "R1"), subscription -> {});
-    cluster.waitUntil("the region is not stale", 10_000_000_000L, () -> {
-      ViewSnapshot snapshot = region.getSnapshot();
-      return snapshot != null && snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs()).status() != ViewStatus.STALE;
-    });
+    ViewSubscription region =
+        reader.getLinkClient().subscribe(new ActorAddress("region", "R1"), subscription -> {});
+    cluster.waitUntil(
+        "the region is not stale",
+        10_000_000_000L,
+        () -> {
+          ViewSnapshot snapshot = region.getSnapshot();
+          return snapshot != null
+              && snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs()).status()
+                  != ViewStatus.STALE;
+        });
     assertThat(cluster.listNodes()).allMatch(SimulatedNode::isReady);
   }
 
-  private static void runClientWithMutatedFrames(SimulatedCluster cluster, SimulatedClient client, SplittableRandom random, int round) {
+  private static void runClientWithMutatedFrames(
+      SimulatedCluster cluster, SimulatedClient client, SplittableRandom random, int round) {
     for (int step = 0; step < 10; step++) {
       cluster.getWorld().runFor(STEP_NS);
       if (client.getDirectory().getMap() != null) {
         EventBuffer events = new EventBuffer(3);
         for (int count = random.nextInt(1, 6); count > 0; count--) {
-          events.addEvent("M" + random.nextInt(1, 22), 0, round * 10L + step, 1, new long[] {random.nextInt(), 230_000, 5}, 0);
+          events.addEvent(
+              "M" + random.nextInt(1, 22),
+              0,
+              round * 10L + step,
+              1,
+              new long[] {random.nextInt(), 230_000, 5},
+              0);
         }
-        client.getIngestRouter().submit(new IngestRequest(0, events, step % 2 == 0 ? "feed" : "", step == 4, null, 10 * STEP_NS), reply -> {});
+        client
+            .getIngestRouter()
+            .submit(
+                new IngestRequest(
+                    0, events, step % 2 == 0 ? "feed" : "", step == 4, null, 10 * STEP_NS),
+                reply -> {});
         client.getDirectory().listIds(random.nextInt(5), "", 5, ids -> {});
         client.getDirectory().locate(1, List.of("T1", "T9"), (index, location) -> {});
-        client.getLinkClient().subscribe(new ActorAddress("meter", "M" + random.nextInt(1, 22)), ViewSubscription::close);
+        client
+            .getLinkClient()
+            .subscribe(
+                new ActorAddress("meter", "M" + random.nextInt(1, 22)), ViewSubscription::close);
       }
     }
   }

@@ -53,18 +53,26 @@ class OwnershipTest {
     int partitionId = cluster.locatePartition(METER);
     SimulatedNode owner = findOwner(cluster, partitionId);
     for (SimulatedNode node : cluster.listNodes(owner.getSite())) {
-      simulation.getFaults().injectFault(node == owner ? FaultKind.POWER_LOSS : FaultKind.PAUSE, node, node == owner ? SECOND_NS : 2 * SECOND_NS);
+      simulation
+          .getFaults()
+          .injectFault(
+              node == owner ? FaultKind.POWER_LOSS : FaultKind.PAUSE,
+              node,
+              node == owner ? SECOND_NS : 2 * SECOND_NS);
     }
     world.runFor(2 * SECOND_NS);
     simulation.checkRecovery();
     for (SimulatedNode node : cluster.listNodes(owner.getSite())) {
-      cluster.waitUntil(node + " owns the partition", 5 * SECOND_NS, () -> {
-        SimulatedNode current = cluster.findOwner(partitionId);
-        if (current != null && current != node) {
-          getReplica(current, partitionId).transferLeadership(node.getName());
-        }
-        return current == node;
-      });
+      cluster.waitUntil(
+          node + " owns the partition",
+          5 * SECOND_NS,
+          () -> {
+            SimulatedNode current = cluster.findOwner(partitionId);
+            if (current != null && current != node) {
+              getReplica(current, partitionId).transferLeadership(node.getName());
+            }
+            return current == node;
+          });
       simulation.checkRecovery();
     }
   }
@@ -82,22 +90,34 @@ class OwnershipTest {
 
   @Test
   void retryThroughAnotherSiteAfterALostReplyIsADuplicate() {
-    SimulatedCluster cluster = SimulatedCluster.start(1, GridGraph.build(TopologyGenerator.generate(GridShape.create(20, 2, 1))));
+    SimulatedCluster cluster =
+        SimulatedCluster.start(
+            1, GridGraph.build(TopologyGenerator.generate(GridShape.create(20, 2, 1))));
     int partitionId = cluster.locatePartition(METER);
     SimulatedNode owner = findOwner(cluster, partitionId);
-    List<SimulatedNode> remoteNodes = cluster.listNodes().stream().filter(node -> !node.getSite().equals(owner.getSite())).toList();
+    List<SimulatedNode> remoteNodes =
+        cluster.listNodes().stream()
+            .filter(node -> !node.getSite().equals(owner.getSite()))
+            .toList();
     IngestRouter firstRouter = remoteNodes.getFirst().getNode().getIngestRouter();
-    assertThat(cluster.waitForResult(submitReading(firstRouter, 1)).getResult(0)).isEqualTo(EventResult.SAVED);
-    ViewSubscription meter = cluster.addClient(owner.getSite()).getLinkClient().subscribe(METER, subscription -> {});
+    assertThat(cluster.waitForResult(submitReading(firstRouter, 1)).getResult(0))
+        .isEqualTo(EventResult.SAVED);
+    ViewSubscription meter =
+        cluster.addClient(owner.getSite()).getLinkClient().subscribe(METER, subscription -> {});
 
-    cluster.getNetwork().block(SimulatedNetwork.selectPaths(List.of(owner.getName()), List.of(remoteNodes.getFirst().getName())));
+    cluster
+        .getNetwork()
+        .block(
+            SimulatedNetwork.selectPaths(
+                List.of(owner.getName()), List.of(remoteNodes.getFirst().getName())));
     CompletableFuture<IngestReply> lostReply = submitReading(firstRouter, 2);
     cluster.waitUntil("the reading is committed", SECOND_NS, () -> getReadingCount(meter) == 2);
     assertThat(lostReply).isNotDone();
     owner.kill();
     remoteNodes.getFirst().kill();
 
-    IngestReply retry = cluster.waitForResult(submitReading(remoteNodes.getLast().getNode().getIngestRouter(), 2));
+    IngestReply retry =
+        cluster.waitForResult(submitReading(remoteNodes.getLast().getNode().getIngestRouter(), 2));
     assertThat(retry.getResult(0)).isEqualTo(EventResult.DUPLICATE);
     cluster.getWorld().runFor(SECOND_NS);
     assertThat(getReadingCount(meter)).isEqualTo(2);
@@ -110,7 +130,8 @@ class OwnershipTest {
     SimulatedNode owner = findOwner(cluster, partitionId);
     simulation.getFaults().injectFault(fault, owner, 10 * SECOND_NS);
     world.runFor(3 * SECOND_NS);
-    assertThat(world.runUntil(() -> cluster.findOwner(partitionId) == owner, 7 * SECOND_NS - 1)).isFalse();
+    assertThat(world.runUntil(() -> cluster.findOwner(partitionId) == owner, 7 * SECOND_NS - 1))
+        .isFalse();
     assertThat(cluster.findOwner(partitionId)).isNotNull();
     world.runFor(SECOND_NS);
     simulation.checkRecovery();
@@ -137,9 +158,11 @@ class OwnershipTest {
 
   private static CompletableFuture<IngestReply> submitReading(IngestRouter router, long sequence) {
     EventBuffer events = new EventBuffer(3);
-    events.addEvent(METER.id(), 0, sequence, sequence, new long[] {1, ActorSchema.NULL, ActorSchema.NULL}, 0);
+    events.addEvent(
+        METER.id(), 0, sequence, sequence, new long[] {1, ActorSchema.NULL, ActorSchema.NULL}, 0);
     CompletableFuture<IngestReply> reply = new CompletableFuture<>();
-    router.submit(new IngestRequest(0, events, "", false, null, 3 * SECOND_NS / 2), reply::complete);
+    router.submit(
+        new IngestRequest(0, events, "", false, null, 3 * SECOND_NS / 2), reply::complete);
     return reply;
   }
 }

@@ -16,13 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The I/O-free parts of the Java client. The getters return those of the latest process. */
 public final class SimulatedClient extends SimulatedHost {
-  private record Components(ControlClient control, Directory directory, IngestRouter router, LinkClient links) {}
+  private record Components(
+      ControlClient control, Directory directory, IngestRouter router, LinkClient links) {}
 
   private final List<Endpoint> seeds;
   private final String linkSite;
   private @Nullable Components components;
 
-  SimulatedClient(SimulatedWorld world, String name, String site, List<Endpoint> seeds, boolean readsFromOwners) {
+  SimulatedClient(
+      SimulatedWorld world,
+      String name,
+      String site,
+      List<Endpoint> seeds,
+      boolean readsFromOwners) {
     super(world, name, new Peer("", site, Role.ADMIN));
     this.seeds = seeds;
     linkSite = readsFromOwners ? "" : site;
@@ -48,7 +54,12 @@ public final class SimulatedClient extends SimulatedHost {
   void createComponents(SimulatedLoop process) {
     ControlClient control = new ControlClient(process);
     Directory directory = new RemoteDirectory(process, control, seeds, getSite());
-    components = new Components(control, directory, new IngestRouter(process, directory), new LinkClient(process, directory, linkSite));
+    components =
+        new Components(
+            control,
+            directory,
+            new IngestRouter(process, directory),
+            new LinkClient(process, directory, linkSite));
   }
 
   private Components getComponents() {

@@ -1,12 +1,12 @@
 package io.tieline.testkit.simulation.cluster;
 
-import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
 import io.tieline.core.catalog.operation.ClusterDefinition;
 import io.tieline.core.catalog.operation.ClusterInitializer;
 import io.tieline.core.catalog.placement.PlacementLimits;
+import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -46,37 +46,48 @@ public final class SimulatedCluster {
   private int hostCount;
 
   /** Creates a cluster without nodes. Small sizes make snapshots and their transfer frequent. */
-  public SimulatedCluster(SimulatedWorld world, Application application, int segmentBytes, ReplicationLimits limits) {
+  public SimulatedCluster(
+      SimulatedWorld world, Application application, int segmentBytes, ReplicationLimits limits) {
     this.world = world;
     this.application = application;
-    this.segmentBytes = segmentBytes; this.limits = limits;
+    this.segmentBytes = segmentBytes;
+    this.limits = limits;
     network = new SimulatedNetwork(world);
   }
 
   /** Starts and initializes a cluster of the grid application with three nodes in each site. */
   public static SimulatedCluster start(long seed, Graph graph) {
-    SimulatedCluster cluster = new SimulatedCluster(new SimulatedWorld(seed), new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            new SimulatedWorld(seed), new GridApplication(), 16 << 10, ReplicationLimits.DEFAULT);
     graph.listSites().stream().sorted().forEach(site -> cluster.addNodes(site, 3));
     cluster.initialize(graph, Map.of(), definition -> definition);
     return cluster;
   }
 
-  /** Starts nodes with empty disks, named {@code SITE-1} and so on. They belong to no cluster yet. */
+  /**
+   * Starts nodes with empty disks, named {@code SITE-1} and so on. They belong to no cluster yet.
+   */
   public List<SimulatedNode> addNodes(String site, int count) {
     int firstIndex = nodes.size();
     for (int index = 0; index < count; index++) {
       String name = site + "-" + (listNodes(site).size() + 1);
-      nodes.add(new SimulatedNode(world, name, site, application, new SimulatedDisk(world, segmentBytes), limits));
+      nodes.add(
+          new SimulatedNode(
+              world, name, site, application, new SimulatedDisk(world, segmentBytes), limits));
       nodes.getLast().start();
     }
     return List.copyOf(nodes.subList(firstIndex, nodes.size()));
   }
 
   /** Runs {@code cluster init} on all nodes, with {@link #SMALL_PARTITIONS} unless changed. */
-  public ClusterMap initialize(Graph graph, Map<String, String> settings, UnaryOperator<ClusterDefinition> change) {
+  public ClusterMap initialize(
+      Graph graph, Map<String, String> settings, UnaryOperator<ClusterDefinition> change) {
     List<NodeInfo> infos = nodes.stream().map(SimulatedNode::getInfo).toList();
     ClusterDefinition definition =
-        change.apply(ClusterDefinition.create(infos, graph, application, settings).withLimits(SMALL_PARTITIONS));
+        change.apply(
+            ClusterDefinition.create(infos, graph, application, settings)
+                .withLimits(SMALL_PARTITIONS));
     SimulatedLoop loop = startAdminProcess(infos.getFirst().site());
     ClusterMap map = waitForResult(ClusterInitializer.initialize(loop, definition));
     loop.crash(true);
@@ -89,8 +100,13 @@ public final class SimulatedCluster {
   }
 
   public SimulatedClient addClient(String site, boolean readsFromOwners) {
-    SimulatedClient client = new SimulatedClient(world, "client-" + ++hostCount, site,
-        listNodes(site).stream().map(node -> node.getInfo().endpoint()).toList(), readsFromOwners);
+    SimulatedClient client =
+        new SimulatedClient(
+            world,
+            "client-" + ++hostCount,
+            site,
+            listNodes(site).stream().map(node -> node.getInfo().endpoint()).toList(),
+            readsFromOwners);
     client.start();
     return client;
   }
@@ -125,21 +141,33 @@ public final class SimulatedCluster {
     return nodes.stream().filter(node -> node.getName().equals(name)).findFirst().orElseThrow();
   }
 
-  /** Returns a node that runs, is not paused and takes itself for the partition's owner; or null. */
+  /**
+   * Returns a node that runs, is not paused and takes itself for the partition's owner; or null.
+   */
   public @Nullable SimulatedNode findOwner(int partitionId) {
     return nodes.stream()
-        .filter(node -> node.isRunning() && !node.getLoop().isPaused()
-            && node.getNode().getPartitionHost().findOwnedTable(partitionId) != null)
+        .filter(node ->
+            node.isRunning()
+                && !node.getLoop().isPaused()
+                && node.getNode().getPartitionHost().findOwnedTable(partitionId) != null)
         .findFirst()
         .orElse(null);
   }
 
   /** Asks the first ready node for the partition of an actor. */
   public int locatePartition(ActorAddress address) {
-    Directory directory = nodes.stream().filter(SimulatedNode::isReady).findFirst().orElseThrow().getNode().getDirectory();
-    int typeIndex = Objects.requireNonNull(directory.getMap()).getSettings().findTypeIndex(address.type());
+    Directory directory =
+        nodes.stream()
+            .filter(SimulatedNode::isReady)
+            .findFirst()
+            .orElseThrow()
+            .getNode()
+            .getDirectory();
+    int typeIndex =
+        Objects.requireNonNull(directory.getMap()).getSettings().findTypeIndex(address.type());
     CompletableFuture<Long> result = new CompletableFuture<>();
-    directory.locate(typeIndex, List.of(address.id()), (index, location) -> result.complete(location));
+    directory.locate(
+        typeIndex, List.of(address.id()), (index, location) -> result.complete(location));
     long location = waitForResult(result);
     if (location < 0) {
       throw new IllegalStateException(address + " was not located");
@@ -150,7 +178,8 @@ public final class SimulatedCluster {
   /** Runs the simulation until {@code condition} holds, and throws after {@code timeoutNs}. */
   public void waitUntil(String description, long timeoutNs, BooleanSupplier condition) {
     if (!world.runUntil(condition, timeoutNs)) {
-      throw new IllegalStateException("timeout of " + timeoutNs / 1_000_000 + " ms while waiting until " + description);
+      throw new IllegalStateException(
+          "timeout of " + timeoutNs / 1_000_000 + " ms while waiting until " + description);
     }
   }
 

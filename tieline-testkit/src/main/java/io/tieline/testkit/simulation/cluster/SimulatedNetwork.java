@@ -16,7 +16,8 @@ public final class SimulatedNetwork {
     private final BiPredicate<SimulatedLoop, SimulatedLoop> direction;
     private final UnaryOperator<PathConditions> change;
 
-    private Rule(BiPredicate<SimulatedLoop, SimulatedLoop> direction, UnaryOperator<PathConditions> change) {
+    private Rule(
+        BiPredicate<SimulatedLoop, SimulatedLoop> direction, UnaryOperator<PathConditions> change) {
       this.direction = direction;
       this.change = change;
     }
@@ -34,8 +35,11 @@ public final class SimulatedNetwork {
     world.setConditions(this::getConditions);
   }
 
-  /** Returns the directions from {@code senders} to {@code receivers}, which name hosts or sites. */
-  public static BiPredicate<SimulatedLoop, SimulatedLoop> selectPaths(Collection<String> senders, Collection<String> receivers) {
+  /**
+   * Returns the directions from {@code senders} to {@code receivers}, which name hosts or sites.
+   */
+  public static BiPredicate<SimulatedLoop, SimulatedLoop> selectPaths(
+      Collection<String> senders, Collection<String> receivers) {
     return (from, to) -> isNamed(from, senders) && isNamed(to, receivers);
   }
 
@@ -49,7 +53,8 @@ public final class SimulatedNetwork {
     crossSiteConditions = crossSite;
   }
 
-  public Rule addRule(BiPredicate<SimulatedLoop, SimulatedLoop> direction, UnaryOperator<PathConditions> change) {
+  public Rule addRule(
+      BiPredicate<SimulatedLoop, SimulatedLoop> direction, UnaryOperator<PathConditions> change) {
     rules.add(new Rule(direction, change));
     return rules.getLast();
   }
@@ -70,7 +75,8 @@ public final class SimulatedNetwork {
   }
 
   private PathConditions getConditions(SimulatedLoop from, SimulatedLoop to) {
-    PathConditions conditions = from.getPeer().site().equals(to.getPeer().site()) ? inSiteConditions : crossSiteConditions;
+    PathConditions conditions =
+        from.getPeer().site().equals(to.getPeer().site()) ? inSiteConditions : crossSiteConditions;
     for (int index = 0; index < rules.size() && !conditions.isBlocked(); index++) {
       Rule rule = rules.get(index);
       if (rule.direction.test(from, to)) {

@@ -1,8 +1,8 @@
 package io.tieline.testkit.simulation.cluster;
 
-import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.api.Application;
 import io.tieline.core.node.Node;
+import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.core.storage.StorageException;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Peer;
@@ -21,10 +21,17 @@ public final class SimulatedNode extends SimulatedHost {
   private final ReplicationLimits limits;
   private @Nullable Node node;
 
-  SimulatedNode(SimulatedWorld world, String name, String site, Application application, SimulatedDisk disk, ReplicationLimits limits) {
+  SimulatedNode(
+      SimulatedWorld world,
+      String name,
+      String site,
+      Application application,
+      SimulatedDisk disk,
+      ReplicationLimits limits) {
     super(world, name, new Peer(name, site, Role.NODE));
     this.application = application;
-    this.disk = disk; this.limits = limits;
+    this.disk = disk;
+    this.limits = limits;
     info = new NodeInfo(name, site, SimulatedWorld.getEndpoint(name), "http://" + name);
   }
 

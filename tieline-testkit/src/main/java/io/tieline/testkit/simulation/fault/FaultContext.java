@@ -58,10 +58,12 @@ final class FaultContext {
     faultCount++;
     String description = kind + " " + target;
     world.writeLog("fault", description + " for " + durationNs / 1_000_000 + " ms");
-    world.schedule(durationNs, () -> {
-      world.writeLog("fault", "end of " + description);
-      repair.run();
-    });
+    world.schedule(
+        durationNs,
+        () -> {
+          world.writeLog("fault", "end of " + description);
+          repair.run();
+        });
   }
 
   void pauseHost(SimulatedHost host) {
@@ -79,7 +81,9 @@ final class FaultContext {
         && cluster.listNodes(site).stream().allMatch(SimulatedNode::isReady);
   }
 
-  /** For a fault that takes one node out cleanly: alone in its site, it excuses only the failover. */
+  /**
+   * For a fault that takes one node out cleanly: alone in its site, it excuses only the failover.
+   */
   void excuseNodeOutage(SimulatedNode node) {
     if (isSettled(node.getSite())) {
       disruptions.excuseSite(node.getSite(), world.getTimeNs() + FAILOVER_NS);

@@ -29,16 +29,28 @@ public final class FaultInjector {
   public void scheduleFaults(List<FaultKind> kinds, long meanGapNs, long phaseNs) {
     // Overlaps in one site find the most, so that site gets most of the faults.
     String focusSite = context.pickElement(context.cluster.listSites());
-    for (long startNs = context.random.nextLong(phaseNs / 3); startNs < phaseNs;
+    for (long startNs = context.random.nextLong(phaseNs / 3);
+        startNs < phaseNs;
         startNs += (long) (meanGapNs * context.random.nextExponential())) {
       FaultKind kind = context.pickElement(kinds);
-      String site = context.random.nextInt(3) > 0 ? focusSite : context.pickElement(context.cluster.listSites());
-      double drawnNs = MIN_DURATION_NS * Math.pow(MAX_DURATION_NS / MIN_DURATION_NS, Math.sqrt(context.random.nextDouble()));
+      String site =
+          context.random.nextInt(3) > 0
+              ? focusSite
+              : context.pickElement(context.cluster.listSites());
+      double drawnNs =
+          MIN_DURATION_NS
+              * Math.pow(MAX_DURATION_NS / MIN_DURATION_NS, Math.sqrt(context.random.nextDouble()));
       long durationNs = Math.min((long) drawnNs, phaseNs - startNs);
-      context.world.schedule(startNs, () -> injectFault(kind, context.pickElement(context.cluster.listNodes(site)), durationNs));
+      context.world.schedule(
+          startNs,
+          () ->
+              injectFault(kind, context.pickElement(context.cluster.listNodes(site)), durationNs));
     }
-    for (long timeNs = 0; kinds.contains(FaultKind.OLD_DISK) && timeNs < phaseNs; timeNs += context.random.nextLong(IMAGE_INTERVAL_NS)) {
-      context.world.schedule(timeNs, () -> context.cluster.listNodes().forEach(nodeFaults::captureDiskImage));
+    for (long timeNs = 0;
+        kinds.contains(FaultKind.OLD_DISK) && timeNs < phaseNs;
+        timeNs += context.random.nextLong(IMAGE_INTERVAL_NS)) {
+      context.world.schedule(
+          timeNs, () -> context.cluster.listNodes().forEach(nodeFaults::captureDiskImage));
     }
   }
 
@@ -60,12 +72,14 @@ public final class FaultInjector {
       case EMPTY_DISK -> nodeFaults.damageDisk(node, target -> target.getDisk().erase());
       case OLD_DISK -> nodeFaults.damageDisk(node, nodeFaults::restoreOldDisk);
       case FLIPPED_BIT -> nodeFaults.damageDisk(node, target -> target.getDisk().flipRandomBit());
-      case MISSING_FILE -> nodeFaults.damageDisk(node, target -> target.getDisk().deleteRandomFile());
+      case MISSING_FILE ->
+          nodeFaults.damageDisk(node, target -> target.getDisk().deleteRandomFile());
       case FULL_DISK -> nodeFaults.failWrites(node, node.getDisk()::setFull);
       case FAILED_SYNC -> nodeFaults.failWrites(node, node.getDisk()::setFailsNextSync);
       case STALLED_SYNC -> nodeFaults.stallSyncs(node);
       case CLOCK_STEP -> nodeFaults.stepClock(context.pickElement(List.of(node, reader, gateway)));
-      case CLOCK_DRIFT -> nodeFaults.driftClock(context.pickElement(List.of(node, reader, gateway)));
+      case CLOCK_DRIFT ->
+          nodeFaults.driftClock(context.pickElement(List.of(node, reader, gateway)));
       case SITE_SPLIT -> networkFaults.splitSites(false);
       case ONE_WAY_SITE_SPLIT -> networkFaults.splitSites(true);
       case SITE_PAIR_CUT -> networkFaults.cutSitePair();
@@ -126,6 +140,9 @@ public final class FaultInjector {
   }
 
   private static SimulatedClient findClient(List<SimulatedClient> clients, String site) {
-    return clients.stream().filter(client -> client.getSite().equals(site)).findFirst().orElseThrow();
+    return clients.stream()
+        .filter(client -> client.getSite().equals(site))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -35,7 +35,8 @@ final class NetworkFaults {
     if (!oneWay) {
       context.disruptions.recordCut(second, first, context.world.getTimeNs(), context.getEndNs());
     }
-    block(sites.subList(0, sideSize) + " from " + sites.subList(sideSize, sites.size()),
+    block(
+        sites.subList(0, sideSize) + " from " + sites.subList(sideSize, sites.size()),
         oneWay ? selectPaths(first, second) : selectBoundary(first));
   }
 
@@ -58,7 +59,9 @@ final class NetworkFaults {
   void isolateOneWay(SimulatedNode node) {
     context.excuseNodeOutage(node);
     boolean outbound = context.random.nextBoolean();
-    block(node + (outbound ? " outbound" : " inbound"), (from, to) -> (outbound ? from : to).getHost().equals(node.getName()));
+    block(
+        node + (outbound ? " outbound" : " inbound"),
+        (from, to) -> (outbound ? from : to).getHost().equals(node.getName()));
   }
 
   /** Cuts and restores the boundary of a site or host many times. */
@@ -66,7 +69,9 @@ final class NetworkFaults {
     long periodNs = context.random.nextLong(50_000_000, 1_500_000_000);
     long blockedNs = context.random.nextLong(periodNs / 10, periodNs);
     BiPredicate<SimulatedLoop, SimulatedLoop> boundary = selectBoundary(List.of(name));
-    block(name, (from, to) -> context.world.getTimeNs() % periodNs < blockedNs && boundary.test(from, to));
+    block(
+        name,
+        (from, to) -> context.world.getTimeNs() % periodNs < blockedNs && boundary.test(from, to));
   }
 
   /** Adds delay, reordering, loss or a bandwidth cap to the boundary of a site or host. */
@@ -77,13 +82,20 @@ final class NetworkFaults {
     double loss = (choices & 4) == 0 ? 0 : context.random.nextDouble(0.3);
     long bitsPerSecond = (choices & 8) == 0 ? 0 : context.random.nextLong(10_000, 200_000);
     PathConditions extra = new PathConditions(delayNs, jitterNs, loss, bitsPerSecond);
-    SimulatedNetwork.Rule rule = network.addRule(selectBoundary(List.of(name)), base ->
-        new PathConditions(base.delayNs() + delayNs, base.jitterNs() + jitterNs, loss, bitsPerSecond));
+    SimulatedNetwork.Rule rule =
+        network.addRule(
+            selectBoundary(List.of(name)),
+            base ->
+                new PathConditions(
+                    base.delayNs() + delayNs, base.jitterNs() + jitterNs, loss, bitsPerSecond));
     context.beginFault(name + " " + extra, rule::remove);
   }
 
   private void cutPair(List<String> pair) {
-    block(pair, selectPaths(pair.subList(0, 1), pair.subList(1, 2)).or(selectPaths(pair.subList(1, 2), pair.subList(0, 1))));
+    block(
+        pair,
+        selectPaths(pair.subList(0, 1), pair.subList(1, 2))
+            .or(selectPaths(pair.subList(1, 2), pair.subList(0, 1))));
   }
 
   private void block(Object target, BiPredicate<SimulatedLoop, SimulatedLoop> direction) {

@@ -27,7 +27,9 @@ final class NodeFaults {
 
   /** Keeps the present disk of {@code node} for a later {@link #restoreOldDisk}. */
   void captureDiskImage(SimulatedNode node) {
-    diskImagesByNode.computeIfAbsent(node.getName(), name -> new ArrayList<>()).add(node.getDisk().captureImage());
+    diskImagesByNode
+        .computeIfAbsent(node.getName(), name -> new ArrayList<>())
+        .add(node.getDisk().captureImage());
   }
 
   void crashNode(SimulatedNode node, Consumer<SimulatedNode> crash) {
@@ -42,7 +44,9 @@ final class NodeFaults {
     for (SimulatedNode node : nodes) {
       context.excuseHost(node);
       node.losePower();
-      context.world.schedule(context.random.nextLong(context.getDurationNs() / 2, context.getDurationNs() + 1), node::start);
+      context.world.schedule(
+          context.random.nextLong(context.getDurationNs() / 2, context.getDurationNs() + 1),
+          node::start);
     }
     context.beginFault(site, () -> {});
   }
@@ -62,7 +66,9 @@ final class NodeFaults {
   }
 
   void restoreOldDisk(SimulatedNode node) {
-    node.getDisk().restoreImage(context.pickElement(diskImagesByNode.getOrDefault(node.getName(), List.of(Map.of()))));
+    node.getDisk()
+        .restoreImage(
+            context.pickElement(diskImagesByNode.getOrDefault(node.getName(), List.of(Map.of()))));
   }
 
   /** The node stops at its next write, whenever that is, so the whole duration is excused. */
@@ -70,10 +76,12 @@ final class NodeFaults {
     context.excuseSite(node.getSite());
     context.excuseHost(node);
     failureSwitch.accept(true);
-    context.beginFault(node, () -> {
-      failureSwitch.accept(false);
-      node.start();
-    });
+    context.beginFault(
+        node,
+        () -> {
+          failureSwitch.accept(false);
+          node.start();
+        });
   }
 
   void stallSyncs(SimulatedNode node) {
@@ -85,7 +93,9 @@ final class NodeFaults {
 
   /** A forward step looks like a sleep to the host's own readers, until their next proof. */
   void stepClock(SimulatedHost host) {
-    long stepMs = context.random.nextLong(-MAX_CLOCK_STEP_MS, MAX_CLOCK_STEP_MS) >> context.random.nextInt(12);
+    long stepMs =
+        context.random.nextLong(-MAX_CLOCK_STEP_MS, MAX_CLOCK_STEP_MS)
+            >> context.random.nextInt(12);
     if (!host.getLoop().isAsleep()) {
       context.excuseHost(host);
       host.getLoop().stepWallClock(stepMs);

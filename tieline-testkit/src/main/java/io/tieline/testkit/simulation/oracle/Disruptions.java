@@ -17,7 +17,8 @@ public final class Disruptions {
   /** P4's limit for flagging a view that is cut off is 2 s; the design's target is this. */
   private static final long STALE_FLAG_NS = 1_200_000_000L;
 
-  private record Cut(Set<String> sendingSites, Set<String> receivingSites, long startNs, long endNs) {}
+  private record Cut(
+      Set<String> sendingSites, Set<String> receivingSites, long startNs, long endNs) {}
 
   private final Map<String, Long> hostExcusesNs = new HashMap<>();
   private final Map<String, Long> siteExcusesNs = new HashMap<>();
@@ -41,8 +42,11 @@ public final class Disruptions {
     crossSiteExcuseNs = Math.max(crossSiteExcuseNs, untilNs);
   }
 
-  /** Records that no packet gets from {@code sendingSites} to {@code receivingSites}, by any route. */
-  public void recordCut(Set<String> sendingSites, Set<String> receivingSites, long startNs, long endNs) {
+  /**
+   * Records that no packet gets from {@code sendingSites} to {@code receivingSites}, by any route.
+   */
+  public void recordCut(
+      Set<String> sendingSites, Set<String> receivingSites, long startNs, long endNs) {
     cuts.add(new Cut(sendingSites, receivingSites, startNs, endNs));
   }
 
@@ -64,12 +68,15 @@ public final class Disruptions {
 
   /** Returns whether the views of {@code sites} may be stale in {@code readerSite}. */
   boolean mayBeStale(List<String> sites, String readerSite, long nowNs) {
-    return sites.size() == 1 && sites.contains(readerSite) ? isSiteExcused(readerSite, nowNs) : nowNs <= crossSiteExcuseNs;
+    return sites.size() == 1 && sites.contains(readerSite)
+        ? isSiteExcused(readerSite, nowNs)
+        : nowNs <= crossSiteExcuseNs;
   }
 
   boolean mustBeStale(List<String> sites, String readerSite, long nowNs) {
     for (Cut cut : cuts) {
-      if (nowNs > cut.startNs() + STALE_FLAG_NS && nowNs < cut.endNs()
+      if (nowNs > cut.startNs() + STALE_FLAG_NS
+          && nowNs < cut.endNs()
           && cut.receivingSites().contains(readerSite)
           && sites.stream().anyMatch(cut.sendingSites()::contains)) {
         return true;

@@ -44,7 +44,9 @@ public final class MeterHistory {
   private int createdCount;
   private boolean hasFeed;
 
-  /** From reading {@code swapNumber} on, the meter has a new generation and its sequence restarts. */
+  /**
+   * From reading {@code swapNumber} on, the meter has a new generation and its sequence restarts.
+   */
   public MeterHistory(String id, String site, int digitIndex, long firstSequence, int swapNumber) {
     this.id = id;
     this.site = site;
@@ -64,7 +66,9 @@ public final class MeterHistory {
     return site;
   }
 
-  /** Declares that one feed sends all readings, so views must prove that they have the sent ones. */
+  /**
+   * Declares that one feed sends all readings, so views must prove that they have the sent ones.
+   */
   public void markAsFed() {
     hasFeed = true;
   }
@@ -79,10 +83,17 @@ public final class MeterHistory {
     sendTimesNs[number] = Math.min(sendTimesNs[number], nowNs);
     sentNumbers.set(number);
     long value = number * digitWeight;
-    long[] fields = {usesPower ? value : 0, BASE_VOLTAGE_MV + number, usesPower ? ActorSchema.NULL : value};
+    long[] fields = {
+      usesPower ? value : 0, BASE_VOLTAGE_MV + number, usesPower ? ActorSchema.NULL : value
+    };
     boolean swapped = number >= swapNumber;
-    events.addEvent(id, swapped ? 1 : 0, swapped ? number - swapNumber : firstSequence + number,
-        BASE_TIMESTAMP_MS + number, fields, tag);
+    events.addEvent(
+        id,
+        swapped ? 1 : 0,
+        swapped ? number - swapNumber : firstSequence + number,
+        BASE_TIMESTAMP_MS + number,
+        fields,
+        tag);
   }
 
   /** Records a writer's result. Every reading is valid, so a rejection is a violation. */
@@ -91,7 +102,8 @@ public final class MeterHistory {
       return;
     }
     if (!result.isAcknowledged()) {
-      throw new Violation("P5", "valid reading " + number + " of " + id + " was rejected as " + result);
+      throw new Violation(
+          "P5", "valid reading " + number + " of " + id + " was rejected as " + result);
     }
     if (result == EventResult.SAVED) {
       if (savedNumbers.get(number)) {
@@ -148,7 +160,9 @@ public final class MeterHistory {
 
   int countSentUpTo(int number) {
     int count = number;
-    for (int unsent = sentNumbers.nextClearBit(1); unsent <= number; unsent = sentNumbers.nextClearBit(unsent + 1)) {
+    for (int unsent = sentNumbers.nextClearBit(1);
+        unsent <= number;
+        unsent = sentNumbers.nextClearBit(unsent + 1)) {
       count--;
     }
     return count;
@@ -166,5 +180,4 @@ public final class MeterHistory {
   int getHighestNumber(int count) {
     return count == 0 ? 0 : orderedHighestNumbers[count - 1];
   }
-
 }

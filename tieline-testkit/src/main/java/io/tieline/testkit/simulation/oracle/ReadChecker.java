@@ -23,7 +23,8 @@ public final class ReadChecker {
   private long provenTimeNs = Long.MIN_VALUE;
 
   /** Checks a subscription of the process on {@code host}, which is in {@code site}. */
-  public ReadChecker(ViewHistory view, String host, String site, Disruptions disruptions, long silentAfterMs) {
+  public ReadChecker(
+      ViewHistory view, String host, String site, Disruptions disruptions, long silentAfterMs) {
     this.view = view;
     this.host = host;
     this.site = site;
@@ -41,7 +42,8 @@ public final class ReadChecker {
       return version;
     }
     if (version != null && snapshot.getVersion() < version.version()) {
-      throw createViolation("P3", "version " + snapshot.getVersion() + " arrived after " + version.version());
+      throw createViolation(
+          "P3", "version " + snapshot.getVersion() + " arrived after " + version.version());
     }
     lastSnapshot = snapshot;
     version = view.recordVersion(snapshot);
@@ -51,7 +53,8 @@ public final class ReadChecker {
   /** Checks a read at true time {@code nowNs} that found no copy. */
   public void checkMissingCopy(boolean notFound, long nowNs) {
     if (notFound || version != null) {
-      throw createViolation("P4", notFound ? "the actor is reported as not found" : "the copy disappeared");
+      throw createViolation(
+          "P4", notFound ? "the actor is reported as not found" : "the copy disappeared");
     }
     checkStaleIsExcused("there is no copy", nowNs);
   }
@@ -69,11 +72,13 @@ public final class ReadChecker {
       provenTimeNs = Long.MIN_VALUE;
       return;
     }
-    if (freshness.ageMs() == Freshness.UNKNOWN || disruptions.mustBeStale(view.getSites(), site, nowNs)) {
+    if (freshness.ageMs() == Freshness.UNKNOWN
+        || disruptions.mustBeStale(view.getSites(), site, nowNs)) {
       throw createViolation("P4", "the copy is cut off or has no proof, but reads " + freshness);
     }
     if (current.meterCount() != view.getMeters().size()) {
-      throw createViolation("value", "meter_count is " + current.meterCount() + " in a copy that is not stale");
+      throw createViolation(
+          "value", "meter_count is " + current.meterCount() + " in a copy that is not stale");
     }
     if (!view.isMeter()) {
       checkSilence(current, provenTimeNs, nowNs);
@@ -100,20 +105,49 @@ public final class ReadChecker {
       int requiredNumber = meter.getHighestNumber(count);
       acknowledgedCount += count;
       if (heldNumber < requiredNumber) {
-        throw createViolation("P1/P4", "version " + ViewHistory.describe(current) + " claims age " + freshness.ageMs()
-            + " ms, but lacks reading " + requiredNumber + " of " + meter.getId() + ", acknowledged at "
-            + meter.getAcknowledgementTimeNs(requiredNumber) / NS_PER_MS + " ms");
+        throw createViolation(
+            "P1/P4",
+            "version "
+                + ViewHistory.describe(current)
+                + " claims age "
+                + freshness.ageMs()
+                + " ms, but lacks reading "
+                + requiredNumber
+                + " of "
+                + meter.getId()
+                + ", acknowledged at "
+                + meter.getAcknowledgementTimeNs(requiredNumber) / NS_PER_MS
+                + " ms");
       }
       // The next reading may be withheld as backfill, so the one after it decides.
-      long unheldSendNs = Math.max(meter.getSendTimeNs(heldNumber + 1), meter.getSendTimeNs(heldNumber + 2));
-      if (meter.hasFeed() && unheldSendNs < claimedNs && !mayBeSilent(meter, requiredNumber, claimedNs + freshness.ageMs() * NS_PER_MS)) {
-        throw createViolation("feed", "version " + ViewHistory.describe(current) + " claims age " + freshness.ageMs()
-            + " ms, but lacks a reading of " + meter.getId() + " that its feed had at " + unheldSendNs / NS_PER_MS + " ms");
+      long unheldSendNs =
+          Math.max(meter.getSendTimeNs(heldNumber + 1), meter.getSendTimeNs(heldNumber + 2));
+      if (meter.hasFeed()
+          && unheldSendNs < claimedNs
+          && !mayBeSilent(meter, requiredNumber, claimedNs + freshness.ageMs() * NS_PER_MS)) {
+        throw createViolation(
+            "feed",
+            "version "
+                + ViewHistory.describe(current)
+                + " claims age "
+                + freshness.ageMs()
+                + " ms, but lacks a reading of "
+                + meter.getId()
+                + " that its feed had at "
+                + unheldSendNs / NS_PER_MS
+                + " ms");
       }
     }
     if (current.readingCount() < acknowledgedCount) {
-      throw createViolation("P1/P4", "version " + ViewHistory.describe(current) + " claims age " + freshness.ageMs()
-          + " ms, but " + acknowledgedCount + " readings were acknowledged by then");
+      throw createViolation(
+          "P1/P4",
+          "version "
+              + ViewHistory.describe(current)
+              + " claims age "
+              + freshness.ageMs()
+              + " ms, but "
+              + acknowledgedCount
+              + " readings were acknowledged by then");
     }
   }
 
@@ -123,7 +157,9 @@ public final class ReadChecker {
     for (int index = 0; index < current.numbers().length; index++) {
       MeterHistory meter = view.getMeters().get(index);
       int number = current.numbers()[index];
-      if (number == 0 || meter.getAcknowledgementTimeNs(number) < claimedNs - silentAfterNs - SILENCE_TOLERANCE_NS) {
+      if (number == 0
+          || meter.getAcknowledgementTimeNs(number)
+              < claimedNs - silentAfterNs - SILENCE_TOLERANCE_NS) {
         minCount++;
       }
       if (mayBeSilent(meter, number, nowNs)) {
@@ -131,8 +167,16 @@ public final class ReadChecker {
       }
     }
     if (current.silentCount() < minCount || current.silentCount() > maxCount) {
-      throw createViolation("silence", "version " + ViewHistory.describe(current) + " has silent_meter_count "
-          + current.silentCount() + "; expected " + minCount + " to " + maxCount);
+      throw createViolation(
+          "silence",
+          "version "
+              + ViewHistory.describe(current)
+              + " has silent_meter_count "
+              + current.silentCount()
+              + "; expected "
+              + minCount
+              + " to "
+              + maxCount);
     }
   }
 
@@ -143,7 +187,8 @@ public final class ReadChecker {
   }
 
   private void checkStaleIsExcused(String observation, long nowNs) {
-    if (!disruptions.isHostExcused(host, nowNs) && !disruptions.mayBeStale(view.getSites(), site, nowNs)) {
+    if (!disruptions.isHostExcused(host, nowNs)
+        && !disruptions.mayBeStale(view.getSites(), site, nowNs)) {
       boolean isLocal = view.getSites().size() == 1 && view.getSites().contains(site);
       throw createViolation(isLocal ? "P6" : "P4", "no fault excuses that " + observation);
     }

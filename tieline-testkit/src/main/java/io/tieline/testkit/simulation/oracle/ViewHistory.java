@@ -15,7 +15,14 @@ public final class ViewHistory {
    *
    * @param numbers for each of the view's meters, the reading that the row holds; 0 for none
    */
-  record Version(long version, long[] row, int[] numbers, long readingCount, long meterCount, long silentCount, long staleInputCount) {}
+  record Version(
+      long version,
+      long[] row,
+      int[] numbers,
+      long readingCount,
+      long meterCount,
+      long silentCount,
+      long staleInputCount) {}
 
   private final ActorAddress address;
   private final List<MeterHistory> meters;
@@ -51,7 +58,13 @@ public final class ViewHistory {
     Version version = versions.get(snapshot.getVersion());
     if (version != null) {
       if (!Arrays.equals(version.row(), row)) {
-        throw new Violation("P2", snapshot + " has two values: " + Arrays.toString(version.row()) + " and " + Arrays.toString(row));
+        throw new Violation(
+            "P2",
+            snapshot
+                + " has two values: "
+                + Arrays.toString(version.row())
+                + " and "
+                + Arrays.toString(row));
       }
       return version;
     }
@@ -71,15 +84,24 @@ public final class ViewHistory {
   private Version decodeVersion(ViewSnapshot snapshot, long[] row) {
     long powerW = getSum(snapshot, "power_w");
     long energyWh = getSum(snapshot, "energy_wh");
-    int[] numbers = meters.stream().mapToInt(meter -> meter.decodeNumber(powerW, energyWh)).toArray();
+    int[] numbers =
+        meters.stream().mapToInt(meter -> meter.decodeNumber(powerW, energyWh)).toArray();
     long expectedPowerW = 0;
     long expectedEnergyWh = 0;
     long minReadingCount = 0;
     long maxReadingCount = 0;
     for (int index = 0; index < numbers.length; index++) {
       MeterHistory meter = meters.get(index);
-      if (numbers[index] < 0 || (numbers[index] > 0 && meter.getSendTimeNs(numbers[index]) == MeterHistory.NEVER)) {
-        throw new Violation("P5", snapshot + " holds reading " + numbers[index] + " of " + meter.getId() + ", which was not sent");
+      if (numbers[index] < 0
+          || (numbers[index] > 0 && meter.getSendTimeNs(numbers[index]) == MeterHistory.NEVER)) {
+        throw new Violation(
+            "P5",
+            snapshot
+                + " holds reading "
+                + numbers[index]
+                + " of "
+                + meter.getId()
+                + ", which was not sent");
       }
       expectedPowerW += meter.getPowerW(numbers[index]);
       expectedEnergyWh += meter.getEnergyWh(numbers[index]);
@@ -87,15 +109,33 @@ public final class ViewHistory {
       maxReadingCount += meter.countSentUpTo(numbers[index]);
     }
     long readingCount = getSum(snapshot, "reading_count");
-    if (powerW != expectedPowerW || energyWh != expectedEnergyWh || readingCount < minReadingCount || readingCount > maxReadingCount) {
-      throw new Violation("P5", snapshot + " is no sum of distinct readings: row " + Arrays.toString(row)
-          + ", reading numbers " + Arrays.toString(numbers) + ", at most " + maxReadingCount + " readings");
+    if (powerW != expectedPowerW
+        || energyWh != expectedEnergyWh
+        || readingCount < minReadingCount
+        || readingCount > maxReadingCount) {
+      throw new Violation(
+          "P5",
+          snapshot
+              + " is no sum of distinct readings: row "
+              + Arrays.toString(row)
+              + ", reading numbers "
+              + Arrays.toString(numbers)
+              + ", at most "
+              + maxReadingCount
+              + " readings");
     }
     if (isMeter()) {
       return new Version(snapshot.getVersion(), row, numbers, readingCount, 1, 0, 0);
     }
-    Version version = new Version(snapshot.getVersion(), row, numbers, readingCount,
-        getSum(snapshot, "meter_count"), getSum(snapshot, "silent_meter_count"), getSum(snapshot, "stale_input_count"));
+    Version version =
+        new Version(
+            snapshot.getVersion(),
+            row,
+            numbers,
+            readingCount,
+            getSum(snapshot, "meter_count"),
+            getSum(snapshot, "silent_meter_count"),
+            getSum(snapshot, "stale_input_count"));
     checkVoltages(snapshot, version);
     return version;
   }
@@ -104,9 +144,15 @@ public final class ViewHistory {
     if (version.meterCount() == meters.size() && version.silentCount() == 0) {
       var numbers = Arrays.stream(version.numbers()).summaryStatistics();
       if (snapshot.getField("min_voltage_mv") != MeterHistory.BASE_VOLTAGE_MV + numbers.getMin()
-          || snapshot.getField("max_voltage_mv") != MeterHistory.BASE_VOLTAGE_MV + numbers.getMax()) {
-        throw new Violation("value", snapshot + " has voltages that are not those of readings "
-            + Arrays.toString(version.numbers()) + ": row " + Arrays.toString(version.row()));
+          || snapshot.getField("max_voltage_mv")
+              != MeterHistory.BASE_VOLTAGE_MV + numbers.getMax()) {
+        throw new Violation(
+            "value",
+            snapshot
+                + " has voltages that are not those of readings "
+                + Arrays.toString(version.numbers())
+                + ": row "
+                + Arrays.toString(version.row()));
       }
     }
   }
@@ -118,12 +164,23 @@ public final class ViewHistory {
       regressed |= later.numbers()[index] < earlier.numbers()[index];
     }
     if (regressed) {
-      throw new Violation("P3", address + " lost readings between version " + describe(earlier) + " and version " + describe(later));
+      throw new Violation(
+          "P3",
+          address
+              + " lost readings between version "
+              + describe(earlier)
+              + " and version "
+              + describe(later));
     }
   }
 
   static String describe(Version version) {
-    return version.version() + " (reading numbers " + Arrays.toString(version.numbers()) + ", reading_count " + version.readingCount() + ")";
+    return version.version()
+        + " (reading numbers "
+        + Arrays.toString(version.numbers())
+        + ", reading_count "
+        + version.readingCount()
+        + ")";
   }
 
   private static long getSum(ViewSnapshot snapshot, String field) {

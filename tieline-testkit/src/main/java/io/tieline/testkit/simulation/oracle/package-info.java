@@ -1,2 +1,4 @@
-/** The true history of a simulation, and the checks of each read against it. Uses no product state. */
+/**
+ * The true history of a simulation, and the checks of each read against it. Uses no product state.
+ */
 package io.tieline.testkit.simulation.oracle;

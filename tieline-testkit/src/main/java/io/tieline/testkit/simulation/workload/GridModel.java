@@ -24,18 +24,31 @@ public final class GridModel {
   private final Graph graph;
 
   /** Every site gets meters, and most regions and some substations span sites. */
-  public GridModel(RandomGenerator random, List<String> sites, int regionCount, Map<String, String> settings) {
+  public GridModel(
+      RandomGenerator random, List<String> sites, int regionCount, Map<String, String> settings) {
     List<Transformer> transformers = new ArrayList<>();
     for (int region = 1; region <= regionCount; region++) {
       int digitIndex = 0;
       while (digitIndex < MeterHistory.DIGIT_COUNT) {
-        String site = sites.get(transformers.size() < sites.size() ? transformers.size() : random.nextInt(sites.size()));
+        String site =
+            sites.get(
+                transformers.size() < sites.size()
+                    ? transformers.size()
+                    : random.nextInt(sites.size()));
         List<String> meterIds = new ArrayList<>();
-        for (int count = random.nextInt(1, 3); count > 0 && digitIndex < MeterHistory.DIGIT_COUNT; count--) {
+        for (int count = random.nextInt(1, 3);
+            count > 0 && digitIndex < MeterHistory.DIGIT_COUNT;
+            count--) {
           meterIds.add(addMeter(random, site, digitIndex++));
         }
-        transformers.add(new Transformer("T" + (transformers.size() + 1), "S" + region + "-" + random.nextInt(2),
-            "R" + region, site, random.nextLong(100_000), meterIds));
+        transformers.add(
+            new Transformer(
+                "T" + (transformers.size() + 1),
+                "S" + region + "-" + random.nextInt(2),
+                "R" + region,
+                site,
+                random.nextLong(100_000),
+                meterIds));
       }
     }
     graph = GridGraph.build(new Topology(transformers), settings);
@@ -58,7 +71,9 @@ public final class GridModel {
   private String addMeter(RandomGenerator random, String site, int digitIndex) {
     String id = "M" + (meters.size() + 1);
     long firstSequence = random.nextBoolean() ? 0 : random.nextLong(1L << 40);
-    MeterHistory meter = new MeterHistory(id, site, digitIndex, firstSequence, random.nextInt(2, MeterHistory.RADIX));
+    MeterHistory meter =
+        new MeterHistory(
+            id, site, digitIndex, firstSequence, random.nextInt(2, MeterHistory.RADIX));
     meters.put(id, meter);
     ActorAddress address = new ActorAddress(GridTypes.METER, id);
     views.put(address, new ViewHistory(address, List.of(meter), List.of(site)));
@@ -74,6 +89,8 @@ public final class GridModel {
       viewMeters.addAll(input.getMeters());
       sites.addAll(input.getSites());
     }
-    views.put(definition.address(), new ViewHistory(definition.address(), viewMeters, List.copyOf(sites)));
+    views.put(
+        definition.address(),
+        new ViewHistory(definition.address(), viewMeters, List.copyOf(sites)));
   }
 }

@@ -52,7 +52,8 @@ final class MeterSource {
       }
     }
     long outageNs = random.nextInt(150) == 0 ? random.nextLong(MAX_OUTAGE_NS) : 0;
-    world.schedule(outageNs + random.nextLong(intervalNs / 2, intervalNs * 3 / 2), this::reportReading);
+    world.schedule(
+        outageNs + random.nextLong(intervalNs / 2, intervalNs * 3 / 2), this::reportReading);
   }
 
   private void sendWithheldReading() {

@@ -30,7 +30,8 @@ final class RequestWriter implements ReadingWriter {
   private @Nullable FeedToken feedToken;
   private long tokenRequestNs;
 
-  RequestWriter(SimulatedWorld world, List<SimulatedNode> nodes, Disruptions disruptions, String feed) {
+  RequestWriter(
+      SimulatedWorld world, List<SimulatedNode> nodes, Disruptions disruptions, String feed) {
     this.world = world;
     this.nodes = nodes;
     this.disruptions = disruptions;
@@ -47,7 +48,9 @@ final class RequestWriter implements ReadingWriter {
     long nowNs = world.getTimeNs();
     // A feed is expected to stay fresh, so it avoids faulty nodes as a load balancer would.
     List<SimulatedNode> candidates =
-        nodes.stream().filter(node -> feed.isEmpty() || !disruptions.isHostExcused(node.getName(), nowNs)).toList();
+        nodes.stream()
+            .filter(node -> feed.isEmpty() || !disruptions.isHostExcused(node.getName(), nowNs))
+            .toList();
     candidates = candidates.isEmpty() ? nodes : candidates;
     SimulatedNode node = candidates.get(world.getRandom().nextInt(candidates.size()));
     if (node.isRunning() && node.getNode().getDirectory().getMap() != null) {
@@ -58,25 +61,37 @@ final class RequestWriter implements ReadingWriter {
   }
 
   private void sendRequest(SimulatedNode node, boolean backfill) {
-    List<Reading> readings = pendingReadings.stream().filter(reading -> reading.backfill() == backfill).toList();
+    List<Reading> readings =
+        pendingReadings.stream().filter(reading -> reading.backfill() == backfill).toList();
     if (readings.isEmpty() && (backfill || feed.isEmpty())) {
       return;
     }
     long sendNs = world.getTimeNs();
     EventBuffer events = new EventBuffer(Reading.FIELD_COUNT);
     readings.forEach(reading -> reading.meter().sendReading(reading.number(), events, 0, sendNs));
-    IngestRequest request = new IngestRequest(Reading.TYPE_INDEX, events, feed, backfill, feedToken, REQUEST_TIMEOUT_NS);
+    IngestRequest request =
+        new IngestRequest(
+            Reading.TYPE_INDEX, events, feed, backfill, feedToken, REQUEST_TIMEOUT_NS);
     SimulatedLoop loop = node.getLoop();
     boolean[] replied = {false};
-    loop.execute(() -> node.getNode().getIngestRouter().submit(request, reply -> {
-      replied[0] = true;
-      recordReply(readings, reply, sendNs);
-    }));
-    world.schedule(REPLY_LIMIT_NS, () -> {
-      if (!replied[0] && loop.isAlive() && !loop.wasPausedSince(sendNs)) {
-        throw new Violation("P2", node + " did not answer a write within " + REPLY_LIMIT_NS / 1_000_000 + " ms");
-      }
-    });
+    loop.execute(() ->
+        node.getNode()
+            .getIngestRouter()
+            .submit(
+                request,
+                reply -> {
+                  replied[0] = true;
+                  recordReply(readings, reply, sendNs);
+                }));
+    world.schedule(
+        REPLY_LIMIT_NS,
+        () -> {
+          if (!replied[0] && loop.isAlive() && !loop.wasPausedSince(sendNs)) {
+            throw new Violation(
+                "P2",
+                node + " did not answer a write within " + REPLY_LIMIT_NS / 1_000_000 + " ms");
+          }
+        });
   }
 
   private void recordReply(List<Reading> readings, IngestReply reply, long sendNs) {

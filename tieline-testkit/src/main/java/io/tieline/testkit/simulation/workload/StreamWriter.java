@@ -48,15 +48,18 @@ final class StreamWriter implements ReadingWriter {
       return;
     }
     if (currentStream == null || backfillStream == null) {
-      currentStream = client.getIngestRouter().openStream(Reading.TYPE_INDEX, feed, false, this::recordResult);
-      backfillStream = client.getIngestRouter().openStream(Reading.TYPE_INDEX, feed, true, this::recordResult);
+      currentStream =
+          client.getIngestRouter().openStream(Reading.TYPE_INDEX, feed, false, this::recordResult);
+      backfillStream =
+          client.getIngestRouter().openStream(Reading.TYPE_INDEX, feed, true, this::recordResult);
     }
     for (Long tag = unofferedTags.poll(); tag != null; tag = unofferedTags.poll()) {
       Reading reading = Objects.requireNonNull(pendingReadings.get(tag));
       events.clear();
       reading.meter().sendReading(reading.number(), events, tag, world.getTimeNs());
       if ((reading.backfill() ? backfillStream : currentStream).offer(events, 0) == 0) {
-        throw new IllegalStateException("the router is full at " + pendingReadings.size() + " readings");
+        throw new IllegalStateException(
+            "the router is full at " + pendingReadings.size() + " readings");
       }
     }
   }
@@ -64,7 +67,8 @@ final class StreamWriter implements ReadingWriter {
   private void recordResult(long tag, EventResult result) {
     Reading reading = pendingReadings.remove(tag);
     if (reading == null || result.isRetryable()) {
-      throw new IllegalStateException("unexpected result " + result + " for tag " + tag + " of " + client);
+      throw new IllegalStateException(
+          "unexpected result " + result + " for tag " + tag + " of " + client);
     }
     reading.meter().recordResult(reading.number(), result, world.getTimeNs());
   }

@@ -19,18 +19,27 @@ final class ViewReader {
   private final SimulatedHost host;
   private final List<Link> links = new ArrayList<>();
 
-  ViewReader(SimulatedHost host, Supplier<ViewSource> source, List<ViewHistory> views, Function<ViewHistory, ReadChecker> checkerFactory) {
+  ViewReader(
+      SimulatedHost host,
+      Supplier<ViewSource> source,
+      List<ViewHistory> views,
+      Function<ViewHistory, ReadChecker> checkerFactory) {
     this.host = host;
     host.addStartListener(() -> {
       links.clear();
       for (ViewHistory view : views) {
         ReadChecker checker = checkerFactory.apply(view);
-        ViewSubscription subscription = source.get().subscribe(view.getAddress(), updated -> {
-          ViewSnapshot snapshot = updated.getSnapshot();
-          if (snapshot != null) {
-            checker.checkUpdate(snapshot);
-          }
-        });
+        ViewSubscription subscription =
+            source
+                .get()
+                .subscribe(
+                    view.getAddress(),
+                    updated -> {
+                      ViewSnapshot snapshot = updated.getSnapshot();
+                      if (snapshot != null) {
+                        checker.checkUpdate(snapshot);
+                      }
+                    });
         links.add(new Link(subscription, checker));
       }
     });
@@ -48,9 +57,13 @@ final class ViewReader {
     for (Link link : links) {
       ViewSnapshot snapshot = link.subscription().getSnapshot();
       if (snapshot == null) {
-        link.checker().checkMissingCopy(link.subscription().getState() == ViewSubscription.State.NOT_FOUND, nowNs);
+        link.checker()
+            .checkMissingCopy(
+                link.subscription().getState() == ViewSubscription.State.NOT_FOUND, nowNs);
       } else {
-        link.checker().checkRead(snapshot, snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs()), nowNs);
+        link.checker()
+            .checkRead(
+                snapshot, snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs()), nowNs);
       }
     }
     return links.size();
@@ -62,8 +75,11 @@ final class ViewReader {
       if (!link.checker().isCompleteUpTo(timeNs)) {
         SimulatedLoop loop = host.getLoop();
         ViewSnapshot snapshot = link.subscription().getSnapshot();
-        return link.checker() + " reads "
-            + (snapshot == null ? "no copy" : snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs()));
+        return link.checker()
+            + " reads "
+            + (snapshot == null
+                ? "no copy"
+                : snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs()));
       }
     }
     return "";

@@ -37,7 +37,8 @@ public final class Workload {
   private final List<SimulatedClient> gateways = new ArrayList<>();
   private long readCount;
 
-  public Workload(SimulatedCluster cluster, GridModel grid, Disruptions disruptions, long silentAfterMs) {
+  public Workload(
+      SimulatedCluster cluster, GridModel grid, Disruptions disruptions, long silentAfterMs) {
     this.cluster = cluster;
     this.grid = grid;
     this.disruptions = disruptions;
@@ -66,7 +67,8 @@ public final class Workload {
 
   /** Returns the number of reads and acknowledgements that were checked. */
   public long getOperationCount() {
-    return readCount + grid.listMeters().stream().mapToLong(MeterHistory::getAcknowledgedCount).sum();
+    return readCount
+        + grid.listMeters().stream().mapToLong(MeterHistory::getAcknowledgedCount).sum();
   }
 
   /** Creates no more readings. Those that exist are still sent. */
@@ -74,7 +76,9 @@ public final class Workload {
     sources.forEach(MeterSource::stop);
   }
 
-  /** Describes a reading sent by {@code timeNs} that is not acknowledged; empty if there is none. */
+  /**
+   * Describes a reading sent by {@code timeNs} that is not acknowledged; empty if there is none.
+   */
   public String findPendingReading(long timeNs) {
     for (MeterHistory meter : grid.listMeters()) {
       if (meter.findOldestPendingNs() <= timeNs) {
@@ -86,17 +90,23 @@ public final class Workload {
 
   /** Describes a copy that is not proven complete up to {@code timeNs}; empty if there is none. */
   public String findLaggingCopy(long timeNs) {
-    return readers.stream().map(reader -> reader.findLaggingCopy(timeNs)).filter(text -> !text.isEmpty()).findFirst().orElse("");
+    return readers.stream()
+        .map(reader -> reader.findLaggingCopy(timeNs))
+        .filter(text -> !text.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   private void addWriters(String site) {
     boolean gatewayHasFeed = random.nextBoolean();
     gateways.add(cluster.addClient(site));
-    ReadingWriter gateway = new StreamWriter(world, gateways.getLast(), gatewayHasFeed ? "gateway-" + site : "");
+    ReadingWriter gateway =
+        new StreamWriter(world, gateways.getLast(), gatewayHasFeed ? "gateway-" + site : "");
     boolean requestsHaveFeed = random.nextInt(3) == 0;
-    ReadingWriter requests = requestsHaveFeed
-        ? new RequestWriter(world, cluster.listNodes(site), disruptions, "http-" + site)
-        : new RequestWriter(world, cluster.listNodes(), disruptions, "");
+    ReadingWriter requests =
+        requestsHaveFeed
+            ? new RequestWriter(world, cluster.listNodes(site), disruptions, "http-" + site)
+            : new RequestWriter(world, cluster.listNodes(), disruptions, "");
     for (MeterHistory meter : grid.listMeters()) {
       if (meter.getSite().equals(site)) {
         boolean usesGateway = random.nextInt(3) > 0;
@@ -112,8 +122,17 @@ public final class Workload {
   }
 
   private void addReader(SimulatedHost host, Supplier<ViewSource> source) {
-    List<ViewHistory> views = grid.listViews().stream().filter(view -> random.nextInt(view.isMeter() ? 8 : 2) == 0).toList();
-    readers.add(new ViewReader(host, source, views, view -> new ReadChecker(view, host.getName(), host.getSite(), disruptions, silentAfterMs)));
+    List<ViewHistory> views =
+        grid.listViews().stream()
+            .filter(view -> random.nextInt(view.isMeter() ? 8 : 2) == 0)
+            .toList();
+    readers.add(
+        new ViewReader(
+            host,
+            source,
+            views,
+            view ->
+                new ReadChecker(view, host.getName(), host.getSite(), disruptions, silentAfterMs)));
   }
 
   private void checkReads() {
@@ -122,14 +141,21 @@ public final class Workload {
       readCount += reader.checkReads(nowNs);
     }
     for (MeterHistory meter : locallyWrittenMeters) {
-      if (meter.findOldestPendingNs() < nowNs - ACKNOWLEDGEMENT_LIMIT_NS && !disruptions.isSiteExcused(meter.getSite(), nowNs)) {
-        throw new Violation("P6", "no fault in " + meter.getSite() + " excuses that " + describePendingReading(meter));
+      if (meter.findOldestPendingNs() < nowNs - ACKNOWLEDGEMENT_LIMIT_NS
+          && !disruptions.isSiteExcused(meter.getSite(), nowNs)) {
+        throw new Violation(
+            "P6",
+            "no fault in " + meter.getSite() + " excuses that " + describePendingReading(meter));
       }
     }
     world.schedule(random.nextLong(2 * MEAN_READ_INTERVAL_NS), this::checkReads);
   }
 
   private static String describePendingReading(MeterHistory meter) {
-    return "a reading of " + meter.getId() + " that was sent at " + meter.findOldestPendingNs() / 1_000_000 + " ms is not acknowledged";
+    return "a reading of "
+        + meter.getId()
+        + " that was sent at "
+        + meter.findOldestPendingNs() / 1_000_000
+        + " ms is not acknowledged";
   }
 }
