@@ -1,6 +1,5 @@
 package io.tieline.core.node;
 
-import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.api.Application;
 import io.tieline.core.catalog.CatalogService;
 import io.tieline.core.catalog.NodeDirectory;
@@ -9,6 +8,7 @@ import io.tieline.core.partition.PartitionHost;
 import io.tieline.core.relay.LinkService;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.ReplicationHost;
+import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.core.replication.StateMachine;
 import io.tieline.core.storage.Disk;
 import io.tieline.core.storage.LogStore;
@@ -43,7 +43,8 @@ public final class Node {
     this(loop, disk, self, application, ReplicationLimits.DEFAULT);
   }
 
-  public Node(EventLoop loop, Disk disk, NodeInfo self, Application application, ReplicationLimits limits) {
+  public Node(
+      EventLoop loop, Disk disk, NodeInfo self, Application application, ReplicationLimits limits) {
     controlServer = new ControlServer(loop);
     controlClient = new ControlClient(loop);
     directory =
