@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Scripted partitions in simulated time, whose rows reach each other every 20 ms. */
@@ -81,9 +82,6 @@ final class ScriptedCluster {
     for (int id = 0; id < definitions.size(); id++) {
       for (ViewDefinition view : definitions.get(id)) {
         partitionIds.put(view.address(), id);
-        for (String sourceId : view.sourceIds()) {
-          partitionIds.put(new ActorAddress(view.sourceType(), sourceId), id);
-        }
       }
     }
     for (int id = 0; id < definitions.size(); id++) {
@@ -131,8 +129,23 @@ final class ScriptedCluster {
     return partitions.get(id);
   }
 
+  MirrorTable getMirror(int id) {
+    return mirrors.get(id);
+  }
+
   int getPartitionId(ActorAddress address) {
-    return requireNonNull(partitionIds.get(address));
+    Integer viewPartitionId = partitionIds.get(address);
+    return viewPartitionId != null
+        ? viewPartitionId
+        : IntStream.range(0, partitions.size())
+            .filter(id -> findHandle(id, address.id()) >= 0)
+            .findFirst()
+            .orElseThrow();
+  }
+
+  private int findHandle(int partitionId, String sourceId) {
+    return requireNonNull(getPartition(partitionId).getHost().findActorIndex(partitionId))
+        .findHandle(0, sourceId);
   }
 
   IngestTarget getTarget(int id) {
@@ -166,7 +179,7 @@ final class ScriptedCluster {
     EventColumns events = new EventColumns().reset(0, readings.getFirst().fields().size(), 0);
     for (Reading reading : readings) {
       events.addEvent(
-          requireNonNull(getPartition(id).getHost().findActorIndex(id)).findHandle(0, reading.id()),
+          findHandle(id, reading.id()),
           reading.generation(),
           reading.sequence(),
           reading.timestampMs(),

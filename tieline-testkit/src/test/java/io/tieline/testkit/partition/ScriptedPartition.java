@@ -21,6 +21,9 @@ final class ScriptedPartition {
   /** While set, nothing commits and no proof is renewed. */
   boolean stalled;
 
+  /** While set, the follower applies entries only in {@link #applyNextEntryAtFollower}. */
+  boolean defersFollower;
+
   private final int id;
   private final EventLoop loop;
   private final Application application;
@@ -29,6 +32,7 @@ final class ScriptedPartition {
   private final List<byte[]> log = new ArrayList<>();
   private Member leader;
   private Member follower;
+  private int followerIndex;
 
   ScriptedPartition(int id, EventLoop loop, Application application, RowTables rowTables) {
     this.id = id;
@@ -76,6 +80,7 @@ final class ScriptedPartition {
   void restartReplicas() {
     leader = createMember();
     follower = createMember();
+    followerIndex = 0;
     for (int index = 0; index < log.size(); index++) {
       applyEntry(index + 1, log.get(index));
     }
@@ -111,8 +116,23 @@ final class ScriptedPartition {
   }
 
   private void applyEntry(long index, byte[] command) {
-    follower.machine().apply(index, command);
     leader.machine().apply(index, command);
+    if (!defersFollower) {
+      applyNextEntryAtFollower();
+    }
+  }
+
+  /** Returns false if the follower has applied the whole log. */
+  boolean applyNextEntryAtFollower() {
+    if (followerIndex == log.size()) {
+      return false;
+    }
+    follower.machine().apply(followerIndex + 1, log.get(followerIndex++));
+    return true;
+  }
+
+  long countLogBytes() {
+    return log.stream().mapToLong(command -> command.length).sum();
   }
 
   private void runRound() {

@@ -28,7 +28,7 @@ final class InputTable implements RowTable.Listener {
     Proof proof = Proof.NONE;
     Status status = Status.UNKNOWN;
 
-    /** When the group last had a proof, or gained its first member. */
+    /** The oldest among the members' last proof times; for a new link, when it was opened. */
     long lastProvenNs;
 
     Group(InputTable table, int number) {
@@ -80,7 +80,7 @@ final class InputTable implements RowTable.Listener {
       group.proof = group.number < 0 ? Proof.NONE : rows.getProof(group.number);
       Status status;
       if (group.proof.hasTime()) {
-        group.lastProvenNs = log.getNowNs();
+        group.lastProvenNs = group.proof.timeNs();
         status = log.isExpired(group.proof.timeNs()) ? Status.STALE : Status.FRESH;
       } else {
         status = log.isExpired(group.lastProvenNs) ? Status.STALE : Status.UNKNOWN;

@@ -111,7 +111,7 @@ final class RemoteInputs {
             id -> new InputTable(rowTables.getTable(id), log, changedViews, this::requestSweep));
     slots[view] = table.rows.acquire(node.address());
     table.addInput(slots[view], view);
-    joinGroup(view, table.findGroup(slots[view]));
+    joinGroup(view, table.findGroup(slots[view]), log.getNowNs());
     remoteViews.set(view);
     changedViews.set(view);
   }
@@ -178,14 +178,14 @@ final class RemoteInputs {
     Group group = oldGroup.table.findGroup(slots[view]);
     if (group != oldGroup) {
       countMember(view, oldGroup, -1);
-      joinGroup(view, group);
+      joinGroup(view, group, oldGroup.lastProvenNs);
     }
   }
 
-  private void joinGroup(int view, Group group) {
-    if (group.memberCount == 0) {
-      group.lastProvenNs = log.getNowNs();
-    }
+  /** An input brings its time along, so that changing groups does not restart its timeout. */
+  private void joinGroup(int view, Group group, long lastProvenNs) {
+    group.lastProvenNs =
+        group.memberCount == 0 ? lastProvenNs : Math.min(group.lastProvenNs, lastProvenNs);
     groups[view] = group;
     countMember(view, group, 1);
   }

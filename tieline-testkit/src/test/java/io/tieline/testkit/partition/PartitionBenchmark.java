@@ -1,0 +1,243 @@
+package io.tieline.testkit.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tieline.api.ViewDefinition;
+import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.GridShape;
+import io.tieline.grid.topology.TopologyGenerator;
+import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the engine alone, without sockets or disks. Not a test; see docs/actors.md.
+ *
+ * <p>Arguments: {@code readings random|ordered BATCH_SIZE}, or {@code inputs INPUT_COUNT
+ * CHANGED_PERCENT}. Each figure is the median of the cycles after the warm-up.
+ */
+final class PartitionBenchmark {
+  /** One node of the default fleet holds six replicas of this size. */
+  private static final int PARTITION_COUNT = 6;
+
+  private static final int METERS_PER_PARTITION = 83_333;
+  private static final int CYCLE_COUNT = 24;
+  private static final int WARM_UP_CYCLE_COUNT = 9;
+  private static final long CYCLE_NS = 2_000_000_000L;
+  private static final int SWEEPS_PER_CYCLE = 100;
+
+  private static final IngestTarget.Callback EXPECT_SAVED =
+      new IngestTarget.Callback() {
+        @Override
+        public void onApplied(byte @Nullable [] results, int eventCount) {
+          if (results != null) {
+            throw new IllegalStateException(
+                "a batch of " + eventCount + " events was not saved whole");
+          }
+        }
+
+        @Override
+        public void onRefused(EventResult reason) {
+          throw new IllegalStateException("a batch was refused: " + reason);
+        }
+      };
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Double> ownerCostsNs = new ArrayList<>();
+  private final List<Double> followerCostsNs = new ArrayList<>();
+
+  private PartitionBenchmark() {}
+
+  public static void main(String[] arguments) {
+    PartitionBenchmark benchmark = new PartitionBenchmark();
+    String details =
+        arguments[0].equals("readings")
+            ? benchmark.measureReadings(
+                arguments[1].equals("random"), Integer.parseInt(arguments[2]))
+            : benchmark.measureInputs(
+                Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+    System.out.printf(
+        "%s: owner %.1f ns, follower %.1f ns; %s%n",
+        String.join(" ", arguments),
+        getMedian(benchmark.ownerCostsNs),
+        getMedian(benchmark.followerCostsNs),
+        details);
+  }
+
+  /** Each meter reports once in a cycle. The costs are per reading. */
+  private String measureReadings(boolean shuffled, int batchSize) {
+    List<ViewDefinition> views =
+        GridGraph.build(
+                TopologyGenerator.generate(
+                    GridShape.create(METERS_PER_PARTITION, 1, 1).withRegionCount(1)))
+            .views();
+    ScriptedCluster cluster = new ScriptedCluster(new GridApplication(), PARTITION_COUNT);
+    long emptyBytes = measureHeapBytes();
+    cluster.define(Collections.nCopies(PARTITION_COUNT, views));
+    List<Integer> order =
+        new ArrayList<>(IntStream.range(0, METERS_PER_PARTITION).boxed().toList());
+    if (shuffled) {
+      Collections.shuffle(order, random);
+    }
+    long powerW = 0;
+    long heapBytes = 0;
+    int batchCount = Math.ceilDiv(METERS_PER_PARTITION, batchSize);
+    for (int cycle = 0; cycle < CYCLE_COUNT; cycle++) {
+      heapBytes = cycle == 1 ? measureHeapBytes() - emptyBytes : heapBytes;
+      powerW = 0;
+      List<byte[]> batches = new ArrayList<>();
+      for (int start = 0; start < order.size(); start += batchSize) {
+        EventColumns events =
+            createEvents(order.subList(start, Math.min(order.size(), start + batchSize)), cycle);
+        powerW += Arrays.stream(events.getField(0), 0, events.getCount()).sum();
+        WireWriter batch = new WireWriter();
+        EventBatchCodec.encode(events, batch);
+        batches.add(batch.toByteArray());
+      }
+      long startNs = System.nanoTime();
+      for (byte[] batch : batches) {
+        for (int id = 0; id < PARTITION_COUNT; id++) {
+          cluster.getPartition(id).defersFollower = true;
+          cluster.getTarget(id).submit("gateway", false, batch, 0, batch.length, EXPECT_SAVED);
+          cluster.confirmFeed(id, "gateway");
+          cluster.getPartition(id).commitProposals();
+        }
+        cluster.world.runFor(CYCLE_NS / batchCount);
+      }
+      finishCycle(
+          cluster,
+          PARTITION_COUNT,
+          System.nanoTime() - startNs,
+          PARTITION_COUNT * METERS_PER_PARTITION);
+    }
+    checkPower(cluster, views.getLast(), powerW);
+    long snapshotNs = Long.MAX_VALUE;
+    int snapshotBytes = 0;
+    for (int id = 0; id < PARTITION_COUNT; id++) {
+      long startNs = System.nanoTime();
+      snapshotBytes = cluster.getPartition(id).writeFollowerSnapshot().length;
+      snapshotNs = Math.min(snapshotNs, System.nanoTime() - startNs);
+    }
+    return "heap %d B and snapshot %d B per meter; snapshot in %.1f ms"
+        .formatted(
+            heapBytes / (2 * PARTITION_COUNT * METERS_PER_PARTITION),
+            snapshotBytes / METERS_PER_PARTITION,
+            snapshotNs / 1e6);
+  }
+
+  private EventColumns createEvents(List<Integer> handles, int cycle) {
+    EventColumns events = new EventColumns().reset(0, 3, 0);
+    for (int handle : handles) {
+      long[] fields = {
+        random.nextInt(-500, 3_000), random.nextInt(222_000, 238_000), handle + cycle
+      };
+      events.addEvent(handle, 0, cycle, cycle, fields, 0);
+    }
+    return events;
+  }
+
+  /**
+   * A region whose inputs are all remote gets a sweep every 20 ms. The costs are per changed row.
+   */
+  private String measureInputs(int inputCount, int changedPercent) {
+    ScriptedCluster cluster = new ScriptedCluster(new GridApplication(), 2);
+    List<ViewDefinition> transformers =
+        IntStream.range(0, inputCount)
+            .mapToObj(index -> ScriptedCluster.createTransformer("T" + index, 0))
+            .toList();
+    ViewDefinition region =
+        ScriptedCluster.createView(
+            "region/R",
+            transformers.stream().map(view -> view.address().toString()).toArray(String[]::new));
+    cluster.cutPartitionIds.add(1);
+    cluster.define(List.of(List.of(region), transformers));
+    cluster.getPartition(0).defersFollower = true;
+    List<String> fields = cluster.settings.schemas().getLast().fields();
+    int powerIndex = RowLayout.FIRST_FIELD + fields.indexOf("power_w");
+    long[][] rows = new long[inputCount][RowLayout.FIRST_FIELD + fields.size()];
+    int changedCount = inputCount * changedPercent / 100;
+    long version = 0;
+    for (int cycle = 0; cycle < CYCLE_COUNT; cycle++) {
+      long ownerNs = 0;
+      for (int sweep = 0; sweep < SWEEPS_PER_CYCLE; sweep++) {
+        version++;
+        for (int slot : random.ints(0, inputCount).distinct().limit(changedCount).toArray()) {
+          changeRow(rows[slot], fields);
+          cluster.getMirror(1).setRow(slot, version, rows[slot], 0);
+        }
+        long startNs = System.nanoTime();
+        cluster
+            .getMirror(1)
+            .setProofs(
+                Map.of(0, new Proof(cluster.loop.getNowNs(), 0, StaleReason.OWNER_UNREACHABLE)));
+        cluster.world.runFor(CYCLE_NS / SWEEPS_PER_CYCLE);
+        ownerNs += System.nanoTime() - startNs;
+      }
+      finishCycle(cluster, 1, ownerNs, changedCount * SWEEPS_PER_CYCLE);
+    }
+    checkPower(cluster, region, Arrays.stream(rows).mapToLong(row -> row[powerIndex]).sum());
+    return "%.2f ms per sweep at the owner; %.1f B of log per row"
+        .formatted(
+            getMedian(ownerCostsNs) * changedCount / 1e6,
+            (double) cluster.getPartition(0).countLogBytes() / (version * changedCount));
+  }
+
+  /** Changes a transformer's row as one reading does. */
+  private void changeRow(long[] row, List<String> fields) {
+    row[RowLayout.FIRST_FIELD + fields.indexOf("reading_count")]++;
+    row[RowLayout.FIRST_FIELD + fields.indexOf("energy_wh")]++;
+    row[RowLayout.FIRST_FIELD + fields.indexOf("power_w")] += random.nextInt(-500, 500);
+    int minimumIndex = RowLayout.FIRST_FIELD + fields.indexOf("min_voltage_mv");
+    if (row[minimumIndex] == 0 || random.nextInt(25) == 0) {
+      row[minimumIndex] = random.nextInt(222_000, 223_000);
+    }
+  }
+
+  /** Lets the followers apply the cycle's entries, in the order in which the owners did. */
+  private void finishCycle(
+      ScriptedCluster cluster, int partitionCount, long ownerNs, int unitCount) {
+    long startNs = System.nanoTime();
+    for (boolean applied = true; applied; ) {
+      applied = false;
+      for (int id = 0; id < partitionCount; id++) {
+        applied |= cluster.getPartition(id).applyNextEntryAtFollower();
+      }
+    }
+    followerCostsNs.add((double) (System.nanoTime() - startNs) / unitCount);
+    ownerCostsNs.add((double) ownerNs / unitCount);
+  }
+
+  private static void checkPower(ScriptedCluster cluster, ViewDefinition region, long expectedW) {
+    long powerW = requireNonNull(cluster.read(region.address().toString()).value().get("power_w"));
+    ScriptedPartition partition = cluster.getPartition(0);
+    if (powerW != expectedW
+        || !Arrays.equals(partition.writeLeaderSnapshot(), partition.writeFollowerSnapshot())) {
+      throw new IllegalStateException(
+          "the replicas differ, or " + powerW + " W is not " + expectedW + " W");
+    }
+  }
+
+  private static long measureHeapBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  private static double getMedian(List<Double> costsNs) {
+    List<Double> sorted = costsNs.stream().skip(WARM_UP_CYCLE_COUNT).sorted().toList();
+    return sorted.get(sorted.size() / 2);
+  }
+}
