@@ -24,6 +24,10 @@ final class Election {
   static final long LEADER_TIMEOUT_NS = 6 * TICK_NS;
 
   private static final long PRE_VOTE_INTERVAL_NS = 2 * TICK_NS;
+
+  /** How long after its last leader a joined voter keeps starting replicas from being elected. */
+  private static final long JOINED_PRECEDENCE_NS = 3 * LEADER_TIMEOUT_NS;
+
   private static final long BALLOT_REPORT_NS = 1_000_000_000;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
@@ -159,17 +163,29 @@ final class Election {
 
   private void answerPreVote(
       PeerChannel peer, Header header, VoteRequest request, boolean logIsCurrent) {
+    boolean acceptable = logIsCurrent && !takesPrecedenceOver(header);
     boolean available = !group.isElected() && phase != Phase.VOTE && !hearsLeader(peer);
-    group.send(peer, new VoteResponse(header.incarnation(), true, available && logIsCurrent));
-    if (available && !logIsCurrent && phase == Phase.IDLE && leader != null) {
+    group.send(peer, new VoteResponse(header.incarnation(), true, available && acceptable));
+    if (available && !acceptable && phase == Phase.IDLE && leader != null) {
       // The sender suspects the leader too but cannot win, so waiting would only cost time.
       startPreVote();
     } else if (phase == Phase.PRE_VOTE
-        && logIsCurrent
+        && acceptable
         && (request.lastEntry().isAfter(group.log.getLastPosition())
             || getRank(peer.getName()) < getRank(context.nodeName))) {
       phase = Phase.IDLE;
     }
+  }
+
+  /**
+   * A replica that has just started does not know how long the group had no leader, so its election
+   * would make every source silent. The joined voters get the first chance.
+   */
+  private boolean takesPrecedenceOver(Header candidate) {
+    return candidate.barrierState() != JoinBarrier.State.JOINED
+        && group.getBarrierState() == JoinBarrier.State.JOINED
+        && context.clock.getTimeNs() - leaderContactNs
+            < JOINED_PRECEDENCE_NS + context.clock.getAllowanceNs();
   }
 
   /** Returns whether a leader other than {@code candidate} was heard clearly within the timeout. */
