@@ -1,5 +1,7 @@
 package io.tieline.core.catalog;
 
+import io.tieline.protocol.runtime.Endpoint;
+
 import io.tieline.core.partition.ActorIndex;
 import io.tieline.core.partition.PartitionHost;
 import io.tieline.core.replication.GroupStatus;
@@ -64,8 +66,12 @@ final class StatusReporter {
     if (site == null) {
       return "the node has no cluster map; it waits for its peers, 'cluster init' or 'cluster add-node'";
     }
-    if (directory.findEndpoint(self.name()) == null) {
+    Endpoint mappedEndpoint = directory.findEndpoint(self.name());
+    if (mappedEndpoint == null) {
       return "the node was removed from the cluster";
+    }
+    if (!mappedEndpoint.equals(self.endpoint())) {
+      return "the cluster knows this node at " + mappedEndpoint + "; run 'cluster add-node' to change that to " + self.endpoint();
     }
     if (!site.isLoaded()) {
       return "'cluster init' has not finished with site " + site.name();

@@ -36,6 +36,17 @@ final class MovePlanner {
   /** A new pair of peers costs as much as this share of the moved partition's load. */
   private static final double NEW_PEER_COST = 0.4;
 
+  /** Keeps noise from cancelling the owner move for which a replica was copied. */
+  private static final double FUTURE_OWNER_MARGIN = 1.2;
+
+  /** The kinds of balancing move, cheapest first. */
+  private enum Step {
+    OWNER,
+    REPLICA,
+    /** Copies a replica to a node that owns too little and has no replica that it could own. */
+    FUTURE_OWNER
+  }
+
   /** The new replicas of a group, and why. */
   record Move(PartitionInfo group, String reason) {}
 
@@ -68,9 +79,10 @@ final class MovePlanner {
   List<Move> planMoves() {
     site.listGroups().forEach(this::planRepair);
     if (moves.isEmpty() && site.topologyStable() && isSettled()) {
-      planBalancing(true);
-      if (moves.isEmpty()) {
-        planBalancing(false);
+      for (Step step : Step.values()) {
+        if (moves.isEmpty()) {
+          planBalancing(step);
+        }
       }
     }
     return moves;
@@ -137,52 +149,46 @@ final class MovePlanner {
         && site.listGroups().stream().allMatch(observer::hasMappedVoters);
   }
 
-  private void planBalancing(boolean owners) {
-    Map<String, Double> loads = owners ? ownerLoads : replicaLoads;
-    double meanLoad =
-        usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).average().orElse(0);
-    List<String> sources =
-        usableNodes.stream()
-            .sorted(Comparator.comparingDouble(name -> -getLoad(loads, name)))
-            .toList();
-    List<PartitionInfo> groups =
-        site.partitions().stream()
-            .sorted(Comparator.comparingDouble(group -> -observer.getLoad(group.id())))
-            .toList();
+  private void planBalancing(Step step) {
+    Map<String, Double> loads = step == Step.REPLICA ? replicaLoads : ownerLoads;
+    double meanLoad = usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).average().orElse(0);
+    double minLoad = usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).min().orElse(0);
+    List<String> sources = usableNodes.stream().sorted(Comparator.comparingDouble(name -> -getLoad(loads, name))).toList();
+    List<PartitionInfo> groups = site.partitions().stream().sorted(Comparator.comparingDouble(group -> -observer.getLoad(group.id()))).toList();
     for (String source : sources) {
       for (PartitionInfo group : groups) {
         if (freeMoveCount <= 0 || busyNodes.contains(source)) {
           break;
         }
-        SiteObserver.Owner owner = observer.findOwner(group.id());
         int position = group.replicas().indexOf(source);
-        if (owner == null
-            || (owners ? position != 0 : position <= 0 || owner.nodeName().equals(source))
-            || moves.stream().anyMatch(move -> move.group().id() == group.id())) {
+        if (step == Step.REPLICA ? position <= 0 : position != 0) {
           continue;
         }
-        double maxTargetLoad =
-            getLoad(loads, source)
-                - Math.max(
-                    MIN_GAP_PER_LOAD * observer.getLoad(group.id()), MIN_GAP_PER_MEAN * meanLoad);
-        Predicate<String> eligible =
-            name ->
-                getLoad(loads, name) < maxTargetLoad
-                    && usableNodes.contains(name)
-                    && !busyNodes.contains(name);
-        String target =
-            owners
-                ? findLeastLoaded(group.replicas(), loads, eligible)
-                : findSpare(group, source, eligible);
-        if (target != null && owners) {
-          moveOwner(group, target, source + " owns more load than " + target);
-          busyNodes.addAll(List.of(source, target));
-          freeMoveCount--;
-        } else if (target != null) {
-          moveReplica(group, source, target, source + " replicates more load than " + target);
-          busyNodes.add(source);
+        double minGap = Math.max(MIN_GAP_PER_LOAD * observer.getLoad(group.id()), MIN_GAP_PER_MEAN * meanLoad);
+        double maxTargetLoad = getLoad(loads, source) - minGap * (step == Step.FUTURE_OWNER ? FUTURE_OWNER_MARGIN : 1);
+        if (maxTargetLoad > minLoad && moves.stream().noneMatch(move -> move.group().id() == group.id())) {
+          planBalancingMove(step, group, source, name -> getLoad(loads, name) < maxTargetLoad && usableNodes.contains(name) && !busyNodes.contains(name));
         }
       }
+    }
+  }
+
+  private void planBalancingMove(Step step, PartitionInfo group, String source, Predicate<String> eligible) {
+    if (step == Step.OWNER) {
+      String target = findLeastLoaded(group.replicas(), ownerLoads, eligible);
+      if (target != null) {
+        moveOwner(group, target, source + " owns more load than " + target);
+        busyNodes.addAll(List.of(source, target));
+        freeMoveCount--;
+      }
+      return;
+    }
+    SiteObserver.Owner owner = observer.findOwner(group.id());
+    String replaced = step == Step.REPLICA ? source : group.replicas().stream().skip(1).max(Comparator.comparingDouble(name -> getLoad(replicaLoads, name))).orElse(null);
+    String target = owner == null || owner.nodeName().equals(replaced) ? null : findSpare(group, replaced, eligible);
+    if (target != null) {
+      moveReplica(group, replaced, target, source + (step == Step.REPLICA ? " replicates" : " owns") + " more load than " + target);
+      busyNodes.add(source);
     }
   }
 

@@ -1,0 +1,112 @@
+package io.tieline.testkit.catalog;
+
+import static io.tieline.testkit.catalog.GridFixture.HOME;
+import static io.tieline.testkit.catalog.GridFixture.MS;
+import static io.tieline.testkit.catalog.GridFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.core.catalog.operation.ClusterDefinition;
+import io.tieline.core.catalog.operation.ClusterInitializer;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ClusterInitializerTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void loadsEveryMeterWithAnySiteSize(int nodesPerSite) {
+    GridFixture grid = new GridFixture(1, 2, nodesPerSite, 200);
+    grid.cluster.addNodes("site-without-actors", 1);
+    assertThat(grid.cluster.listNodes()).noneMatch(SimulatedNode::isReady);
+    grid.initialize();
+
+    assertThat(grid.cluster.listNodes()).allMatch(SimulatedNode::isReady);
+    checkLoaded(grid);
+  }
+
+  @Test
+  void finishesARunThatWasInterruptedAtAnyTime() {
+    for (int seed = 0; seed < 24; seed++) {
+      GridFixture grid = new GridFixture(seed, 2, 3, 48);
+      AdminClient interrupted = grid.cluster.createAdminClient(HOME);
+      new ClusterInitializer(interrupted, grid.createDefinition(), message -> {}).start();
+      grid.world.runFor(200 * MS + seed * 50 * MS);
+      ((SimulatedLoop) interrupted.getLoop()).crash(true);
+      SimulatedNode victim = grid.cluster.listNodes().get(seed % 6);
+      victim.losePower();
+      if (seed % 4 < 2) {
+        victim.getDisk().erase();
+      }
+      victim.start();
+
+      grid.cluster.waitForResult(startInitializer(grid, grid.createDefinition()));
+      checkLoaded(grid);
+    }
+  }
+
+  @Test
+  void repeatsWithoutEffectAndRefusesOtherInput() {
+    GridFixture grid = new GridFixture(2, 2, 3, 48);
+    ClusterMap first = grid.cluster.waitForResult(startInitializer(grid, grid.createDefinition()));
+    ClusterMap second = grid.cluster.waitForResult(startInitializer(grid, grid.createDefinition()));
+
+    assertThat(second.getSettings()).isEqualTo(first.getSettings());
+    assertThat(second.getSites().getFirst()).isEqualTo(first.getSites().getFirst());
+    assertThatThrownBy(() -> grid.cluster.waitForResult(startInitializer(grid, grid.createDefinition().withThresholds(900, 6_000, 30_000))))
+        .hasMessageContaining("initialized with other nodes, topology or settings");
+    checkLoaded(grid);
+  }
+
+  @Test
+  void letsOneOfTwoConcurrentRunsWin() {
+    GridFixture grid = new GridFixture(3, 2, 3, 48);
+    List<CompletableFuture<ClusterMap>> runs =
+        List.of(
+            startInitializer(grid, grid.createDefinition()),
+            startInitializer(grid, grid.createDefinition().withThresholds(900, 6_000, 30_000)));
+    grid.cluster.waitUntil("both runs end", 30 * SECOND, () -> runs.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(runs).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
+    checkLoaded(grid);
+  }
+
+  @Test
+  void changesNothingWhileANodeIsDown() {
+    GridFixture grid = new GridFixture(4, 2, 3, 48);
+    grid.cluster.getNode("site-b-2").kill();
+
+    assertThatThrownBy(grid::initialize).hasMessageContaining("could not reach node site-b-2");
+    assertThat(grid.cluster.listNodes()).allSatisfy(node -> assertThat(node.getNode().getDirectory().getMap()).isNull());
+  }
+
+  @Test
+  void callsNoMeterUnknownDuringTheLoad() {
+    GridFixture grid = new GridFixture(5, 2, 3, 48);
+    Directory directory = grid.cluster.addClient(HOME).getDirectory();
+    CompletableFuture<ClusterMap> run = startInitializer(grid, grid.createDefinition());
+    while (!run.isDone()) {
+      assertThat(grid.locateMeters(directory, grid.listMeters("site-b")).locations()).doesNotContain(Directory.UNKNOWN);
+    }
+    assertThat(run).isCompleted();
+  }
+
+  private static CompletableFuture<ClusterMap> startInitializer(GridFixture grid, ClusterDefinition definition) {
+    return new ClusterInitializer(grid.cluster.createAdminClient(HOME), definition, message -> {}).start();
+  }
+
+  private static void checkLoaded(GridFixture grid) {
+    ClusterStatus status = grid.collectStatus();
+    assertThat(status.healthy()).as("%s", status).isTrue();
+    assertThat(status.sites().stream().flatMap(site -> site.groups().stream()).mapToLong(ClusterStatus.Group::sourceCount).sum())
+        .isEqualTo(grid.graph.countSources());
+  }
+}
