@@ -1,7 +1,5 @@
 package io.tieline.core.catalog;
 
-import io.tieline.protocol.runtime.Endpoint;
-
 import io.tieline.core.partition.ActorIndex;
 import io.tieline.core.partition.PartitionHost;
 import io.tieline.core.replication.GroupStatus;
@@ -13,6 +11,7 @@ import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Endpoint;
 import java.util.List;
 import java.util.Objects;
 
@@ -71,7 +70,10 @@ final class StatusReporter {
       return "the node was removed from the cluster";
     }
     if (!mappedEndpoint.equals(self.endpoint())) {
-      return "the cluster knows this node at " + mappedEndpoint + "; run 'cluster add-node' to change that to " + self.endpoint();
+      return "the cluster knows this node at "
+          + mappedEndpoint
+          + "; run 'cluster add-node' to change that to "
+          + self.endpoint();
     }
     if (!site.isLoaded()) {
       return "'cluster init' has not finished with site " + site.name();

@@ -61,7 +61,9 @@ final class ClusterInitializerTest {
 
     assertThat(second.getSettings()).isEqualTo(first.getSettings());
     assertThat(second.getSites().getFirst()).isEqualTo(first.getSites().getFirst());
-    assertThatThrownBy(() -> grid.cluster.waitForResult(startInitializer(grid, grid.createDefinition().withThresholds(900, 6_000, 30_000))))
+    assertThatThrownBy(() ->
+            grid.cluster.waitForResult(
+                startInitializer(grid, grid.createDefinition().withThresholds(900, 6_000, 30_000))))
         .hasMessageContaining("initialized with other nodes, topology or settings");
     checkLoaded(grid);
   }
@@ -73,7 +75,8 @@ final class ClusterInitializerTest {
         List.of(
             startInitializer(grid, grid.createDefinition()),
             startInitializer(grid, grid.createDefinition().withThresholds(900, 6_000, 30_000)));
-    grid.cluster.waitUntil("both runs end", 30 * SECOND, () -> runs.stream().allMatch(CompletableFuture::isDone));
+    grid.cluster.waitUntil(
+        "both runs end", 30 * SECOND, () -> runs.stream().allMatch(CompletableFuture::isDone));
 
     assertThat(runs).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
     checkLoaded(grid);
@@ -85,7 +88,8 @@ final class ClusterInitializerTest {
     grid.cluster.getNode("site-b-2").kill();
 
     assertThatThrownBy(grid::initialize).hasMessageContaining("could not reach node site-b-2");
-    assertThat(grid.cluster.listNodes()).allSatisfy(node -> assertThat(node.getNode().getDirectory().getMap()).isNull());
+    assertThat(grid.cluster.listNodes())
+        .allSatisfy(node -> assertThat(node.getNode().getDirectory().getMap()).isNull());
   }
 
   @Test
@@ -94,19 +98,26 @@ final class ClusterInitializerTest {
     Directory directory = grid.cluster.addClient(HOME).getDirectory();
     CompletableFuture<ClusterMap> run = startInitializer(grid, grid.createDefinition());
     while (!run.isDone()) {
-      assertThat(grid.locateMeters(directory, grid.listMeters("site-b")).locations()).doesNotContain(Directory.UNKNOWN);
+      assertThat(grid.locateMeters(directory, grid.listMeters("site-b")).locations())
+          .doesNotContain(Directory.UNKNOWN);
     }
     assertThat(run).isCompleted();
   }
 
-  private static CompletableFuture<ClusterMap> startInitializer(GridFixture grid, ClusterDefinition definition) {
-    return new ClusterInitializer(grid.cluster.createAdminClient(HOME), definition, message -> {}).start();
+  private static CompletableFuture<ClusterMap> startInitializer(
+      GridFixture grid, ClusterDefinition definition) {
+    return new ClusterInitializer(grid.cluster.createAdminClient(HOME), definition, message -> {})
+        .start();
   }
 
   private static void checkLoaded(GridFixture grid) {
     ClusterStatus status = grid.collectStatus();
     assertThat(status.healthy()).as("%s", status).isTrue();
-    assertThat(status.sites().stream().flatMap(site -> site.groups().stream()).mapToLong(ClusterStatus.Group::sourceCount).sum())
+    assertThat(
+            status.sites().stream()
+                .flatMap(site -> site.groups().stream())
+                .mapToLong(ClusterStatus.Group::sourceCount)
+                .sum())
         .isEqualTo(grid.graph.countSources());
   }
 }

@@ -1,12 +1,11 @@
 package io.tieline.testkit.catalog;
 
-import io.tieline.core.replication.ReplicationLimits;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.Graph;
 import io.tieline.core.catalog.operation.ClusterDefinition;
 import io.tieline.core.catalog.operation.MembershipEditor;
+import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.GridShape;
@@ -46,7 +45,8 @@ final class GridFixture {
     if (Boolean.getBoolean("tieline.log")) {
       world.setLogSink(System.out::println);
     }
-    cluster = new SimulatedCluster(world, new GridApplication(), 64 << 10, ReplicationLimits.DEFAULT);
+    cluster =
+        new SimulatedCluster(world, new GridApplication(), 64 << 10, ReplicationLimits.DEFAULT);
     cluster.getNetwork().setBaseConditions(PathConditions.LOCAL, PathConditions.withDelay(40 * MS));
     graph = GridGraph.build(TopologyGenerator.generate(shape));
     shape.listSites().forEach(site -> cluster.addNodes(site, nodesPerSite));
@@ -54,12 +54,17 @@ final class GridFixture {
   }
 
   GridFixture initialize() {
-    cluster.initialize(graph, Map.of(), definition -> definition.withThresholds(1_000, 6_000, 5_000));
+    cluster.initialize(
+        graph, Map.of(), definition -> definition.withThresholds(1_000, 6_000, 5_000));
     return this;
   }
 
   ClusterDefinition createDefinition() {
-    return ClusterDefinition.create(cluster.listNodes().stream().map(SimulatedNode::getInfo).toList(), graph, new GridApplication(), Map.of())
+    return ClusterDefinition.create(
+            cluster.listNodes().stream().map(SimulatedNode::getInfo).toList(),
+            graph,
+            new GridApplication(),
+            Map.of())
         .withLimits(SimulatedCluster.SMALL_PARTITIONS);
   }
 
@@ -68,7 +73,10 @@ final class GridFixture {
   }
 
   List<String> listMeters(String site) {
-    return graph.views().stream().filter(view -> view.site().equals(site)).flatMap(view -> view.sourceIds().stream()).toList();
+    return graph.views().stream()
+        .filter(view -> view.site().equals(site))
+        .flatMap(view -> view.sourceIds().stream())
+        .toList();
   }
 
   /** Returns the map with the newest version of the home site that a running node has. */
@@ -78,7 +86,9 @@ final class GridFixture {
         .map(node -> node.getNode().getDirectory().getMap())
         .filter(Objects::nonNull)
         .map(ClusterMap.class::cast)
-        .max((first, second) -> Long.compare(first.getSites().getFirst().version(), second.getSites().getFirst().version()))
+        .max((first, second) ->
+            Long.compare(
+                first.getSites().getFirst().version(), second.getSites().getFirst().version()))
         .orElseThrow();
   }
 
@@ -95,12 +105,15 @@ final class GridFixture {
     Lookup lookup = new Lookup(new long[ids.size()], new long[ids.size()]);
     long startNs = world.getTimeNs();
     int[] answerCount = {0};
-    directory.locate(METER_TYPE, ids, (index, location) -> {
-      assertThat(lookup.locations()[index]).as("an earlier answer").isZero();
-      lookup.locations()[index] = location;
-      lookup.durationsNs()[index] = world.getTimeNs() - startNs;
-      answerCount[0]++;
-    });
+    directory.locate(
+        METER_TYPE,
+        ids,
+        (index, location) -> {
+          assertThat(lookup.locations()[index]).as("an earlier answer").isZero();
+          lookup.locations()[index] = location;
+          lookup.durationsNs()[index] = world.getTimeNs() - startNs;
+          answerCount[0]++;
+        });
     cluster.waitUntil("every id has an answer", 10 * SECOND, () -> answerCount[0] == ids.size());
     return lookup;
   }

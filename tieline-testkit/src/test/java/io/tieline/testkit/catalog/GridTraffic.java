@@ -35,12 +35,23 @@ final class GridTraffic {
     this.grid = grid;
     this.meterIds = meterIds;
     client = grid.cluster.addClient(HOME);
-    grid.cluster.waitUntil("the client has a map", SECOND, () -> client.getDirectory().getMap() != null);
-    stream = client.getIngestRouter().openStream(GridFixture.METER_TYPE, "", false, (sendTimeNs, result) -> {
-      assertThat(result.isAcknowledged()).as("%s is an acknowledgement", result).isTrue();
-      acknowledgedCount++;
-      maxAcknowledgementNs = Math.max(maxAcknowledgementNs, grid.world.getTimeNs() - sendTimeNs);
-    });
+    grid.cluster.waitUntil(
+        "the client has a map", SECOND, () -> client.getDirectory().getMap() != null);
+    stream =
+        client
+            .getIngestRouter()
+            .openStream(
+                GridFixture.METER_TYPE,
+                "",
+                false,
+                (sendTimeNs, result) -> {
+                  assertThat(result.isAcknowledged())
+                      .as("%s is an acknowledgement", result)
+                      .isTrue();
+                  acknowledgedCount++;
+                  maxAcknowledgementNs =
+                      Math.max(maxAcknowledgementNs, grid.world.getTimeNs() - sendTimeNs);
+                });
     regions =
         grid.graph.views().stream()
             .map(ViewDefinition::address)
@@ -64,9 +75,14 @@ final class GridTraffic {
   /** Stops, and checks that the regions count every reading exactly once. */
   void stopAndCheckCounts() {
     meterIds = List.of();
-    grid.cluster.waitUntil("every reading is acknowledged", 10 * SECOND, () -> acknowledgedCount == sentCount);
+    grid.cluster.waitUntil(
+        "every reading is acknowledged", 10 * SECOND, () -> acknowledgedCount == sentCount);
     grid.world.runFor(2 * SECOND);
-    assertThat(regions.stream().map(ViewSubscription::getSnapshot).mapToLong(view -> view == null ? 0 : view.getField("reading_count")).sum())
+    assertThat(
+            regions.stream()
+                .map(ViewSubscription::getSnapshot)
+                .mapToLong(view -> view == null ? 0 : view.getField("reading_count"))
+                .sum())
         .isEqualTo(sentCount);
   }
 
@@ -80,7 +96,12 @@ final class GridTraffic {
     assertThat(stream.offer(events, 0)).isEqualTo(meterIds.size());
     for (ViewSubscription region : regions) {
       ViewSnapshot view = region.getSnapshot();
-      staleReadCount += view == null || view.getFreshness(loop.getNowNs(), loop.getWallClockMs()).status() == ViewStatus.STALE ? 1 : 0;
+      staleReadCount +=
+          view == null
+                  || view.getFreshness(loop.getNowNs(), loop.getWallClockMs()).status()
+                      == ViewStatus.STALE
+              ? 1
+              : 0;
     }
     grid.world.schedule(INTERVAL_NS, this::sendReadings);
   }

@@ -33,11 +33,13 @@ final class LookupTest {
     ids.addAll(grid.listMeters("site-b"));
 
     grid.checkLocations(ids, grid.locateMeters(directory, ids));
-    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations()).containsOnly(Directory.UNKNOWN);
+    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations())
+        .containsOnly(Directory.UNKNOWN);
     List<String> listed = new ArrayList<>();
     for (int page = 0; page < 4; page++) {
       CompletableFuture<List<String>> result = new CompletableFuture<>();
-      directory.listIds(METER_TYPE, listed.isEmpty() ? "" : listed.getLast(), 150, result::complete);
+      directory.listIds(
+          METER_TYPE, listed.isEmpty() ? "" : listed.getLast(), 150, result::complete);
       listed.addAll(grid.cluster.waitForResult(result));
     }
     assertThat(listed).isEqualTo(ids.stream().sorted().toList());
@@ -57,17 +59,20 @@ final class LookupTest {
     Lookup lookup = grid.locateMeters(directory, ids);
     for (int index = 0; index < ids.size(); index++) {
       boolean cut = index % 1000 == 0;
-      assertThat(lookup.locations()[index]).isEqualTo(cut ? Directory.UNREACHABLE : Math.max(0, lookup.locations()[1]));
+      assertThat(lookup.locations()[index])
+          .isEqualTo(cut ? Directory.UNREACHABLE : Math.max(0, lookup.locations()[1]));
       assertThat(lookup.durationsNs()[index]).isLessThan(cut ? SECOND : 50 * MS);
     }
-    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations()).containsOnly(Directory.UNREACHABLE);
+    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations())
+        .containsOnly(Directory.UNREACHABLE);
     CompletableFuture<List<String>> page = new CompletableFuture<>();
     directory.listIds(METER_TYPE, "", 10, page::complete);
     assertThat(grid.cluster.waitForResult(page)).isNull();
 
     grid.cluster.getNetwork().heal();
     grid.world.runFor(3 * SECOND);
-    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations()).containsOnly(Directory.UNKNOWN);
+    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations())
+        .containsOnly(Directory.UNKNOWN);
   }
 
   @ParameterizedTest
@@ -80,7 +85,8 @@ final class LookupTest {
     for (SimulatedNode node : grid.cluster.listNodes("site-b").subList(0, 3)) {
       node.getLoop().pause();
       grid.checkLocations(ids, grid.locateMeters(directory, ids));
-      assertThat(Arrays.stream(grid.locateMeters(directory, ids).durationsNs()).max().orElseThrow()).isLessThan(200 * MS);
+      assertThat(Arrays.stream(grid.locateMeters(directory, ids).durationsNs()).max().orElseThrow())
+          .isLessThan(200 * MS);
       node.getLoop().resume();
       grid.world.runFor(SECOND);
     }
@@ -94,7 +100,8 @@ final class LookupTest {
     Directory directory = grid.cluster.addClient(HOME).getDirectory();
 
     grid.checkLocations(grid.listMeters(HOME), grid.locateMeters(directory, grid.listMeters(HOME)));
-    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations()).containsOnly(Directory.UNREACHABLE);
+    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations())
+        .containsOnly(Directory.UNREACHABLE);
   }
 
   @Test
@@ -105,16 +112,19 @@ final class LookupTest {
     }
     Directory directory = grid.cluster.addClient(HOME).getDirectory();
 
-    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations()).containsOnly(Directory.UNKNOWN);
+    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations())
+        .containsOnly(Directory.UNKNOWN);
   }
 
   @Test
   void confirmsNoAbsenceWhileTheTopologyChanges() {
     GridFixture grid = new GridFixture(6, 1, 12, 400).initialize();
     Directory directory = grid.cluster.addClient(HOME).getDirectory();
-    grid.cluster.waitForResult(grid.admin.updateSite(grid.getHomeSite(), site -> site.withTopology(1, false)));
+    grid.cluster.waitForResult(
+        grid.admin.updateSite(grid.getHomeSite(), site -> site.withTopology(1, false)));
 
-    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations()).containsOnly(Directory.UNREACHABLE);
+    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations())
+        .containsOnly(Directory.UNREACHABLE);
     grid.checkLocations(grid.listMeters(HOME), grid.locateMeters(directory, grid.listMeters(HOME)));
   }
 
@@ -125,16 +135,20 @@ final class LookupTest {
     Directory directory = grid.cluster.getNode("site-a-1").getNode().getDirectory();
     List<String> ids = grid.listMeters(HOME).subList(0, 1);
     long location = grid.locateMeters(directory, ids).locations()[0];
-    PartitionInfo partition = Objects.requireNonNull(grid.getMap().findPartition(Directory.getPartitionId(location)));
+    PartitionInfo partition =
+        Objects.requireNonNull(grid.getMap().findPartition(Directory.getPartitionId(location)));
     List<String> askedNodes = new ArrayList<>();
     for (SimulatedNode node : grid.cluster.listNodes()) {
       if (!partition.replicas().contains(node.getName())) {
-        node.getNode().getControlServer().register("replica.find", (request, reply) -> askedNodes.add(node.getName()));
+        node.getNode()
+            .getControlServer()
+            .register("replica.find", (request, reply) -> askedNodes.add(node.getName()));
       }
     }
 
     assertThat(grid.locateMeters(directory, ids).locations()).containsExactly(location);
-    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations()).containsOnly(Directory.UNKNOWN);
+    assertThat(grid.locateMeters(directory, ABSENT_IDS).locations())
+        .containsOnly(Directory.UNKNOWN);
     assertThat(askedNodes).isEmpty();
   }
 }

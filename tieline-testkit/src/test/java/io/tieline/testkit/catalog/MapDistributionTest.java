@@ -20,7 +20,8 @@ final class MapDistributionTest {
     Directory client = grid.cluster.addClient("site-c").getDirectory();
     grid.world.runFor(2 * SECOND);
     SiteMap changed = changeHomeSite(grid, 2);
-    grid.cluster.waitUntil("all nodes have the change", 500 * MS, () -> haveSite(grid.cluster.listNodes(), changed));
+    grid.cluster.waitUntil(
+        "all nodes have the change", 500 * MS, () -> haveSite(grid.cluster.listNodes(), changed));
 
     grid.cluster.getNetwork().isolate("site-c");
     grid.cluster.getNode("site-b-9").losePower();
@@ -31,7 +32,10 @@ final class MapDistributionTest {
     assertThat(hasSite(client, changed)).isTrue();
 
     grid.cluster.getNetwork().heal();
-    grid.cluster.waitUntil("site-c has the change", 5 * SECOND, () -> haveSite(grid.cluster.listNodes("site-c"), missed) && hasSite(client, missed));
+    grid.cluster.waitUntil(
+        "site-c has the change",
+        5 * SECOND,
+        () -> haveSite(grid.cluster.listNodes("site-c"), missed) && hasSite(client, missed));
   }
 
   @Test
@@ -43,8 +47,11 @@ final class MapDistributionTest {
     nodes.forEach(SimulatedNode::losePower);
     nodes.forEach(SimulatedNode::start);
 
-    grid.cluster.waitUntil("the site is ready", 5 * SECOND, () -> nodes.stream().allMatch(SimulatedNode::isReady));
-    grid.checkLocations(grid.listMeters(HOME), grid.locateMeters(nodes.getFirst().getNode().getDirectory(), grid.listMeters(HOME)));
+    grid.cluster.waitUntil(
+        "the site is ready", 5 * SECOND, () -> nodes.stream().allMatch(SimulatedNode::isReady));
+    grid.checkLocations(
+        grid.listMeters(HOME),
+        grid.locateMeters(nodes.getFirst().getNode().getDirectory(), grid.listMeters(HOME)));
   }
 
   @Test
@@ -57,23 +64,30 @@ final class MapDistributionTest {
     List<SimulatedNode> lostSite = grid.cluster.listNodes("site-b");
     lostSite.forEach(MapDistributionTest::eraseNode);
     grid.world.runFor(10 * SECOND);
-    assertThat(lostSite).allSatisfy(empty -> {
-      assertThat(empty.getNode().getDirectory().getMap()).isNotNull();
-      assertThat(empty.getNode().getReplicationHost().getStatuses()).isEmpty();
-      assertThat(empty.getNode().getReadinessProblem()).contains("no replica");
-    });
+    assertThat(lostSite)
+        .allSatisfy(empty -> {
+          assertThat(empty.getNode().getDirectory().getMap()).isNotNull();
+          assertThat(empty.getNode().getReplicationHost().getStatuses()).isEmpty();
+          assertThat(empty.getNode().getReadinessProblem()).contains("no replica");
+        });
   }
 
   @Test
   void refusesAnotherClustersMapAndAnotherNodesDisk() {
     GridFixture grid = new GridFixture(4, 1, 3, 24).initialize();
     ClusterMap map = grid.getMap();
-    ClusterMap foreign = new ClusterMap(map.getSettings().withIdentity(2, 0), List.of(grid.getHomeSite().withVersion(99)));
+    ClusterMap foreign =
+        new ClusterMap(
+            map.getSettings().withIdentity(2, 0), List.of(grid.getHomeSite().withVersion(99)));
     SimulatedNode member = grid.cluster.getNode("site-a-1");
     SimulatedNode stranger = grid.cluster.addNodes(HOME, 1).getFirst();
 
-    assertThatThrownBy(() -> grid.cluster.waitForResult(grid.admin.pushMap(member.getInfo().endpoint(), foreign))).hasMessageContaining("belongs to the cluster");
-    assertThatThrownBy(() -> grid.cluster.waitForResult(grid.admin.pushMap(stranger.getInfo().endpoint(), map))).hasMessageContaining("does not list");
+    assertThatThrownBy(() ->
+            grid.cluster.waitForResult(grid.admin.pushMap(member.getInfo().endpoint(), foreign)))
+        .hasMessageContaining("belongs to the cluster");
+    assertThatThrownBy(() ->
+            grid.cluster.waitForResult(grid.admin.pushMap(stranger.getInfo().endpoint(), map)))
+        .hasMessageContaining("does not list");
     stranger.kill();
     stranger.getDisk().restoreImage(member.getDisk().captureImage());
     assertThatThrownBy(stranger::start).hasMessageContaining("belongs to the node 'site-a-1'");
@@ -86,7 +100,9 @@ final class MapDistributionTest {
   }
 
   private static SiteMap changeHomeSite(GridFixture grid, long topologyVersion) {
-    return grid.cluster.waitForResult(grid.admin.updateSite(grid.getHomeSite(), site -> site.withTopology(topologyVersion, true)));
+    return grid.cluster.waitForResult(
+        grid.admin.updateSite(
+            grid.getHomeSite(), site -> site.withTopology(topologyVersion, true)));
   }
 
   private static boolean haveSite(List<SimulatedNode> nodes, SiteMap site) {
@@ -95,6 +111,8 @@ final class MapDistributionTest {
 
   private static boolean hasSite(Directory directory, SiteMap site) {
     ClusterMap map = directory.getMap();
-    return map != null && map.getSites().getFirst().version() == site.version() && map.getSites().getFirst().equals(site);
+    return map != null
+        && map.getSites().getFirst().version() == site.version()
+        && map.getSites().getFirst().equals(site);
   }
 }

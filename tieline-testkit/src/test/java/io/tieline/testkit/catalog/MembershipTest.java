@@ -54,10 +54,11 @@ final class MembershipTest {
     grid.world.runFor(20 * SECOND);
 
     assertThat(grid.getHomeSite().version()).isEqualTo(version);
-    assertThat(grid.collectStatus().sites().getFirst().nodes()).allSatisfy(node -> {
-      assertThat(node.ownedCount()).isEqualTo(1);
-      assertThat(node.replicaCount()).isEqualTo(3);
-    });
+    assertThat(grid.collectStatus().sites().getFirst().nodes())
+        .allSatisfy(node -> {
+          assertThat(node.ownedCount()).isEqualTo(1);
+          assertThat(node.replicaCount()).isEqualTo(3);
+        });
     assertThat(traffic.getStaleReadCount()).isZero();
     traffic.stopAndCheckCounts();
   }
@@ -66,7 +67,8 @@ final class MembershipTest {
   void separatesTheOwnersOfTwoBusyPartitions() {
     GridFixture grid = startSixPartitions(3);
     List<String> ids = grid.listMeters(HOME);
-    long[] locations = grid.locateMeters(grid.cluster.addClient(HOME).getDirectory(), ids).locations();
+    long[] locations =
+        grid.locateMeters(grid.cluster.addClient(HOME).getDirectory(), ids).locations();
     List<String> busyIds = new ArrayList<>();
     for (int partitionId : List.of(1, 2)) {
       int index = 0;
@@ -94,10 +96,11 @@ final class MembershipTest {
     assertThat(grid.getHomeSite().version()).isEqualTo(2);
 
     grid.world.runFor(15 * SECOND);
-    assertThat(grid.collectStatus().sites().getFirst().groups()).allSatisfy(group -> {
-      assertThat(group.problems()).isEmpty();
-      assertThat(group.voters()).hasSize(3).doesNotContain(victim.getName());
-    });
+    assertThat(grid.collectStatus().sites().getFirst().groups())
+        .allSatisfy(group -> {
+          assertThat(group.problems()).isEmpty();
+          assertThat(group.voters()).hasSize(3).doesNotContain(victim.getName());
+        });
     grid.cluster.listNodes().get(1).losePower();
     grid.world.runFor(2 * SECOND);
     traffic.stopAndCheckCounts();
@@ -134,7 +137,8 @@ final class MembershipTest {
     grid.world.runFor(15 * SECOND);
 
     for (PartitionInfo partition : grid.getHomeSite().partitions()) {
-      assertThat(grid.cluster.findOwner(partition.id())).isSameAs(grid.cluster.getNode(partition.replicas().getFirst()));
+      assertThat(grid.cluster.findOwner(partition.id()))
+          .isSameAs(grid.cluster.getNode(partition.replicas().getFirst()));
     }
     assertThat(traffic.getStaleReadCount()).isZero();
     traffic.stopAndCheckCounts();
@@ -147,7 +151,9 @@ final class MembershipTest {
     addNode(grid);
     grid.world.runFor(10 * SECOND);
 
-    assertThat(grid.collectStatus().sites().getFirst().groups()).extracting(ClusterStatus.Group::voters).allSatisfy(voters -> assertThat(voters).hasSize(3));
+    assertThat(grid.collectStatus().sites().getFirst().groups())
+        .extracting(ClusterStatus.Group::voters)
+        .allSatisfy(voters -> assertThat(voters).hasSize(3));
   }
 
   @Test
@@ -155,20 +161,25 @@ final class MembershipTest {
     GridFixture grid = new GridFixture(7, 1, 3, 24).initialize();
     SimulatedNode foreigner = grid.cluster.addNodes("site-z", 1).getFirst();
 
-    assertThatThrownBy(() -> grid.cluster.waitForResult(grid.createEditor().drainNode("site-a-1"))).hasMessageContaining("run 'cluster add-node' first");
-    assertThatThrownBy(() -> grid.createEditor().removeNode("site-a-9")).hasMessageContaining("no node named 'site-a-9'");
-    assertThatThrownBy(() -> grid.createEditor().addNode(foreigner.getInfo())).hasMessageContaining("the cluster's sites are [site-a]");
+    assertThatThrownBy(() -> grid.cluster.waitForResult(grid.createEditor().drainNode("site-a-1")))
+        .hasMessageContaining("run 'cluster add-node' first");
+    assertThatThrownBy(() -> grid.createEditor().removeNode("site-a-9"))
+        .hasMessageContaining("no node named 'site-a-9'");
+    assertThatThrownBy(() -> grid.createEditor().addNode(foreigner.getInfo()))
+        .hasMessageContaining("the cluster's sites are [site-a]");
     assertThat(grid.getHomeSite().version()).isEqualTo(2);
   }
 
   private static GridFixture startSixPartitions(long seed) {
     GridFixture grid = new GridFixture(seed, 1, 3, 120);
-    grid.cluster.initialize(grid.graph, Map.of(), definition -> definition.withLimits(new PlacementLimits(2, 20)));
+    grid.cluster.initialize(
+        grid.graph, Map.of(), definition -> definition.withLimits(new PlacementLimits(2, 20)));
     assertThat(grid.getHomeSite().partitions()).hasSize(6);
     return grid;
   }
 
   private static void addNode(GridFixture grid) {
-    grid.cluster.waitForResult(grid.createEditor().addNode(grid.cluster.addNodes(HOME, 1).getFirst().getInfo()));
+    grid.cluster.waitForResult(
+        grid.createEditor().addNode(grid.cluster.addNodes(HOME, 1).getFirst().getInfo()));
   }
 }

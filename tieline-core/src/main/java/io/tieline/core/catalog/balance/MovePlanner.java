@@ -151,10 +151,17 @@ final class MovePlanner {
 
   private void planBalancing(Step step) {
     Map<String, Double> loads = step == Step.REPLICA ? replicaLoads : ownerLoads;
-    double meanLoad = usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).average().orElse(0);
+    double meanLoad =
+        usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).average().orElse(0);
     double minLoad = usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).min().orElse(0);
-    List<String> sources = usableNodes.stream().sorted(Comparator.comparingDouble(name -> -getLoad(loads, name))).toList();
-    List<PartitionInfo> groups = site.partitions().stream().sorted(Comparator.comparingDouble(group -> -observer.getLoad(group.id()))).toList();
+    List<String> sources =
+        usableNodes.stream()
+            .sorted(Comparator.comparingDouble(name -> -getLoad(loads, name)))
+            .toList();
+    List<PartitionInfo> groups =
+        site.partitions().stream()
+            .sorted(Comparator.comparingDouble(group -> -observer.getLoad(group.id())))
+            .toList();
     for (String source : sources) {
       for (PartitionInfo group : groups) {
         if (freeMoveCount <= 0 || busyNodes.contains(source)) {
@@ -164,16 +171,27 @@ final class MovePlanner {
         if (step == Step.REPLICA ? position <= 0 : position != 0) {
           continue;
         }
-        double minGap = Math.max(MIN_GAP_PER_LOAD * observer.getLoad(group.id()), MIN_GAP_PER_MEAN * meanLoad);
-        double maxTargetLoad = getLoad(loads, source) - minGap * (step == Step.FUTURE_OWNER ? FUTURE_OWNER_MARGIN : 1);
-        if (maxTargetLoad > minLoad && moves.stream().noneMatch(move -> move.group().id() == group.id())) {
-          planBalancingMove(step, group, source, name -> getLoad(loads, name) < maxTargetLoad && usableNodes.contains(name) && !busyNodes.contains(name));
+        double minGap =
+            Math.max(MIN_GAP_PER_LOAD * observer.getLoad(group.id()), MIN_GAP_PER_MEAN * meanLoad);
+        double maxTargetLoad =
+            getLoad(loads, source) - minGap * (step == Step.FUTURE_OWNER ? FUTURE_OWNER_MARGIN : 1);
+        if (maxTargetLoad > minLoad
+            && moves.stream().noneMatch(move -> move.group().id() == group.id())) {
+          planBalancingMove(
+              step,
+              group,
+              source,
+              name ->
+                  getLoad(loads, name) < maxTargetLoad
+                      && usableNodes.contains(name)
+                      && !busyNodes.contains(name));
         }
       }
     }
   }
 
-  private void planBalancingMove(Step step, PartitionInfo group, String source, Predicate<String> eligible) {
+  private void planBalancingMove(
+      Step step, PartitionInfo group, String source, Predicate<String> eligible) {
     if (step == Step.OWNER) {
       String target = findLeastLoaded(group.replicas(), ownerLoads, eligible);
       if (target != null) {
@@ -184,10 +202,23 @@ final class MovePlanner {
       return;
     }
     SiteObserver.Owner owner = observer.findOwner(group.id());
-    String replaced = step == Step.REPLICA ? source : group.replicas().stream().skip(1).max(Comparator.comparingDouble(name -> getLoad(replicaLoads, name))).orElse(null);
-    String target = owner == null || owner.nodeName().equals(replaced) ? null : findSpare(group, replaced, eligible);
+    String replaced =
+        step == Step.REPLICA
+            ? source
+            : group.replicas().stream()
+                .skip(1)
+                .max(Comparator.comparingDouble(name -> getLoad(replicaLoads, name)))
+                .orElse(null);
+    String target =
+        owner == null || owner.nodeName().equals(replaced)
+            ? null
+            : findSpare(group, replaced, eligible);
     if (target != null) {
-      moveReplica(group, replaced, target, source + (step == Step.REPLICA ? " replicates" : " owns") + " more load than " + target);
+      moveReplica(
+          group,
+          replaced,
+          target,
+          source + (step == Step.REPLICA ? " replicates" : " owns") + " more load than " + target);
       busyNodes.add(source);
     }
   }
