@@ -16,6 +16,7 @@
     <module>tieline-server</module>
     <module>tieline-grid</module>
     <module>tieline-testkit</module>
+    <module>tieline-connectors</module>
     <module>tieline-cli</module>
   </modules>
 

@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       SecurityCommand.class,
       io.tieline.cli.local.DemoCommand.class,
       io.tieline.cli.verify.VerifyCommand.class,
+      io.tieline.cli.source.SourceCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
   /** A module may depend only on those before it. */
   private static final List<String> MODULES =
-      List.of("api", "protocol", "core", "client", "server", "grid", "testkit", "cli");
+      List.of(
+          "api", "protocol", "core", "client", "server", "connectors", "grid", "testkit", "cli");
 
   private static final String[] DETERMINISTIC_PACKAGES = {
     "io.tieline.protocol..", "io.tieline.core.."

@@ -1,6 +1,7 @@
 package io.tieline.client;
 
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.runtime.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -9,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -17,23 +19,28 @@ import tools.jackson.databind.json.JsonMapper;
 final class SeedResolver {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
 
+  /** {@code role} is what the node says of the credentials; {@code ADMIN} if no node was asked. */
+  record Seeds(List<Endpoint> endpoints, Role role) {}
+
   private SeedResolver() {}
 
   /** Returns the endpoints of {@code options}, then those known to the first URL that answers. */
-  static List<Endpoint> resolveSeeds(ClientOptions options)
-      throws IOException, InterruptedException {
+  static Seeds resolveSeeds(ClientOptions options) throws IOException, InterruptedException {
     List<Endpoint> seeds = new ArrayList<>(options.endpoints());
     if (options.urls().isEmpty()) {
-      return seeds;
+      return new Seeds(seeds, Role.ADMIN);
     }
     HttpClient http = options.credentials().createHttpClient();
+    Role role = Role.ADMIN;
     List<String> failures = new ArrayList<>();
     for (String url : options.urls()) {
       URI uri = URI.create(url.replaceFirst("/+$", "") + "/v1/cluster");
       HttpRequest request =
           options.credentials().createRequest(uri).timeout(REQUEST_TIMEOUT).build();
       try {
-        seeds.addAll(readEndpoints(http.send(request, HttpResponse.BodyHandlers.ofString())));
+        JsonNode cluster = parseReply(http.send(request, HttpResponse.BodyHandlers.ofString()));
+        role = Role.valueOf(cluster.path("role").asString("admin").toUpperCase(Locale.ROOT));
+        seeds.addAll(readEndpoints(cluster));
         break;
       } catch (IOException | JacksonException | IllegalArgumentException exception) {
         String message = exception.getMessage();
@@ -44,16 +51,19 @@ final class SeedResolver {
     if (seeds.isEmpty()) {
       throw new IOException("no node answered GET /v1/cluster: " + String.join("; ", failures));
     }
-    return seeds.stream().distinct().toList();
+    return new Seeds(seeds.stream().distinct().toList(), role);
   }
 
-  private static List<Endpoint> readEndpoints(HttpResponse<String> response) throws IOException {
+  private static JsonNode parseReply(HttpResponse<String> response) throws IOException {
     if (response.statusCode() != 200) {
       boolean denied = response.statusCode() == 401 || response.statusCode() == 403;
       throw new IOException(
           "status " + response.statusCode() + (denied ? "; check the token" : ""));
     }
-    JsonNode cluster = JsonMapper.shared().readTree(response.body());
+    return JsonMapper.shared().readTree(response.body());
+  }
+
+  private static List<Endpoint> readEndpoints(JsonNode cluster) {
     JsonNode self = cluster.path("node");
     List<Endpoint> endpoints = new ArrayList<>();
     endpoints.add(Endpoint.parse(self.path("address").asString()));

@@ -12,8 +12,10 @@ import io.tieline.protocol.link.LinkClient;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource;
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.runtime.Role;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -31,9 +33,12 @@ public final class TielineClient implements AutoCloseable {
   private final RemoteDirectory directory;
   private final IngestRouter router;
   private final LinkClient links;
+  private final Role role;
   private volatile ClusterMap map;
 
-  private TielineClient(ClientLoop loop, RemoteDirectory directory, ClientOptions options) {
+  private TielineClient(
+      ClientLoop loop, RemoteDirectory directory, ClientOptions options, Role role) {
+    this.role = role;
     this.loop = loop;
     this.directory = directory;
     map = Objects.requireNonNull(directory.getMap());
@@ -46,7 +51,8 @@ public final class TielineClient implements AutoCloseable {
   /** Connects, and waits for the cluster's map. Afterwards the client outlives any failure. */
   public static TielineClient connect(ClientOptions options)
       throws IOException, InterruptedException {
-    List<Endpoint> seeds = SeedResolver.resolveSeeds(options);
+    SeedResolver.Seeds resolved = SeedResolver.resolveSeeds(options);
+    List<Endpoint> seeds = resolved.endpoints();
     ClientLoop loop = new ClientLoop(options);
     NettyLoop thread = loop.getLoop();
     try {
@@ -62,7 +68,7 @@ public final class TielineClient implements AutoCloseable {
                 + " ms: "
                 + loop.call(directory::getLastFailure));
       }
-      return loop.call(() -> new TielineClient(loop, directory, options));
+      return loop.call(() -> new TielineClient(loop, directory, options, resolved.role()));
     } catch (IOException | InterruptedException | RuntimeException exception) {
       loop.close();
       throw exception;
@@ -75,6 +81,7 @@ public final class TielineClient implements AutoCloseable {
   }
 
   public EventWriter openWriter(WriterOptions options) throws InterruptedException {
+    checkRole(Role.INGEST);
     ClusterSettings settings = map.getSettings();
     int typeIndex = findTypeIndex(options.type());
     EventSchema schema = settings.schemas().get(typeIndex).events();
@@ -87,6 +94,7 @@ public final class TielineClient implements AutoCloseable {
 
   /** Opens a link to an actor. The first copy arrives later. */
   public Subscription subscribe(ActorAddress address, Subscription.Listener listener) {
+    checkRole(Role.VIEWER);
     findTypeIndex(address.type());
     if (!loop.isRunning()) {
       throw new IllegalStateException("the client is closed");
@@ -110,6 +118,7 @@ public final class TielineClient implements AutoCloseable {
    * @throws IOException if no such copy arrives within one second
    */
   public View get(ActorAddress address, long minVersion) throws IOException, InterruptedException {
+    checkRole(Role.VIEWER);
     findTypeIndex(address.type());
     ViewSnapshot cached = links.findCached(address);
     if (cached != null && cached.getVersion() >= minVersion) {
@@ -140,6 +149,14 @@ public final class TielineClient implements AutoCloseable {
     loop.getLoop().execute(directory::close);
     loop.getLoop().execute(links::close);
     loop.close();
+  }
+
+  private void checkRole(Role required) {
+    if (!role.includes(required)) {
+      throw new IllegalStateException(
+          ("the call needs the role " + required + "; the token has the role " + role)
+              .toLowerCase(Locale.ROOT));
+    }
   }
 
   private int findTypeIndex(String type) {

@@ -1,0 +1,80 @@
+package io.tieline.cli.source;
+
+import io.tieline.cli.OutputOptions;
+import io.tieline.connectors.KafkaSource;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "kafka",
+    description =
+        "Copy a Kafka topic. Offsets are committed after the events are saved, and lag makes views stale.")
+final class KafkaSourceCommand implements Callable<Integer> {
+  @Mixin private SourceOptions source;
+  @Mixin private OutputOptions output;
+
+  @Option(
+      names = "--bootstrap-servers",
+      required = true,
+      paramLabel = "HOST:PORT,...",
+      description = "Kafka brokers.")
+  private String bootstrapServers;
+
+  @Option(names = "--topic", required = true, description = "The topic to read.")
+  private String topic;
+
+  @Option(
+      names = "--partitions",
+      split = ",",
+      paramLabel = "N",
+      description = "The partitions that this process reads. Default: all.")
+  private List<Integer> partitions = List.of();
+
+  @Option(names = "--group", description = "The group that stores the offsets. Default: tieline.")
+  private String group = "tieline";
+
+  @Option(
+      names = "--feed",
+      description = "The feed's name. Default: kafka/GROUP/TOPIC, then the lowest of --partitions.")
+  private @Nullable String feed;
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "A properties file with Kafka client settings, such as TLS and SASL.")
+  private @Nullable Path configurationFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    KafkaSource.Options options =
+        new KafkaSource.Options(bootstrapServers, topic, partitions, group, readProperties());
+    String suffix =
+        partitions.stream().min(Integer::compare).map(lowest -> "/" + lowest).orElse("");
+    return source.runSource(
+        feed != null ? feed : "kafka/" + group + "/" + topic + suffix,
+        output,
+        sink -> new KafkaSource(options, sink));
+  }
+
+  private Map<String, String> readProperties() throws IOException {
+    Properties properties = new Properties();
+    if (configurationFile != null) {
+      try (Reader reader = Files.newBufferedReader(configurationFile)) {
+        properties.load(reader);
+      }
+    }
+    return properties.stringPropertyNames().stream()
+        .collect(Collectors.toMap(name -> name, properties::getProperty));
+  }
+}

@@ -1,0 +1,57 @@
+package io.tieline.cli.source;
+
+import io.tieline.cli.OutputOptions;
+import io.tieline.connectors.MqttSource;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "mqtt",
+    description = "Copy MQTT 5 topics. A message is acknowledged after its events are saved.")
+final class MqttSourceCommand implements Callable<Integer> {
+  @Mixin private SourceOptions source;
+  @Mixin private OutputOptions output;
+
+  @Option(
+      names = "--broker",
+      required = true,
+      paramLabel = "URL",
+      description = "mqtt://host:port, or mqtts://host:port for TLS.")
+  private URI broker;
+
+  @Option(
+      names = "--topic",
+      required = true,
+      paramLabel = "FILTER",
+      description = "A topic filter; may be repeated.")
+  private List<String> topicFilters;
+
+  @Option(
+      names = "--client-id",
+      description = "The name of the persistent session. Default: tieline.")
+  private String clientId = "tieline";
+
+  @Option(
+      names = "--username",
+      description = "The user at the broker. The password is read from TIELINE_MQTT_PASSWORD.")
+  private String username = "";
+
+  @Option(
+      names = "--feed",
+      description =
+          "Be this feed. The source then publishes to, and subscribes to, tieline/marks/CLIENT_ID.")
+  private String feed = "";
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    String password = System.getenv().getOrDefault("TIELINE_MQTT_PASSWORD", "");
+    MqttSource.Options options =
+        new MqttSource.Options(broker, topicFilters, clientId, username, password, !feed.isEmpty());
+    return source.runSource(feed, output, sink -> new MqttSource(options, sink));
+  }
+}

@@ -1,0 +1,66 @@
+package io.tieline.cli.source;
+
+import io.tieline.cli.ConnectionOptions;
+import io.tieline.cli.JsonClient;
+import io.tieline.cli.OutputOptions;
+import io.tieline.client.TielineClient;
+import io.tieline.connectors.MessageSink;
+import io.tieline.connectors.Source;
+import io.tieline.connectors.SourceCounts;
+import io.tieline.server.event.EventFormat;
+import java.io.IOException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that all sources share, and their life cycle. */
+final class SourceOptions {
+  private static final long STOP_TIMEOUT_SECONDS = 20;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Option(names = "--type", description = "The source type. Default: the cluster's only one.")
+  private String type = "";
+
+  @Option(
+      names = "--format",
+      description =
+          "A message's format: json (an object or an array; the default), json_lines, or csv with a header.")
+  private EventFormat format = EventFormat.JSON;
+
+  /** Runs a source until the process gets SIGINT or SIGTERM, then prints its counts. */
+  int runSource(String feed, OutputOptions output, Function<MessageSink, Source> factory)
+      throws IOException, InterruptedException {
+
+    CountDownLatch finished = new CountDownLatch(1);
+    try (TielineClient client = JsonClient.connectClient(connection, "ingest");
+        MessageSink sink = new MessageSink(client, type, format, feed)) {
+      Source source = factory.apply(sink);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopSource(source, finished)));
+      source.run();
+      SourceCounts counts = sink.getCounts();
+      output.printResult(
+          counts,
+          "%d messages: %d events saved, %d duplicates, %d rejected"
+              .formatted(
+                  counts.messageCount(),
+                  counts.savedCount(),
+                  counts.duplicateCount(),
+                  counts.rejectedCount()));
+      return 0;
+    } finally {
+      finished.countDown();
+    }
+  }
+
+  private static void stopSource(Source source, CountDownLatch finished) {
+    source.stop();
+    try {
+      finished.await(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands that copy events from Kafka and MQTT. */
+package io.tieline.cli.source;

@@ -1,0 +1,213 @@
+package io.tieline.connectors;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies one Kafka topic. It commits an offset only when every event below it has its result, so
+ * after a crash it reads some records again, and the owners count them as duplicates.
+ *
+ * <p>Partitions are assigned, not balanced by the group: after a rebalance a feed would go on
+ * confirming sources whose records another process now reads, however far behind that one is.
+ */
+public final class KafkaSource implements Source {
+  /**
+   * What to read.
+   *
+   * @param partitions the partition numbers; empty for all, including those added later
+   * @param properties further settings of the Kafka clients, such as {@code security.protocol}
+   */
+  public record Options(
+      String bootstrapServers,
+      String topic,
+      List<Integer> partitions,
+      String group,
+      Map<String, String> properties) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSource.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
+  private static final long COMMIT_INTERVAL_NS = 500_000_000L;
+
+  private final Options options;
+  private final MessageSink sink;
+  private final Map<TopicPartition, Long> positions = new HashMap<>();
+
+  /** By partition: the first offset of each run of records that has unanswered events. */
+  private final Map<TopicPartition, NavigableSet<Long>> unansweredOffsets = new HashMap<>();
+
+  private Map<TopicPartition, OffsetAndMetadata> committedOffsets = Map.of();
+  private boolean committing;
+  private volatile boolean stopped;
+
+  public KafkaSource(Options options, MessageSink sink) {
+    this.options = options;
+    this.sink = sink;
+  }
+
+  @Override
+  public void run() throws IOException, InterruptedException {
+    Map<String, Object> properties = new HashMap<>(options.properties());
+    properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, options.bootstrapServers());
+    KafkaConsumer<byte[], byte[]> consumer = createConsumer(properties);
+    Admin admin = Admin.create(properties);
+    try {
+      try {
+        assignPartitions(consumer, START_TIMEOUT);
+      } catch (TimeoutException exception) {
+        throw new IOException(
+            "no Kafka broker answered at " + options.bootstrapServers(), exception);
+      }
+      copyRecords(consumer, new KafkaLagMonitor(admin, sink));
+      sink.flushEvents();
+      consumer.commitSync(findSafeOffsets(), STOP_TIMEOUT);
+    } catch (TimeoutException exception) {
+      LOGGER.warn(
+          "the last offsets are not committed, so the next start reads those records again");
+    } finally {
+      admin.close(Duration.ZERO);
+      consumer.close(CloseOptions.timeout(STOP_TIMEOUT));
+    }
+  }
+
+  @Override
+  public void stop() {
+    stopped = true;
+  }
+
+  private KafkaConsumer<byte[], byte[]> createConsumer(Map<String, Object> commonProperties) {
+    Map<String, Object> properties = new HashMap<>(commonProperties);
+    properties.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 5000);
+    properties.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
+    properties.put(ConsumerConfig.GROUP_ID_CONFIG, options.group());
+    properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+    properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    return new KafkaConsumer<>(
+        properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  private void assignPartitions(KafkaConsumer<byte[], byte[]> consumer, Duration timeout) {
+    Set<TopicPartition> partitions =
+        consumer.partitionsFor(options.topic(), timeout).stream()
+            .filter(info ->
+                options.partitions().isEmpty() || options.partitions().contains(info.partition()))
+            .map(info -> new TopicPartition(info.topic(), info.partition()))
+            .collect(Collectors.toSet());
+    if (partitions.size() < Math.max(1, Set.copyOf(options.partitions()).size())) {
+      if (consumer.assignment().isEmpty()) {
+        throw new IllegalArgumentException(
+            "the Kafka topic '"
+                + options.topic()
+                + "' does not exist"
+                + (options.partitions().isEmpty()
+                    ? ""
+                    : " or lacks one of the partitions " + options.partitions()));
+      }
+    } else if (!consumer.assignment().containsAll(partitions)) {
+      consumer.assign(partitions);
+    }
+  }
+
+  private void copyRecords(KafkaConsumer<byte[], byte[]> consumer, KafkaLagMonitor monitor)
+      throws IOException, InterruptedException {
+    long nextCommitNs = System.nanoTime();
+    while (!stopped) {
+      boolean accepting = sink.resendRefusedEvents();
+      if (accepting) {
+        consumer.resume(consumer.paused());
+      } else {
+        consumer.pause(consumer.assignment());
+      }
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+      for (TopicPartition partition : records.partitions()) {
+        writeRecords(partition, records.records(partition));
+      }
+      try {
+        // A position also passes transaction markers and aborted records, which a poll omits.
+        for (TopicPartition partition : consumer.assignment()) {
+          positions.put(partition, consumer.position(partition, Duration.ZERO));
+        }
+        if (System.nanoTime() - nextCommitNs >= 0) {
+          nextCommitNs = System.nanoTime() + COMMIT_INTERVAL_NS;
+          commitOffsets(consumer);
+          assignPartitions(consumer, Duration.ZERO);
+        }
+      } catch (TimeoutException exception) {
+        LOGGER.debug("the brokers have not answered yet", exception);
+      }
+      if (accepting) {
+        monitor.advanceFeed(positions, consumer.assignment());
+      }
+    }
+  }
+
+  private void writeRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records)
+      throws IOException, InterruptedException {
+    NavigableSet<Long> offsets =
+        unansweredOffsets.computeIfAbsent(partition, key -> new ConcurrentSkipListSet<>());
+    long firstOffset = records.getFirst().offset();
+    offsets.add(firstOffset);
+    Delivery delivery = new Delivery(() -> offsets.remove(firstOffset));
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      long offset = record.offset();
+      if (record.value() != null) {
+        sink.writeMessage(record.value(), delivery, () -> partition + " offset " + offset);
+      }
+    }
+    delivery.removeReference();
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> findSafeOffsets() {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    positions.forEach((partition, position) -> {
+      NavigableSet<Long> unanswered = unansweredOffsets.get(partition);
+      Long lowest = unanswered == null ? null : unanswered.ceiling(0L);
+      offsets.put(
+          partition, new OffsetAndMetadata(lowest == null ? position : Math.min(lowest, position)));
+    });
+    return offsets;
+  }
+
+  private void commitOffsets(KafkaConsumer<byte[], byte[]> consumer) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = findSafeOffsets();
+    if (committing || offsets.equals(committedOffsets)) {
+      return;
+    }
+    committing = true;
+    consumer.commitAsync(
+        offsets,
+        (ignored, failure) -> {
+          committing = false;
+          if (failure == null) {
+            committedOffsets = offsets;
+          } else {
+            LOGGER.warn(
+                "committing offsets for the group {} failed and will be repeated: {}",
+                options.group(),
+                failure.getMessage());
+          }
+        });
+  }
+}

@@ -1,0 +1,220 @@
+package io.tieline.connectors;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventSchema;
+import io.tieline.client.EventWriter;
+import io.tieline.client.TielineClient;
+import io.tieline.client.WriterOptions;
+import io.tieline.csv.CsvException;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.server.event.EventFormat;
+import io.tieline.server.event.EventReader;
+import io.tieline.server.event.MalformedInputException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Parses broker messages and writes their events until each is saved, a duplicate or rejected. One
+ * thread uses it; results arrive on the client's thread.
+ */
+public final class MessageSink implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MessageSink.class);
+  private static final long LOG_INTERVAL_NS = 1_000_000_000L;
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
+
+  private record PendingEvent(
+      String id,
+      long generation,
+      long sequence,
+      long timestampMs,
+      long[] fields,
+      Delivery delivery,
+      Supplier<String> origin) {}
+
+  private final EventSchema schema;
+  private final EventFormat format;
+  private final boolean hasFeed;
+  private final EventWriter writer;
+
+  private final Map<Long, PendingEvent> pendingEvents = new ConcurrentHashMap<>();
+  private final Queue<PendingEvent> refusedEvents = new ConcurrentLinkedQueue<>();
+  private final AtomicLong messageCount = new AtomicLong();
+  private final AtomicLong savedCount = new AtomicLong();
+  private final AtomicLong duplicateCount = new AtomicLong();
+  private final AtomicLong rejectedCount = new AtomicLong();
+  private volatile long nextLogNs = System.nanoTime();
+  private long nextTag;
+
+  /**
+   * Opens a writer.
+   *
+   * @param type the source type; empty for the cluster's only one
+   * @param format {@code JSON} also accepts a single object
+   * @param feed empty for none
+   */
+  public MessageSink(TielineClient client, String type, EventFormat format, String feed)
+      throws InterruptedException {
+    List<ActorSchema> sourceTypes =
+        client.getMap().getSettings().schemas().stream().filter(ActorSchema::isSource).toList();
+    List<ActorSchema> matches =
+        sourceTypes.stream()
+            .filter(candidate -> type.isEmpty() || candidate.name().equals(type))
+            .toList();
+    if (matches.size() != 1) {
+      throw new IllegalArgumentException(
+          "the type must be one of "
+              + sourceTypes.stream().map(ActorSchema::name).toList()
+              + ", got '"
+              + type
+              + "'");
+    }
+    schema = Objects.requireNonNull(matches.getFirst().events());
+    this.format = format;
+    hasFeed = !feed.isEmpty();
+
+    WriterOptions options =
+        WriterOptions.forType(matches.getFirst().name()).withListener(this::onResult);
+    writer = client.openWriter(hasFeed ? options.withManualFeed(feed) : options);
+  }
+
+  public SourceCounts getCounts() {
+    return new SourceCounts(
+        messageCount.get(), savedCount.get(), duplicateCount.get(), rejectedCount.get());
+  }
+
+  /** Writes a message's events. {@code origin} names the message in the log. */
+  void writeMessage(byte[] payload, Delivery delivery, Supplier<String> origin)
+      throws IOException, InterruptedException {
+    messageCount.incrementAndGet();
+    byte[] text = format == EventFormat.JSON ? wrapInArray(payload) : payload;
+    try {
+      EventReader reader = format.openReader(new ByteArrayInputStream(text), schema);
+      while (reader.readEvent()) {
+        String error = reader.getError();
+        if (error == null) {
+          delivery.addReference();
+          writeEvent(
+              new PendingEvent(
+                  reader.getId(),
+                  reader.getGeneration(),
+                  reader.getSequence(),
+                  reader.getTimestampMs(),
+                  reader.getFields().clone(),
+                  delivery,
+                  origin));
+        } else {
+          recordRejection(origin, "line " + reader.getLineNumber() + ": " + error);
+        }
+      }
+    } catch (MalformedInputException exception) {
+      recordRejection(origin, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  /** Turns a JSON object, after an optional byte order mark, into an array of one. */
+  private static byte[] wrapInArray(byte[] payload) {
+    int start =
+        payload.length >= 3
+                && payload[0] == (byte) 0xEF
+                && payload[1] == (byte) 0xBB
+                && payload[2] == (byte) 0xBF
+            ? 3
+            : 0;
+    int index = start;
+    while (index < payload.length && Character.isWhitespace(payload[index])) {
+      index++;
+    }
+    if (index < payload.length && payload[index] == '[') {
+      return payload;
+    }
+    byte[] array = new byte[payload.length - start + 2];
+    array[0] = '[';
+    System.arraycopy(payload, start, array, 1, payload.length - start);
+    array[array.length - 1] = ']';
+    return array;
+  }
+
+  private void writeEvent(PendingEvent event) throws InterruptedException {
+
+    pendingEvents.put(nextTag, event);
+    writer.write(
+        event.id(),
+        event.generation(),
+        event.sequence(),
+        event.timestampMs(),
+        event.fields(),
+        nextTag++);
+  }
+
+  /**
+   * Writes again the events that the client's buffer refused, and returns whether there were none.
+   * Until then the source must take no new messages, which bounds its memory during a long cut.
+   */
+  boolean resendRefusedEvents() throws InterruptedException {
+    int count = refusedEvents.size();
+    for (int index = 0; index < count; index++) {
+      writeEvent(refusedEvents.remove());
+    }
+    if (count > 0) {
+      writer.flush(Duration.ofMillis(200));
+    }
+    return count == 0;
+  }
+
+  /** States that every message which the broker had at {@code mark} has been written. */
+  void advanceFeed(long mark) {
+    if (hasFeed && refusedEvents.isEmpty()) {
+      writer.advanceFeed(mark);
+    }
+  }
+
+  void flushEvents() throws InterruptedException {
+    writer.flush(FLUSH_TIMEOUT);
+  }
+
+  private void onResult(long tag, EventResult result) {
+    PendingEvent event = Objects.requireNonNull(pendingEvents.remove(tag));
+    if (result.isRetryable()) {
+      refusedEvents.add(event);
+      return;
+    }
+    if (result.isAcknowledged()) {
+      (result == EventResult.SAVED ? savedCount : duplicateCount).incrementAndGet();
+    } else {
+      recordRejection(
+          event.origin(),
+          schema.idField()
+              + " "
+              + CsvException.quoteText(event.id())
+              + ": "
+              + result.name().toLowerCase(Locale.ROOT));
+    }
+    event.delivery().removeReference();
+  }
+
+  private void recordRejection(Supplier<String> origin, String cause) {
+    long count = rejectedCount.incrementAndGet();
+    if (count <= 10 || System.nanoTime() - nextLogNs >= 0) {
+      nextLogNs = System.nanoTime() + LOG_INTERVAL_NS;
+      LOGGER.warn(
+          "rejection {}: {}", count, (origin.get() + ": " + cause).replaceAll("\\p{Cc}", "?"));
+    }
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+}

@@ -1,0 +1,207 @@
+package io.tieline.testkit.client;
+
+import static io.tieline.protocol.ingest.EventResult.DUPLICATE;
+import static io.tieline.protocol.ingest.EventResult.INVALID_FIELD;
+import static io.tieline.protocol.ingest.EventResult.OWNER_UNREACHABLE;
+import static io.tieline.protocol.ingest.EventResult.SAVED;
+import static io.tieline.protocol.ingest.EventResult.SEQUENCE_CONFLICT;
+import static io.tieline.protocol.ingest.EventResult.TIMESTAMP_IN_FUTURE;
+import static io.tieline.protocol.ingest.EventResult.UNKNOWN_SOURCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.client.ClientOptions;
+import io.tieline.client.Event;
+import io.tieline.client.EventWriter;
+import io.tieline.client.TielineClient;
+import io.tieline.client.View;
+import io.tieline.client.WriterOptions;
+import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.local.LocalCluster;
+import io.tieline.testkit.local.LocalClusterOptions;
+import io.tieline.testkit.local.LocalNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Java client against one real site. Each test has a transformer of its own. */
+@SuppressWarnings("NullAway.Init")
+class TielineClientTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final WriterOptions METER = WriterOptions.forType("meter");
+
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+  private static TielineClient client;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    List<Transformer> transformers =
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(number ->
+                new Transformer("T" + number, "S1", "R1", "a", 400_000, List.of("M" + number)))
+            .toList();
+    cluster =
+        LocalCluster.start(
+            directory,
+            LocalClusterOptions.create(GridApplication.NAME, List.of("a"))
+                .withEmulatedInSite(false),
+            GridGraph.build(new Topology(transformers)));
+    client =
+        TielineClient.connect(
+            ClientOptions.forUrls(cluster.getNodes().stream().map(LocalNode::httpUrl).toList()));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    try (LocalCluster stoppedCluster = cluster) {
+      client.close();
+    }
+  }
+
+  private static void waitUntil(ThrowingRunnable assertion) {
+    await().atMost(TIMEOUT).pollInSameThread().ignoreExceptions().untilAsserted(assertion);
+  }
+
+  private static EventResult sendEvent(EventWriter writer, Event event) throws Exception {
+    return writer.send(event).get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private static Event createReading(String id, long sequence, long powerW) {
+    return Event.of(id, 1000 * sequence).withSequence(sequence).withField("power_w", powerW);
+  }
+
+  private static View getTransformer(String id) throws Exception {
+    return client.get(new ActorAddress("transformer", id));
+  }
+
+  @Test
+  void reportsTheResultOfEachEvent() throws Exception {
+    try (EventWriter writer = client.openWriter(METER)) {
+      assertThat(sendEvent(writer, createReading("M1", 100, 5000))).isEqualTo(SAVED);
+      assertThat(sendEvent(writer, createReading("M1", 90, 9000))).isEqualTo(SAVED);
+      assertThat(sendEvent(writer, createReading("M1", 90, 9000))).isEqualTo(DUPLICATE);
+      assertThat(sendEvent(writer, createReading("M1", 200, 1).withSequence(90)))
+          .isEqualTo(SEQUENCE_CONFLICT);
+      assertThat(sendEvent(writer, createReading("M9", 1, 1))).isEqualTo(UNKNOWN_SOURCE);
+      assertThat(sendEvent(writer, Event.of("M1", 1))).isEqualTo(INVALID_FIELD);
+      assertThat(sendEvent(writer, Event.of("M1", 1L << 50).withField("power_w", 1)))
+          .isEqualTo(TIMESTAMP_IN_FUTURE);
+      assertThatThrownBy(() -> writer.send(Event.of("M1", 1).withField("power_kw", 1)))
+          .hasMessageContaining("power_kw");
+    }
+    waitUntil(() -> assertThat(getTransformer("T1").getField("reading_count")).isEqualTo(2));
+    assertThat(getTransformer("T1").getField("power_w")).isEqualTo(5000);
+    waitUntil(() ->
+        assertThatThrownBy(() -> getTransformer("T9")).isInstanceOf(NoSuchElementException.class));
+  }
+
+  @Test
+  void countsEachEventOnceWhileEveryNodeIsKilledInTurn() throws Exception {
+    AtomicLong acknowledgedCount = new AtomicLong();
+    long sequence = 0;
+    try (EventWriter writer =
+        client.openWriter(
+            METER.withListener(
+                (tag, result) -> acknowledgedCount.addAndGet(result.isAcknowledged() ? 1 : 0)))) {
+      int source = writer.registerSources(List.of("M2"))[0];
+      for (LocalNode node : cluster.getNodes()) {
+        for (int index = 0; index < 100_000; index++, sequence++) {
+          writer.write(
+              source,
+              0,
+              sequence,
+              sequence,
+              new long[] {sequence, ActorSchema.NULL, ActorSchema.NULL},
+              sequence);
+        }
+        node.toProcess().kill();
+        assertThat(writer.flush(TIMEOUT)).isTrue();
+        assertThat(acknowledgedCount).hasValue(sequence);
+        cluster.startNode(node.name());
+        cluster.waitUntilReady();
+      }
+    }
+    waitUntil(() -> assertThat(getTransformer("T2").getField("power_w")).isEqualTo(299_999));
+    assertThat(getTransformer("T2").getField("reading_count")).isEqualTo(300_000);
+  }
+
+  @Test
+  void showsALostFeedAsStaleAndThenAsUnreachable() throws Exception {
+    AtomicLong sequence = new AtomicLong();
+    EventWriter writer = client.openWriter(METER.withFeed("gateway"));
+    ThrowingRunnable reportUntilFresh =
+        () -> {
+          sendEvent(writer, createReading("M3", sequence.incrementAndGet(), 1));
+          assertThat(getTransformer("T3").getStatus()).isEqualTo(ViewStatus.FRESH);
+        };
+    waitUntil(reportUntilFresh);
+    writer.setBehind(true);
+    waitUntil(() ->
+        assertThat(getTransformer("T3").getFreshness().reason())
+            .isEqualTo(StaleReason.FEED_BEHIND));
+    writer.setBehind(false);
+    waitUntil(reportUntilFresh);
+    writer.close();
+    waitUntil(
+        () -> assertThat(getTransformer("T3").getField("unreachable_meter_count")).isEqualTo(1));
+
+    try (EventWriter restarted = client.openWriter(METER.withFeed("gateway"))) {
+      waitUntil(
+          () -> assertThat(getTransformer("T3").getField("unreachable_meter_count")).isZero());
+      assertThat(getTransformer("T3").getField("silent_meter_count")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void turnsStaleAndFailsPendingEventsWithoutAnyMessage() throws Exception {
+    AtomicReference<ViewStatus> reportedStatus = new AtomicReference<>(ViewStatus.STALE);
+    TielineClient second =
+        TielineClient.connect(
+            ClientOptions.forEndpoints(
+                List.of(cluster.getNodes().getFirst().toNodeInfo().endpoint())));
+    second.subscribe(
+        ActorAddress.parse("transformer/T4"),
+        subscription ->
+            reportedStatus.set(Objects.requireNonNull(subscription.getView()).getStatus()));
+    waitUntil(() -> assertThat(reportedStatus).doesNotHaveValue(ViewStatus.STALE));
+    try {
+      signalNodes("STOP");
+      CompletableFuture<EventResult> pending =
+          second.openWriter(METER).send(createReading("M4", 1, 1));
+      waitUntil(() -> assertThat(reportedStatus).hasValue(ViewStatus.STALE));
+      second.close();
+      assertThat(pending).isCompletedWithValue(OWNER_UNREACHABLE);
+    } finally {
+      signalNodes("CONT");
+    }
+    cluster.waitUntilReady();
+  }
+
+  private static void signalNodes(String signal) throws Exception {
+    for (LocalNode node : cluster.getNodes()) {
+      node.toProcess().sendSignal(signal);
+    }
+  }
+}
