@@ -289,6 +289,30 @@ class HttpApiTest {
   }
 
   @Test
+  void webSocketPushesRowsAndProofsAndSurvivesBadRequests() {
+    try (LinkSocketClient client = new LinkSocketClient(nodes)) {
+      client.sendText("{");
+      client.sendText("{'type':'credit','token_ms':1e999}");
+      client.sendText(
+          "[{'type':'subscribe','id':1,'view':'meter/B4001'},{'type':'subscribe','id':2,'view':'meter/nobody'},"
+              + "{'type':'subscribe','id':3,'view':'meter'}]");
+      for (String cause : List.of("not valid JSON", "token_ms", "type/id")) {
+        client.waitForMessage("error", error -> error.get("message").asString().contains(cause));
+      }
+      client.waitForMessage("gone", gone -> gone.get("id").asInt() == 2);
+      long startMs = LinkSocketClient.readClockMs();
+      postUntilDecided(CSV, HEADER + "B4001,3000,77");
+      client.waitForMessage("row", row -> row.get("value").get("power_w").asLong(0) == 77);
+      JsonNode proof =
+          client.waitForMessage(
+              "proof", any -> any.get("time_ms").asLong(Long.MIN_VALUE) > startMs);
+      assertThat(proof.get("time_ms").asLong()).isLessThanOrEqualTo(LinkSocketClient.readClockMs());
+      client.waitForMessage("link", link -> link.get("group").equals(proof.get("group")));
+      assertThat(client.messages.getFirst().get("stale_after_ms").asInt()).isEqualTo(1_000);
+    }
+  }
+
+  @Test
   void ingestCommandReportsRejectedRowsByLine(@TempDir Path directory) throws Exception {
     Path file =
         Files.writeString(

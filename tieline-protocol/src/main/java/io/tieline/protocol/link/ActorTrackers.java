@@ -19,23 +19,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActorTrackers {
   private static final long RETRY_INTERVAL_NS = 250_000_000L;
+
+  /** A topology change also changes the map, which repeats every look-up at once. */
+  private static final long NOT_FOUND_RETRY_INTERVAL_NS = 5_000_000_000L;
+
   private static final int MAX_LOCATE_BATCH = 4_096;
 
   private final LinkCache cache;
   private final Timer workTimer;
-  private final Timer retryTimer;
+  private final RetryQueue unreachableTrackers;
+  private final RetryQueue notFoundTrackers;
   private final Map<ActorAddress, ActorTracker> trackers = new HashMap<>();
   private final Set<ActorTracker> trackersToRefresh = new LinkedHashSet<>();
   private final Set<ActorTracker> trackersToLocate = new LinkedHashSet<>();
-  private final Set<ActorTracker> trackersToRetry = new LinkedHashSet<>();
+
   private final Set<ActorTracker> trackersInLookup = new LinkedHashSet<>();
   private final Set<Subscription> newSubscriptions = new LinkedHashSet<>();
 
   ActorTrackers(LinkCache cache) {
     this.cache = cache;
     workTimer = cache.loop.createTimer(this::runWork);
-    retryTimer = cache.loop.createTimer(this::retryLookups);
-    cache.directory.addMapListener(this::retryLookups);
+    unreachableTrackers = new RetryQueue(RETRY_INTERVAL_NS);
+    notFoundTrackers = new RetryQueue(NOT_FOUND_RETRY_INTERVAL_NS);
   }
 
   ActorTracker addObserver(ActorAddress address, ActorTracker.Observer observer) {
@@ -50,7 +55,8 @@ final class ActorTrackers {
   void removeObserver(ActorTracker tracker, ActorTracker.Observer observer) {
     if (tracker.observers.remove(observer) && tracker.observers.isEmpty()) {
       trackers.remove(tracker.address);
-      trackersToRetry.remove(tracker);
+      unreachableTrackers.waiting.remove(tracker);
+      notFoundTrackers.waiting.remove(tracker);
       tracker.moveToTable(null);
     }
   }
@@ -68,14 +74,10 @@ final class ActorTrackers {
   }
 
   void requestLocation(ActorTracker tracker) {
-    if (!trackersInLookup.contains(tracker) && !trackersToRetry.contains(tracker)) {
+    if (!trackersInLookup.contains(tracker) && !unreachableTrackers.waiting.contains(tracker)) {
       trackersToLocate.add(tracker);
       workTimer.scheduleBy(0);
     }
-  }
-
-  private void retryLookups() {
-    removeAll(trackersToRetry).forEach(this::requestLocation);
   }
 
   private static <T> List<T> removeAll(Set<T> elements) {
@@ -110,12 +112,12 @@ final class ActorTrackers {
         continue;
       }
       if (map == null) {
-        scheduleRetry(tracker);
+        unreachableTrackers.addTracker(tracker);
         continue;
       }
       int typeIndex = map.getSettings().findTypeIndex(tracker.address.type());
       if (typeIndex < 0 || tracker.address.id().length() > LinkFormat.MAX_ID_LENGTH) {
-        trackersToRetry.add(tracker);
+        notFoundTrackers.addTracker(tracker);
         tracker.markNotFound();
         continue;
       }
@@ -151,15 +153,34 @@ final class ActorTrackers {
       tracker.moveToTable(cache.openTable(partitionId));
       return;
     }
-    scheduleRetry(tracker);
     if (location == Directory.UNKNOWN) {
+      notFoundTrackers.addTracker(tracker);
       tracker.markNotFound();
+    } else {
+      unreachableTrackers.addTracker(tracker);
     }
   }
 
-  private void scheduleRetry(ActorTracker tracker) {
-    trackersToRetry.add(tracker);
-    retryTimer.scheduleBy(cache.loop.getNowNs() + RETRY_INTERVAL_NS);
+  /** Trackers whose look-up is repeated after an interval, or when the map changes. */
+  private final class RetryQueue {
+    private final Set<ActorTracker> waiting = new LinkedHashSet<>();
+    private final long intervalNs;
+    private final Timer timer;
+
+    RetryQueue(long intervalNs) {
+      this.intervalNs = intervalNs;
+      timer = cache.loop.createTimer(this::retryLookups);
+      cache.directory.addMapListener(this::retryLookups);
+    }
+
+    void addTracker(ActorTracker tracker) {
+      waiting.add(tracker);
+      timer.scheduleBy(cache.loop.getNowNs() + intervalNs);
+    }
+
+    private void retryLookups() {
+      removeAll(waiting).forEach(ActorTrackers.this::requestLocation);
+    }
   }
 
   private final class Subscription implements ViewSubscription, ActorTracker.Observer {

@@ -91,7 +91,9 @@ final class LinkSocket {
   }
 
   private void sendError(@Nullable Integer id, @Nullable String message) {
-    sendMessage(createMessage("error").put("id", id).put("message", message));
+    // The event loop sends it, so that it follows the greeting.
+    nodeLoop.execute(
+        () -> sendMessage(createMessage("error").put("id", id).put("message", message)));
   }
 
   private void onText(String text) {
