@@ -23,7 +23,8 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.Status.class,
       ClusterCommand.AddNode.class,
       ClusterCommand.DrainNode.class,
-      ClusterCommand.RemoveNode.class
+      ClusterCommand.RemoveNode.class,
+      ForceRecoverCommand.class
     })
 public final class ClusterCommand {
   @Command(

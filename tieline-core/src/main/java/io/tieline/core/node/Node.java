@@ -56,6 +56,7 @@ public final class Node {
     replicationHost =
         new ReplicationHost(
             loop, self.name(), logStore, directory::findEndpoint, this::createStateMachine, limits);
+    replicationHost.registerControlMethods(controlServer);
     catalogService =
         new CatalogService(
             loop, directory, controlServer, controlClient, replicationHost, partitionHost);

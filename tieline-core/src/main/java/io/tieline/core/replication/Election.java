@@ -56,11 +56,17 @@ final class Election {
   Election(RaftGroup group) {
     this.group = group;
     context = group.context;
-    nextAttemptNs = context.clock.getTimeNs() + getRank(context.nodeName) * LEADER_TIMEOUT_NS;
+    leaderContactNs = context.clock.getTimeNs();
+    nextAttemptNs = leaderContactNs + getRank(context.nodeName) * LEADER_TIMEOUT_NS;
   }
 
   String getLeaderName() {
     return leader == null ? "" : leader.getName();
+  }
+
+  /** Returns the time since the replica started, led or heard a leader. */
+  long getLeaderlessNs() {
+    return group.isElected() ? 0 : context.clock.getTimeNs() - leaderContactNs;
   }
 
   /** Returns what a member answered within the last second, or null. */
@@ -80,6 +86,11 @@ final class Election {
   void onNewTerm() {
     phase = Phase.IDLE;
     leader = null;
+    postponeElection();
+  }
+
+  void onStepDown() {
+    leaderContactNs = context.clock.getTimeNs();
     postponeElection();
   }
 
@@ -128,7 +139,7 @@ final class Election {
   }
 
   /** Gives an election time to finish. The time grows with each failure, for slow disks. */
-  void postponeElection() {
+  private void postponeElection() {
     long timeoutNs = LEADER_TIMEOUT_NS << Math.min(failedTermCount, MAX_BACKOFF_SHIFT);
     nextAttemptNs = drawDeadlineNs(timeoutNs + context.clock.getAllowanceNs());
   }

@@ -20,6 +20,7 @@ public record GroupStatus(
     long term,
     List<String> voters,
     List<String> learners,
+    long lastEntryTerm,
     long lastIndex,
     long commitIndex,
     long appliedIndex,
@@ -34,6 +35,7 @@ public record GroupStatus(
         .writeVarLong(term)
         .writeList(voters, WireWriter::writeString)
         .writeList(learners, WireWriter::writeString)
+        .writeVarLong(lastEntryTerm)
         .writeVarLong(lastIndex)
         .writeVarLong(commitIndex)
         .writeVarLong(appliedIndex)
@@ -49,6 +51,7 @@ public record GroupStatus(
         input.readVarLong(),
         input.readList(WireReader::readString),
         input.readList(WireReader::readString),
+        input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),
         input.readVarLong(),

@@ -5,6 +5,7 @@ import io.tieline.core.storage.Snapshot;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies committed commands to the state machine, and saves and installs its snapshots. */
@@ -112,7 +113,15 @@ final class LogApplier {
   }
 
   /** Makes {@code snapshot} durable, then replaces the log and the state with it. */
-  void installSnapshot(Snapshot snapshot, Runnable callback) {
+  void installSnapshot(Snapshot snapshot) {
+    replaceLog(snapshot, state -> getStateMachine().restoreSnapshot(snapshot.index(), state));
+  }
+
+  /**
+   * Makes {@code snapshot} durable, replaces the log with it, and passes the state machine's part
+   * of it to {@code callback}.
+   */
+  void replaceLog(Snapshot snapshot, Consumer<WireReader> callback) {
     installing = true;
     context.store.saveSnapshot(
         group.getGroupId(),
@@ -120,12 +129,11 @@ final class LogApplier {
         () -> {
           installing = false;
           if (!group.isStopped()) {
-            getStateMachine().restoreSnapshot(snapshot.index(), resetLog(snapshot));
+            callback.accept(resetLog(snapshot));
             recordSnapshot(snapshot.length());
             group.follower.setLeaderContactNs(Replica.NO_TIME);
             group.commitUpTo(snapshot.index());
             group.logInfo("installed a snapshot at index " + snapshot.index());
-            callback.run();
           }
         });
   }

@@ -37,6 +37,7 @@ final class RaftGroup implements Replica {
   private long joinIndex = Long.MAX_VALUE;
   private @Nullable Leader leader;
   private long previousLeaderContactNs = NO_TIME;
+  private List<String> votersBeforeRecovery = List.of();
   private long lastMessageNs;
   private boolean cycleRequested;
   private boolean stopped;
@@ -190,6 +191,10 @@ final class RaftGroup implements Replica {
   void becomeLeader(List<Ballot> ballots) {
     previousLeaderContactNs = follower.getLeaderContactNs();
     leader = new Leader(this, ballots);
+    if (!votersBeforeRecovery.isEmpty()) {
+      leader.membership.setTargetVoters(votersBeforeRecovery);
+      votersBeforeRecovery = List.of();
+    }
     logInfo("elected leader of term " + getTerm());
     requestCycle();
   }
@@ -199,8 +204,16 @@ final class RaftGroup implements Replica {
     if (formerLeader != null) {
       leader = null;
       logInfo("stopped leading in term " + getTerm() + ": " + reason);
-      election.postponeElection();
+      election.onStepDown();
       formerLeader.stop();
+    }
+  }
+
+  /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */
+  void finishForcedRecovery(List<String> formerVoters) {
+    votersBeforeRecovery = formerVoters;
+    if (barrierState == JoinBarrier.State.EMPTY) {
+      barrierState = JoinBarrier.State.STARTED;
     }
   }
 
@@ -254,6 +267,7 @@ final class RaftGroup implements Replica {
         getTerm(),
         getVoters(),
         log.getConfiguration().getLearners(),
+        log.getLastPosition().term(),
         log.getLastIndex(),
         log.getCommitIndex(),
         applier.getAppliedIndex(),

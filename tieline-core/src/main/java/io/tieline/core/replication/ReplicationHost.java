@@ -3,9 +3,13 @@ package io.tieline.core.replication;
 import io.tieline.core.replication.Message.Header;
 import io.tieline.core.storage.LogStore;
 import io.tieline.core.storage.RecoveredGroup;
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.control.ControlServer;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Role;
 import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -21,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * an older configuration, so that former members cannot revive a second group.
  */
 public final class ReplicationHost {
+  /** The control method that returns {@link #getStatuses}. */
+  public static final String LIST_REPLICAS_METHOD = "replication.list-replicas";
+
+  /** The control method of {@link #forceRecovery}. */
+  public static final String FORCE_RECOVERY_METHOD = "replication.force-recover";
+
   private static final long MAINTENANCE_INTERVAL_NS = 200_000_000;
 
   private final HostContext context;
@@ -110,6 +120,28 @@ public final class ReplicationHost {
   /** Returns the status of each replica on this node, ordered by group id. */
   public List<GroupStatus> getStatuses() {
     return groups.stream().map(RaftGroup::getStatus).toList();
+  }
+
+  /**
+   * Makes this node's replica the whole group; see {@link ForcedRecovery}. {@code expected} is the
+   * status on which the operator decided.
+   */
+  public void forceRecovery(GroupStatus expected, ControlCallback reply) {
+    ForcedRecovery.start(groupsById.get(expected.groupId()), expected, reply);
+  }
+
+  public void registerControlMethods(ControlServer server) {
+    server.register(
+        LIST_REPLICAS_METHOD,
+        Role.ADMIN,
+        (request, reply) ->
+            reply.onSuccess(
+                new WireWriter()
+                    .writeList(getStatuses(), (output, status) -> status.write(output))));
+    server.register(
+        FORCE_RECOVERY_METHOD,
+        Role.ADMIN,
+        (request, reply) -> forceRecovery(GroupStatus.read(request), reply));
   }
 
   private GroupMetadata findMetadata(int groupId, @Nullable RaftGroup group) {

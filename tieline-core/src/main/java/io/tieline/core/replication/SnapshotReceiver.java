@@ -49,7 +49,7 @@ final class SnapshotReceiver {
     if (receivedBytes == buffer.length) {
       data = null;
       group.applier.installSnapshot(
-          new Snapshot(position.index(), position.term(), buffer, buffer.length), () -> {});
+          new Snapshot(position.index(), position.term(), buffer, buffer.length));
     }
   }
 }

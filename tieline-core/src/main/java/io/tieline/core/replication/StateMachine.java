@@ -22,7 +22,7 @@ public interface StateMachine {
    * entries are lost. Sets every version that readers see to {@code index}, which is above them
    * all. Never called on a leader.
    */
-  default void onHistoryReset(long index) {}
+  void onHistoryReset(long index);
 
   /** {@link Replica#isLeader} became true. */
   void onLeadershipGained();

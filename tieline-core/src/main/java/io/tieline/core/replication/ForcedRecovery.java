@@ -1,0 +1,85 @@
+package io.tieline.core.replication;
+
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's override for a group without a quorum: one replica applies its whole log and
+ * becomes the only voter. It then adds the former voters again, as they return.
+ *
+ * <p>The other replicas may hold committed entries that this one lacks, and readers may have seen
+ * them. The term and the index therefore jump beyond any that the group can have reached, and every
+ * version is set to the new index. A former member that returns needs this replica's vote to pass
+ * the join barrier, is refused, and gets a snapshot instead.
+ */
+final class ForcedRecovery {
+  /** An ordinary election ends well within this time. */
+  private static final long MIN_LEADERLESS_NS = 2_000_000_000;
+
+  private static final long MIN_INDEX_JUMP = 1L << 32;
+  private static final long MIN_TERM_JUMP = 1L << 20;
+
+  /**
+   * The wall clock orders two recoveries whose replicas did not know of each other. A log grows by
+   * fewer than 2^20 entries per second, and versions stay below 2^53.
+   */
+  private static final int INDEXES_PER_SECOND_SHIFT = 20;
+
+  private static final long MAX_WALL_CLOCK_SECONDS = 1L << 32;
+
+  private ForcedRecovery() {}
+
+  /** Replies once the new configuration is durable. */
+  static void start(@Nullable RaftGroup group, GroupStatus expected, ControlCallback reply) {
+    String prefix = "the replica of group " + expected.groupId();
+    if (group == null || group.log.getConfiguration().isEmpty()) {
+      reply.onFailure(prefix + " has no data on this node");
+    } else if (group.election.getLeaderlessNs() < MIN_LEADERLESS_NS
+        || group.applier.isInstallingSnapshot()) {
+      reply.onFailure(prefix + " had a leader or started less than 2 s ago");
+    } else if (!group
+        .log
+        .getLastPosition()
+        .equals(new LogPosition(expected.lastEntryTerm(), expected.lastIndex()))) {
+      reply.onFailure(prefix + " has changed since its status was read");
+    } else {
+      recoverGroup(group, reply);
+    }
+  }
+
+  private static void recoverGroup(RaftGroup group, ControlCallback reply) {
+    HostContext context = group.context;
+    GroupLog log = group.log;
+    List<String> formerVoters = group.getVoters();
+    long seconds = Math.clamp(context.loop.getWallClockMs() / 1000, 0, MAX_WALL_CLOCK_SECONDS);
+    LogPosition position =
+        new LogPosition(
+            Math.max(group.getTerm() + MIN_TERM_JUMP, seconds),
+            Math.max(log.getLastIndex() + MIN_INDEX_JUMP, seconds << INDEXES_PER_SECOND_SHIFT));
+    context
+        .loop
+        .getLog()
+        .logWarning(
+            "group "
+                + group.getGroupId()
+                + ": forced recovery from entry "
+                + log.getLastIndex()
+                + " without a quorum of "
+                + formerVoters);
+    group.enterTerm(position.term(), group.incarnation);
+    log.commitUpTo(log.getLastIndex());
+    while (group.applier.getAppliedIndex() < log.getLastIndex()) {
+      group.applier.applyCommittedEntries();
+    }
+    group.applier.getStateMachine().onHistoryReset(position.index());
+    Configuration configuration = Configuration.ofVoters(position, List.of(context.nodeName));
+    group.applier.replaceLog(
+        group.applier.createSnapshot(position, configuration),
+        state -> {
+          group.finishForcedRecovery(formerVoters);
+          reply.onSuccess(new WireWriter(0));
+        });
+  }
+}

@@ -1,0 +1,104 @@
+package io.tieline.testkit.replication;
+
+import io.tieline.core.replication.GroupStatus;
+import io.tieline.core.replication.ReplicationHost;
+import io.tieline.core.storage.WriteAheadLog;
+import io.tieline.protocol.control.ControlServer;
+import io.tieline.protocol.runtime.Peer;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.testkit.runtime.SimulatedDisk;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A machine whose process runs the production replication and write-ahead log. */
+final class TestNode {
+  final String name;
+  final SimulatedDisk disk;
+
+  /** The state machines of the running process, by group id. */
+  final Map<Integer, HashMachine> machines = new TreeMap<>();
+
+  private final TestCluster cluster;
+  private @Nullable SimulatedLoop loop;
+  private @Nullable ReplicationHost host;
+
+  TestNode(TestCluster cluster, String name) {
+    this.cluster = cluster;
+    this.name = name;
+    disk = new SimulatedDisk(cluster.world);
+  }
+
+  void start() {
+    SimulatedLoop process = cluster.world.startProcess(name, new Peer(name, "site", Role.NODE));
+    loop = process;
+    host =
+        new ReplicationHost(
+            process,
+            name,
+            new WriteAheadLog(process, disk.attach(process)),
+            SimulatedWorld::getEndpoint,
+            replica -> {
+              HashMachine machine =
+                  new HashMachine(this, replica, cluster.getHistory(replica.getGroupId()));
+              machines.put(replica.getGroupId(), machine);
+              return machine;
+            },
+            cluster.limits);
+    host.registerControlMethods(new ControlServer(process));
+    host.start();
+  }
+
+  void kill() {
+    getLoop().crash(true);
+    machines.clear();
+  }
+
+  void losePower() {
+    getLoop().crash(false);
+    disk.losePower();
+    machines.clear();
+  }
+
+  void restart() {
+    kill();
+    start();
+  }
+
+  boolean isRunning() {
+    return getLoop().isAlive() && !getLoop().isPaused();
+  }
+
+  boolean hasJoined(int groupId) {
+    HashMachine machine = machines.get(groupId);
+    return machine != null && machine.replica.hasJoined();
+  }
+
+  boolean isLeader(int groupId) {
+    HashMachine machine = machines.get(groupId);
+    return machine != null && machine.replica.isLeader();
+  }
+
+  HashMachine getMachine(int groupId) {
+    return Objects.requireNonNull(machines.get(groupId));
+  }
+
+  GroupStatus getStatus(int groupId) {
+    return Objects.requireNonNull(getHost().findStatus(groupId));
+  }
+
+  SimulatedLoop getLoop() {
+    return Objects.requireNonNull(loop);
+  }
+
+  ReplicationHost getHost() {
+    return Objects.requireNonNull(host);
+  }
+
+  long toTrueTimeNs(long loopTimeNs) {
+    return cluster.world.getTimeNs() - (getLoop().getNowNs() - loopTimeNs);
+  }
+}
