@@ -35,6 +35,7 @@ final class SimulatedConnection implements Connection {
   private boolean open;
   private boolean closed;
   private boolean probing;
+  private boolean transmissionScheduled;
   private long unreadBytes;
   private long lastArrivalNs;
   private long retransmissionNs;
@@ -143,19 +144,20 @@ final class SimulatedConnection implements Connection {
   private void transmit(int length, Runnable delivery) {
     unreadBytes += length;
     unsentSegments.add(new Segment(length, delivery));
-    if (retransmissionNs == 0) {
+    if (!transmissionScheduled) {
       transmitSegments();
     }
   }
 
   private void transmitSegments() {
     SimulatedWorld world = local.world;
+    transmissionScheduled = false;
     while (!unsentSegments.isEmpty()) {
       PathConditions path = world.getConditions(local, remote);
       if (path.lossProbability() > 0 && world.getRandom().nextDouble() < path.lossProbability()) {
         retransmissionNs =
             Math.clamp(2 * retransmissionNs, MIN_RETRANSMISSION_NS, MAX_RETRANSMISSION_NS);
-        world.schedule(retransmissionNs, this::transmitSegments);
+        scheduleTransmission(retransmissionNs);
         return;
       }
       retransmissionNs = 0;
@@ -172,8 +174,17 @@ final class SimulatedConnection implements Connection {
               lastArrivalNs,
               departureNs + path.delayNs() + world.getRandom().nextLong(path.jitterNs() + 1));
       world.schedule(lastArrivalNs - world.getTimeNs(), () -> deliver(segment));
+      if (departureNs > world.getTimeNs()) {
+        // One segment at a time, so connections take turns and the end of a cap frees the backlog.
+        scheduleTransmission(departureNs - world.getTimeNs());
+        return;
+      }
     }
-    retransmissionNs = 0;
+  }
+
+  private void scheduleTransmission(long delayNs) {
+    transmissionScheduled = true;
+    local.world.schedule(delayNs, this::transmitSegments);
   }
 
   private void deliver(Segment segment) {

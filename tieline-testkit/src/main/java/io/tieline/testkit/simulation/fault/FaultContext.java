@@ -5,9 +5,12 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedHost;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** What all faults share: their timing, their log, and the rules for what they excuse. */
@@ -15,12 +18,23 @@ final class FaultContext {
   /** The time in which a site that has lost a single node must be fully available again. */
   private static final long FAILOVER_NS = 3_000_000_000L;
 
+  private static final Set<FaultKind> DELAYING_KINDS =
+      EnumSet.of(
+          FaultKind.PAUSE,
+          FaultKind.STALLED_SYNC,
+          FaultKind.NODE_ISOLATION,
+          FaultKind.ONE_WAY_NODE_ISOLATION,
+          FaultKind.NODE_PAIR_CUT,
+          FaultKind.FLAPPING_NODE,
+          FaultKind.DEGRADED_NODE_LINK);
+
   final SimulatedCluster cluster;
   final SimulatedWorld world;
   final RandomGenerator random;
   final Disruptions disruptions;
 
   private final Map<String, Long> faultEndTimesNs = new HashMap<>();
+  private final Set<String> sitesWithLateFrames = new HashSet<>();
   private FaultKind kind = FaultKind.KILL;
   private long durationNs;
   private int faultCount;
@@ -32,7 +46,10 @@ final class FaultContext {
     random = world.getRandom().split();
   }
 
-  void selectFault(FaultKind newKind, long newDurationNs) {
+  void selectFault(FaultKind newKind, String site, long newDurationNs) {
+    if (DELAYING_KINDS.contains(newKind)) {
+      sitesWithLateFrames.add(site);
+    }
     kind = newKind;
     durationNs = newDurationNs;
   }
@@ -99,6 +116,9 @@ final class FaultContext {
     long endNs = faultEndTimesNs.merge(site, getEndNs(), Math::max);
     disruptions.excuseSite(site, endNs + Disruptions.RECOVERY_NS);
     disruptions.recordOwnerTimeLoss(site, endNs + Disruptions.RECOVERY_NS);
+    if (sitesWithLateFrames.contains(site)) {
+      disruptions.recordOwnerTimeDelay(site, endNs + FAILOVER_NS);
+    }
   }
 
   void excuseHost(SimulatedHost host) {

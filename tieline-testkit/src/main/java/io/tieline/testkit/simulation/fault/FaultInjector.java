@@ -60,8 +60,8 @@ public final class FaultInjector {
 
   /** Starts one fault now, at {@code node} or at its site or that site's clients. */
   public void injectFault(FaultKind kind, SimulatedNode node, long durationNs) {
-    context.selectFault(kind, durationNs);
     String site = node.getSite();
+    context.selectFault(kind, site, durationNs);
     SimulatedClient reader = findClient(workload.getReadingClients(), site);
     SimulatedClient gateway = findClient(workload.getGateways(), site);
     switch (kind) {

@@ -22,7 +22,8 @@ public final class Disruptions {
 
   private final Map<String, Long> hostExcusesNs = new HashMap<>();
   private final Map<String, Long> siteExcusesNs = new HashMap<>();
-  private final Map<String, Long> restartTimesNs = new HashMap<>();
+  private final Map<String, Long> ownerTimeLossesNs = new HashMap<>();
+  private final Map<String, Long> ownerTimeDelaysNs = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private long crossSiteExcuseNs;
 
@@ -55,7 +56,19 @@ public final class Disruptions {
    * every meter is silent until it reports.
    */
   public void recordOwnerTimeLoss(String site, long untilNs) {
-    restartTimesNs.merge(site, untilNs, Math::max);
+    ownerTimeLossesNs.merge(site, untilNs, Math::max);
+  }
+
+  /**
+   * Records that frames within {@code site} may be late until {@code untilNs}. A new leader counts
+   * from the arrival of its predecessor's last frame, so owner time can fall behind by that delay.
+   */
+  public void recordOwnerTimeDelay(String site, long untilNs) {
+    ownerTimeDelaysNs.merge(site, untilNs, Math::max);
+  }
+
+  long getOwnerTimeDelayEndNs(String site) {
+    return ownerTimeDelaysNs.getOrDefault(site, 0L);
   }
 
   public boolean isHostExcused(String host, long nowNs) {
@@ -86,6 +99,6 @@ public final class Disruptions {
   }
 
   boolean mayHaveLostOwnerTime(String site, long sinceNs) {
-    return restartTimesNs.getOrDefault(site, Long.MIN_VALUE) >= sinceNs;
+    return ownerTimeLossesNs.getOrDefault(site, Long.MIN_VALUE) >= sinceNs;
   }
 }

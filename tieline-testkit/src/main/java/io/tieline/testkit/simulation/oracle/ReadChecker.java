@@ -157,9 +157,11 @@ public final class ReadChecker {
     for (int index = 0; index < current.numbers().length; index++) {
       MeterHistory meter = view.getMeters().get(index);
       int number = current.numbers()[index];
-      if (number == 0
-          || meter.getAcknowledgementTimeNs(number)
-              < claimedNs - silentAfterNs - SILENCE_TOLERANCE_NS) {
+      long lastActiveNs =
+          Math.max(
+              meter.getAcknowledgementTimeNs(number),
+              disruptions.getOwnerTimeDelayEndNs(meter.getSite()));
+      if (number == 0 || lastActiveNs < claimedNs - silentAfterNs - SILENCE_TOLERANCE_NS) {
         minCount++;
       }
       if (mayBeSilent(meter, number, nowNs)) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The subscriptions of one client, or of one node on behalf of its HTTP readers. */
 final class ViewReader {
@@ -69,19 +70,18 @@ final class ViewReader {
     return links.size();
   }
 
-  /** Describes a copy that is not yet proven complete up to {@code timeNs}; empty if all are. */
-  String findLaggingCopy(long timeNs) {
-    for (Link link : links) {
-      if (!link.checker().isCompleteUpTo(timeNs)) {
-        SimulatedLoop loop = host.getLoop();
-        ViewSnapshot snapshot = link.subscription().getSnapshot();
-        return link.checker()
-            + " reads "
-            + (snapshot == null
-                ? "no copy"
-                : snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs()));
-      }
-    }
-    return "";
+  /** Describes the copies that are not yet proven complete up to {@code timeNs}. */
+  Stream<String> describeLaggingCopies(long timeNs) {
+    SimulatedLoop loop = host.getLoop();
+    return links.stream()
+        .filter(link -> !link.checker().isCompleteUpTo(timeNs))
+        .map(link -> {
+          ViewSnapshot snapshot = link.subscription().getSnapshot();
+          return link.checker()
+              + " reads "
+              + (snapshot == null
+                  ? "no copy"
+                  : snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs()));
+        });
   }
 }

@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Writers and readers in every site. Their results are checked continuously from construction. */
 public final class Workload {
+  private static final int MAX_REPORTED_COUNT = 5;
   private static final long MEAN_READ_INTERVAL_NS = 50_000_000;
   private static final long ACKNOWLEDGEMENT_LIMIT_NS = 2_000_000_000L;
 
@@ -88,13 +90,12 @@ public final class Workload {
     return "";
   }
 
-  /** Describes a copy that is not proven complete up to {@code timeNs}; empty if there is none. */
+  /** Describes copies that are not proven complete up to {@code timeNs}; empty if there is none. */
   public String findLaggingCopy(long timeNs) {
     return readers.stream()
-        .map(reader -> reader.findLaggingCopy(timeNs))
-        .filter(text -> !text.isEmpty())
-        .findFirst()
-        .orElse("");
+        .flatMap(reader -> reader.describeLaggingCopies(timeNs))
+        .limit(MAX_REPORTED_COUNT)
+        .collect(Collectors.joining("; "));
   }
 
   private void addWriters(String site) {
