@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Two sites of one real node each. Requests go to the node of site a; meters A0.. are there, and
  * B0.. in site b.
  */
-final class TestCluster implements AutoCloseable {
+public final class TestCluster implements AutoCloseable {
   static final int METERS_PER_SITE = 16_000;
   static final List<String> UNUSUAL_IDS =
       List.of("a/b", "a//b/", "..", ".", "é 1+2%", "x?y#z;", "<b>");
@@ -50,8 +50,8 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  record CommandResult(int exitCode, String output, String errors) {
-    JsonNode parseLastLine() {
+  public record CommandResult(int exitCode, String output, String errors) {
+    public JsonNode parseLastLine() {
       return JsonMapper.shared().readTree(output.lines().toList().getLast());
     }
   }
@@ -131,7 +131,7 @@ final class TestCluster implements AutoCloseable {
     return new CommandResult(exitCode, output.toString(), errors.toString());
   }
 
-  static CommandResult runCommand(String... arguments) {
+  public static CommandResult runCommand(String... arguments) {
     return runCommand(new StringWriter(), arguments);
   }
 
