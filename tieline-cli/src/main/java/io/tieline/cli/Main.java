@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       io.tieline.cli.local.DemoCommand.class,
       io.tieline.cli.verify.VerifyCommand.class,
       io.tieline.cli.source.SourceCommand.class,
+      io.tieline.cli.rule.RulesCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

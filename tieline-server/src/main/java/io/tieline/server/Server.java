@@ -11,6 +11,7 @@ import io.tieline.server.disk.FileDisk;
 import io.tieline.server.http.HttpApi;
 import io.tieline.server.http.NodeBridge;
 import io.tieline.server.metrics.ServerMetrics;
+import io.tieline.server.rule.HttpWebhookSender;
 import io.tieline.server.security.NodeSecurity;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -71,6 +72,7 @@ public final class Server implements AutoCloseable {
         callLoop(() -> {
           Node created =
               new Node(loop, openedDisk, configuration.self(), configuration.application());
+          created.getPartitionHost().setWebhookSender(new HttpWebhookSender(loop));
           created.getDirectory().addMapListener(() -> adoptClusterId(created));
           adoptClusterId(created);
           return created;

@@ -114,6 +114,25 @@ paths:
                   inputs: {type: array, items: {type: string}}
                   input_count: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/decisions:
+    get:
+      operationId: listDecisions
+      summary: List the newest decisions of the load-shedding rules, which docs/rules.md describes. Needs the role viewer.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: "At most 4,000 are listed."}
+      responses:
+        "200":
+          description: The decisions, newest first. Those of unreachable sites are missing.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rule_count, decisions, unreachable_sites]
+                properties:
+                  rule_count: {type: integer}
+                  decisions: {type: array, items: {type: object}}
+                  unreachable_sites: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/links:
     get:
       operationId: openLinks

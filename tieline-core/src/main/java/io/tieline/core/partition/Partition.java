@@ -5,6 +5,8 @@ import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.PartitionState;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.StateMachine;
+import io.tieline.core.rule.RuleBook;
+import io.tieline.core.rule.RuleEvaluator;
 import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.wire.WireReader;
@@ -32,6 +34,7 @@ final class Partition implements StateMachine {
   private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
   private boolean leading;
   private @Nullable PartitionOwner owner;
+  private @Nullable RuleEvaluator rules;
   private boolean serving;
 
   /** When this process first and last applied an entry of an owner. */
@@ -44,6 +47,10 @@ final class Partition implements StateMachine {
     this.loop = loop;
     this.replica = replica;
     this.state = state;
+  }
+
+  RuleBook getRules() {
+    return state.getRules();
   }
 
   Replica getReplica() {
@@ -60,9 +67,12 @@ final class Partition implements StateMachine {
   }
 
   void submitCommand(byte[] command, ControlCallback callback) {
-    if (!PartitionState.isTopologyCommand(command) || command.length > Replica.MAX_COMMAND_BYTES) {
+    if (!PartitionState.isAdministrativeCommand(command)
+        || command.length > Replica.MAX_COMMAND_BYTES) {
       callback.onFailure(
-          "command must be a topology command of at most " + Replica.MAX_COMMAND_BYTES + " bytes");
+          "command must be a topology or rule command of at most "
+              + Replica.MAX_COMMAND_BYTES
+              + " bytes");
       return;
     }
     if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
@@ -85,7 +95,13 @@ final class Partition implements StateMachine {
   @Override
   public void apply(long index, byte[] command) {
     String refusal = state.applyEntry(index, command);
-    if (PartitionState.isTopologyCommand(command)) {
+    boolean ruleEntry = PartitionState.isRuleEntry(command);
+    if (rules != null && ruleEntry) {
+      rules.onRulesChanged();
+    } else if (rules != null) {
+      rules.onEntryApplied();
+    }
+    if (ruleEntry || PartitionState.isAdministrativeCommand(command)) {
       completeCommand(index, refusal);
       return;
     }
@@ -146,6 +162,9 @@ final class Partition implements StateMachine {
     owner.onProgress();
     if (!serving && owner.isReady()) {
       serving = true;
+      rules =
+          new RuleEvaluator(
+              loop, replica, graph, owner.getTable(), state.getRules(), host.getWebhookSender());
       host.notifyOwnershipListeners(replica.getGroupId());
     }
   }
@@ -173,6 +192,10 @@ final class Partition implements StateMachine {
   @Override
   public void onLeadershipLost() {
     leading = false;
+    if (rules != null) {
+      rules.close();
+      rules = null;
+    }
     PartitionOwner formerOwner = owner;
     owner = null;
     if (serving) {

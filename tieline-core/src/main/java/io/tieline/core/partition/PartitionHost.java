@@ -10,6 +10,8 @@ import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.PartitionState;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.StateMachine;
+import io.tieline.core.rule.RuleAdministration;
+import io.tieline.core.rule.WebhookSender;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlServer;
@@ -41,6 +43,10 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final List<IntConsumer> ownershipListeners = new ArrayList<>();
   private @Nullable RowTables rowTables;
+  private WebhookSender webhookSender =
+      (url, command, callback) -> {
+        throw new IllegalStateException("setWebhookSender must be called before a rule is armed");
+      };
 
   public PartitionHost(EventLoop loop, Application application) {
     this.loop = loop;
@@ -52,7 +58,28 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     this.rowTables = rowTables;
   }
 
+  /** Sets how armed rules send their commands. Call it before replication starts. */
+  public void setWebhookSender(WebhookSender webhookSender) {
+    this.webhookSender = webhookSender;
+  }
+
+  WebhookSender getWebhookSender() {
+    return webhookSender;
+  }
+
   public void registerControlMethods(ControlServer server) {
+    server.register(
+        RuleAdministration.AUDIT_METHOD,
+        Role.VIEWER,
+        (request, reply) -> {
+          Partition partition = partitions.get(request.readVarInt());
+          if (partition == null || partition.findOwner() == null) {
+            reply.onFailure("not the owner");
+          } else {
+            reply.onSuccess(
+                partition.getRules().writeAudit(new WireWriter(), request.readVarInt()));
+          }
+        });
     server.register(
         SUBMIT_METHOD,
         Role.ADMIN,

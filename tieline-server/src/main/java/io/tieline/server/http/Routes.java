@@ -4,6 +4,7 @@ import static io.tieline.server.http.Route.createGet;
 
 import io.tieline.core.node.Node;
 import io.tieline.core.partition.explain.Explainer;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.http.Route.Access;
 import io.tieline.server.metrics.ServerMetrics;
@@ -47,12 +48,15 @@ final class Routes {
             new Explainer(bridge.getLoop(), node.getDirectory(), node.getControlClient()),
             node.getLinkService(),
             views);
+    DecisionHandler decisions =
+        new DecisionHandler(bridge, new AdminClient(bridge.getLoop(), node.getControlClient(), 0));
     ResourceHandler resources = new ResourceHandler();
     return List.of(
         createGet("/v1/views/{type}/{id}", Access.VIEWER, views::getView),
         createGet("/v1/views/{type}", Access.VIEWER, views::listViews),
         createGet("/v1/explain/{type}/{id}", Access.VIEWER, explain::explainView),
         createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
+        createGet("/v1/decisions", Access.VIEWER, decisions::listDecisions),
         createGet("/v1/links", Access.VIEWER, links::openSocket),
         createGet("/v1/cluster", Access.ANY_TOKEN, this::getCluster),
         createGet(

@@ -16,7 +16,13 @@ public enum EntryType {
   /** The time, a feed name and a batch of events. */
   EVENTS,
   /** The time, and changes of remote inputs. */
-  INPUTS;
+  INPUTS,
+  /** Replaces the partition's rules. */
+  RULES,
+  /** A rule's decision. */
+  RULE_DECISION,
+  /** The end of a command's delivery. */
+  RULE_DELIVERY;
 
   static final EntryType[] VALUES = values();
 

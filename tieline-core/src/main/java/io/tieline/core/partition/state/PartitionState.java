@@ -1,6 +1,7 @@
 package io.tieline.core.partition.state;
 
 import io.tieline.api.Application;
+import io.tieline.core.rule.RuleBook;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
@@ -26,6 +27,8 @@ public final class PartitionState {
   private final EventColumns scratch;
   private final TreeMap<Integer, byte[]> chunks = new TreeMap<>();
 
+  private final RuleBook rules = new RuleBook();
+
   /** The checksum of the staged chunks, or of the active definition. */
   private int checksum;
 
@@ -42,25 +45,51 @@ public final class PartitionState {
     return graph;
   }
 
+  public RuleBook getRules() {
+    return rules;
+  }
+
   /** Returns whether {@code command} is one that an administrator may submit. */
-  public static boolean isTopologyCommand(byte[] command) {
+  public static boolean isAdministrativeCommand(byte[] command) {
+    return isTopologyCommand(command)
+        || (command.length > 0 && command[0] == EntryType.RULES.ordinal());
+  }
+
+  public static boolean isRuleEntry(byte[] command) {
+    return command[0] >= EntryType.RULES.ordinal()
+        && command[0] <= EntryType.RULE_DELIVERY.ordinal();
+  }
+
+  private static boolean isTopologyCommand(byte[] command) {
     return command.length > 0
         && (command[0] == EntryType.TOPOLOGY_CHUNK.ordinal()
             || command[0] == EntryType.TOPOLOGY_ACTIVATION.ordinal());
   }
 
-  /** Applies an entry. Returns why a topology command was refused; otherwise an empty string. */
+  /**
+   * Applies an entry. Returns why an administrative command was refused; otherwise an empty string.
+   */
   public String applyEntry(long index, byte[] command) {
     WireReader input = new WireReader(command);
     EntryType type = input.readEnum(EntryType.VALUES);
-    if (isTopologyCommand(command)) {
+    if (isAdministrativeCommand(command)) {
       try {
-        applyTopologyCommand(type, index, input);
+        if (type != EntryType.RULES) {
+          applyTopologyCommand(type, index, input);
+        } else if (graph != null) {
+          rules.replaceRules(index, input, graph);
+        } else {
+          return "command refused: the partition has no topology yet";
+        }
       } catch (MalformedDataException | IllegalArgumentException exception) {
-        return "topology command refused: " + exception.getMessage();
+        return "command refused: " + exception.getMessage();
       }
     } else if (graph != null) {
-      graph.applyEntry(type, index, input);
+      switch (type) {
+        case RULE_DECISION -> rules.applyDecision(index, input, graph);
+        case RULE_DELIVERY -> rules.applyDelivery(index, input);
+        default -> graph.applyEntry(type, index, input);
+      }
     }
     return "";
   }
@@ -105,6 +134,7 @@ public final class PartitionState {
   public void writeSnapshot(WireWriter output) {
     output.writeByte(SNAPSHOT_VERSION).writeInt(checksum).writeVarLong(chunks.size());
     chunks.forEach((chunkIndex, chunk) -> output.writeVarLong(chunkIndex).writeBytes(chunk));
+    rules.writeSnapshot(output);
     output.writeBoolean(graph != null);
     if (graph != null) {
       graph.writeSnapshot(output);
@@ -122,6 +152,7 @@ public final class PartitionState {
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       chunks.put(input.readIndex(MAX_CHUNK_COUNT), input.readBytes());
     }
+    rules.restoreSnapshot(input);
     graph = input.readBoolean() ? ActorGraph.restoreSnapshot(application, scratch, input) : null;
   }
 }

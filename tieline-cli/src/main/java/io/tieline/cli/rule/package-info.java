@@ -1,0 +1,2 @@
+/** The {@code rules} commands. */
+package io.tieline.cli.rule;

@@ -1,0 +1,108 @@
+package io.tieline.server.rule;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.core.rule.Rule;
+import io.tieline.csv.CsvException;
+import io.tieline.server.configuration.YamlSection;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Reads a YAML file of rules. Errors name the line and key. */
+public final class RuleFile {
+  private static final int DEFAULT_EXPIRY_MS = 5_000;
+  private static final int MAX_DURATION_MS = 86_400_000;
+
+  private RuleFile() {}
+
+  public static List<Rule> read(Path file) throws IOException {
+    YamlSection root = YamlSection.read(file);
+    root.checkKeys("rules");
+    if (!root.hasValue("rules")) {
+      throw root.createError("rules", "a list is required; 'rules: []' removes all rules");
+    }
+    List<Rule> rules = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    for (YamlSection section : root.getList("rules", YamlSection.class)) {
+      Rule rule = parseRule(section);
+      if (!names.add(rule.name())) {
+        throw section.createError("name", "another rule has this name");
+      }
+      rules.add(rule);
+    }
+    return rules;
+  }
+
+  private static Rule parseRule(YamlSection section) {
+    boolean shedsAbove = !section.hasValue("shed_below");
+    String shedKey = shedsAbove ? "shed_above" : "shed_below";
+    String restoreKey = shedsAbove ? "restore_below" : "restore_above";
+    section.checkKeys(
+        "name", "view", "field", shedKey, restoreKey, "hold_ms", "mode", "webhook", "expiry_ms");
+    long threshold = section.getValue(shedKey, RuleFile::parseInteger);
+    long restoreThreshold = section.getValue(restoreKey, RuleFile::parseInteger);
+    if (shedsAbove ? restoreThreshold >= threshold : restoreThreshold <= threshold) {
+      throw section.createError(
+          restoreKey, "must be " + (shedsAbove ? "less" : "greater") + " than " + shedKey);
+    }
+    boolean armed = section.getValue("mode", RuleFile::parseMode, false);
+    return new Rule(
+        section.getValue("name", RuleFile::parseName),
+        section.getValue("view", ActorAddress::parse),
+        section.getValue("field", text -> text, "power_w"),
+        threshold,
+        restoreThreshold,
+        section.getValue("hold_ms", text -> parseDuration(text, 0)),
+        armed,
+        armed || section.hasValue("webhook")
+            ? section.getValue("webhook", RuleFile::parseWebhook)
+            : "",
+        section.getValue("expiry_ms", text -> parseDuration(text, 1_000), DEFAULT_EXPIRY_MS));
+  }
+
+  private static String parseName(String text) {
+    if (!ActorAddress.isValidId(text)) {
+      throw new IllegalArgumentException(
+          "expected at most " + ActorAddress.MAX_ID_BYTES + " bytes");
+    }
+    return text;
+  }
+
+  private static long parseInteger(String text) {
+    if (!text.matches("-?[0-9]{1,18}")) {
+      throw new IllegalArgumentException(
+          "expected an integer in the field's unit, got " + CsvException.quoteText(text));
+    }
+    return Long.parseLong(text);
+  }
+
+  private static int parseDuration(String text, int minimumMs) {
+    long durationMs = parseInteger(text);
+    if (durationMs < minimumMs || durationMs > MAX_DURATION_MS) {
+      throw new IllegalArgumentException(
+          "expected " + minimumMs + " to " + MAX_DURATION_MS + " ms, got " + durationMs);
+    }
+    return (int) durationMs;
+  }
+
+  private static boolean parseMode(String text) {
+    if (!text.equals("shadow") && !text.equals("armed")) {
+      throw new IllegalArgumentException(
+          "expected shadow or armed, got " + CsvException.quoteText(text));
+    }
+    return text.equals("armed");
+  }
+
+  private static String parseWebhook(String text) {
+    URI url = URI.create(text);
+    if (url.getHost() == null || url.getUserInfo() != null || !text.matches("https?://.{1,1000}")) {
+      throw new IllegalArgumentException(
+          "expected an http or https URL of at most 1000 characters, without a user name");
+    }
+    return text;
+  }
+}

@@ -1,0 +1,49 @@
+package io.tieline.server.rule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.core.rule.Rule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RuleFileTest {
+  private static final String VALID =
+      "rules:\n  - name: a\n    view: region/R1\n    shed_above: 100\n    restore_below: 80\n    hold_ms: 0\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void defaultsToShadowMode() throws IOException {
+    assertThat(readRules("\uFEFF" + VALID.replace("\n", "\r\n")))
+        .containsExactly(
+            new Rule(
+                "a", new ActorAddress("region", "R1"), "power_w", 100, 80, 0, false, "", 5_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "100|100 kW|:4: rules[0].shed_above: expected an integer",
+        "80|100|:5: rules[0].restore_below: must be less than shed_above",
+        "hold_ms: 0|hold: 10|:6: rules[0].hold: unknown key",
+        "hold_ms: 0|mode: armed|hold_ms: a value is required",
+        "hold_ms: 0|mode: on|expected shadow or armed"
+      })
+  void namesTheCause(String original, String replacement, String message) {
+    assertThatThrownBy(() -> readRules(VALID.replace(original, replacement)))
+        .hasMessageContaining(message);
+  }
+
+  private List<Rule> readRules(String text) throws IOException {
+    return RuleFile.read(Files.writeString(directory.resolve("rules.yaml"), text));
+  }
+}
