@@ -1,12 +1,13 @@
 package io.tieline.api;
 
-/** Receives what one input contributes to a view. */
+/**
+ * Receives what one input contributes to a view. Each method ignores {@link ActorSchema#NULL}, and
+ * throws {@link IllegalArgumentException} if {@code field} has another {@link Aggregation}.
+ */
 public interface Accumulator {
-  /**
-   * Adds {@code value} to the {@link Aggregation} of {@code field}. Ignores {@link
-   * ActorSchema#NULL}.
-   *
-   * @throws IllegalArgumentException if the field is derived or does not exist
-   */
-  void add(int field, long value);
+  void addToSum(int field, long value);
+
+  void addToMinimum(int field, long value);
+
+  void addToMaximum(int field, long value);
 }

@@ -20,24 +20,24 @@ final class TransformerType extends GridViewType {
   public void addInput(Input meter, Accumulator accumulator) {
     long powerW = meter.get(MeterType.POWER_W);
     long voltageMv = meter.get(MeterType.VOLTAGE_MV);
-    accumulator.add(METER_COUNT, 1);
-    accumulator.add(READING_COUNT, meter.get(MeterType.READING_COUNT));
-    accumulator.add(POWER_W, powerW);
-    accumulator.add(ENERGY_WH, meter.get(MeterType.ENERGY_WH));
+    accumulator.addToSum(METER_COUNT, 1);
+    accumulator.addToSum(READING_COUNT, meter.get(MeterType.READING_COUNT));
+    accumulator.addToSum(POWER_W, powerW);
+    accumulator.addToSum(ENERGY_WH, meter.get(MeterType.ENERGY_WH));
     if (voltageMv == MeterType.LAST_GASP_VOLTAGE_MV) {
-      accumulator.add(DEENERGIZED_METER_COUNT, 1);
+      accumulator.addToSum(DEENERGIZED_METER_COUNT, 1);
     } else if (!meter.isSilent()) {
-      accumulator.add(MIN_VOLTAGE_MV, voltageMv);
-      accumulator.add(MAX_VOLTAGE_MV, voltageMv);
+      accumulator.addToMinimum(MIN_VOLTAGE_MV, voltageMv);
+      accumulator.addToMaximum(MAX_VOLTAGE_MV, voltageMv);
     }
     if (meter.isSilent()) {
-      accumulator.add(SILENT_METER_COUNT, 1);
-      accumulator.add(SILENT_POWER_W, powerW);
-      accumulator.add(UNREACHABLE_METER_COUNT, meter.isUnreachable() ? 1 : 0);
+      accumulator.addToSum(SILENT_METER_COUNT, 1);
+      accumulator.addToSum(SILENT_POWER_W, powerW);
+      accumulator.addToSum(UNREACHABLE_METER_COUNT, meter.isUnreachable() ? 1 : 0);
     }
     if (meter.isStale()) {
-      accumulator.add(STALE_INPUT_COUNT, 1);
-      accumulator.add(STALE_POWER_W, powerW);
+      accumulator.addToSum(STALE_INPUT_COUNT, 1);
+      accumulator.addToSum(STALE_POWER_W, powerW);
     }
   }
 

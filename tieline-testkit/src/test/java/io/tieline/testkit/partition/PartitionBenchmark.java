@@ -15,6 +15,7 @@ import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.wire.WireWriter;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Measures the engine alone, without sockets or disks. Not a test; see docs/actors.md.
  *
  * <p>Arguments: {@code readings random|ordered BATCH_SIZE}, or {@code inputs INPUT_COUNT
- * CHANGED_PERCENT}. Each figure is the median of the cycles after the warm-up.
+ * CHANGED_PERCENT}. Each figure is thread CPU time, the median of the cycles after the warm-up.
  */
 final class PartitionBenchmark {
   /** One node of the default fleet holds six replicas of this size. */
@@ -108,7 +109,7 @@ final class PartitionBenchmark {
         EventBatchCodec.encode(events, batch);
         batches.add(batch.toByteArray());
       }
-      long startNs = System.nanoTime();
+      long startNs = readCpuTimeNs();
       for (byte[] batch : batches) {
         for (int id = 0; id < PARTITION_COUNT; id++) {
           cluster.getPartition(id).defersFollower = true;
@@ -121,16 +122,16 @@ final class PartitionBenchmark {
       finishCycle(
           cluster,
           PARTITION_COUNT,
-          System.nanoTime() - startNs,
+          readCpuTimeNs() - startNs,
           PARTITION_COUNT * METERS_PER_PARTITION);
     }
     checkPower(cluster, views.getLast(), powerW);
     long snapshotNs = Long.MAX_VALUE;
     int snapshotBytes = 0;
     for (int id = 0; id < PARTITION_COUNT; id++) {
-      long startNs = System.nanoTime();
+      long startNs = readCpuTimeNs();
       snapshotBytes = cluster.getPartition(id).writeFollowerSnapshot().length;
-      snapshotNs = Math.min(snapshotNs, System.nanoTime() - startNs);
+      snapshotNs = Math.min(snapshotNs, readCpuTimeNs() - startNs);
     }
     return "heap %d B and snapshot %d B per meter; snapshot in %.1f ms"
         .formatted(
@@ -179,13 +180,13 @@ final class PartitionBenchmark {
           changeRow(rows[slot], fields);
           cluster.getMirror(1).setRow(slot, version, rows[slot], 0);
         }
-        long startNs = System.nanoTime();
+        long startNs = readCpuTimeNs();
         cluster
             .getMirror(1)
             .setProofs(
                 Map.of(0, new Proof(cluster.loop.getNowNs(), 0, StaleReason.OWNER_UNREACHABLE)));
         cluster.world.runFor(CYCLE_NS / SWEEPS_PER_CYCLE);
-        ownerNs += System.nanoTime() - startNs;
+        ownerNs += readCpuTimeNs() - startNs;
       }
       finishCycle(cluster, 1, ownerNs, changedCount * SWEEPS_PER_CYCLE);
     }
@@ -210,14 +211,14 @@ final class PartitionBenchmark {
   /** Lets the followers apply the cycle's entries, in the order in which the owners did. */
   private void finishCycle(
       ScriptedCluster cluster, int partitionCount, long ownerNs, int unitCount) {
-    long startNs = System.nanoTime();
+    long startNs = readCpuTimeNs();
     for (boolean applied = true; applied; ) {
       applied = false;
       for (int id = 0; id < partitionCount; id++) {
         applied |= cluster.getPartition(id).applyNextEntryAtFollower();
       }
     }
-    followerCostsNs.add((double) (System.nanoTime() - startNs) / unitCount);
+    followerCostsNs.add((double) (readCpuTimeNs() - startNs) / unitCount);
     ownerCostsNs.add((double) ownerNs / unitCount);
   }
 
@@ -229,6 +230,10 @@ final class PartitionBenchmark {
       throw new IllegalStateException(
           "the replicas differ, or " + powerW + " W is not " + expectedW + " W");
     }
+  }
+
+  private static long readCpuTimeNs() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   private static long measureHeapBytes() {

@@ -28,7 +28,7 @@ final class ViewCursor implements Accumulator {
   private long sumMask;
   private long extremeMask;
   private long minimumMask;
-  private int sign;
+  private long sign;
 
   ViewCursor(ViewTable views) {
     this.views = views;
@@ -55,29 +55,46 @@ final class ViewCursor implements Accumulator {
   }
 
   @Override
-  public void add(int field, long value) {
-    long bit = 1L << Objects.checkIndex(field, ActorSchema.MAX_FIELD_COUNT);
-    if (value == NULL) {
-      return;
-    }
-    if ((sumMask & bit) != 0) {
-      views.working[offset + FIRST_FIELD + field] += sign * value;
-    } else if ((extremeMask & bit) != 0) {
-      addToExtreme(field, bit, value);
-    } else {
-      throw createFieldException(field);
+  public void addToSum(int field, long value) {
+    int fieldOffset = getFieldOffset(field, sumMask);
+    if (value != NULL) {
+      views.working[fieldOffset] += sign * value;
     }
   }
 
-  private void addToExtreme(int field, long bit, long value) {
-    long[] rows = views.working;
-    long extreme = rows[offset + FIRST_FIELD + field];
-    if (value == extreme) {
-      rows[getMultiplicityOffset(bit)] += sign | 1;
-    } else if (extreme == NULL || value < extreme == ((minimumMask & bit) != 0)) {
-      rows[offset + FIRST_FIELD + field] = value;
-      rows[getMultiplicityOffset(bit)] = 1;
+  @Override
+  public void addToMinimum(int field, long value) {
+    // NULL - 1 wraps to the highest value, so any value is at or below an absent minimum.
+    if (value - 1 <= views.working[getFieldOffset(field, minimumMask)] - 1) {
+      updateExtreme(field, value);
     }
+  }
+
+  @Override
+  public void addToMaximum(int field, long value) {
+    if (value >= views.working[getFieldOffset(field, extremeMask & ~minimumMask)]) {
+      updateExtreme(field, value);
+    }
+  }
+
+  /** Records a value that is at or beyond the extreme. A retracted value is never beyond it. */
+  private void updateExtreme(int field, long value) {
+    long[] rows = views.working;
+    int multiplicityOffset = getMultiplicityOffset(1L << field);
+    if (value != rows[offset + FIRST_FIELD + field]) {
+      rows[offset + FIRST_FIELD + field] = value;
+      rows[multiplicityOffset] = 1;
+    } else if (value != NULL) {
+      rows[multiplicityOffset] += sign | 1;
+    }
+  }
+
+  /** Returns where {@code field} is in the working rows, if it is one of {@code allowedMask}. */
+  int getFieldOffset(int field, long allowedMask) {
+    if ((allowedMask >>> Objects.checkIndex(field, ActorSchema.MAX_FIELD_COUNT) & 1) == 0) {
+      throw createFieldException(field);
+    }
+    return offset + FIRST_FIELD + field;
   }
 
   /** Returns whether some extreme is only a bound. */
@@ -108,6 +125,6 @@ final class ViewCursor implements Accumulator {
             + field
             + " of "
             + views.getNode(view).address()
-            + " is derived or does not exist");
+            + " has another aggregation or does not exist");
   }
 }
