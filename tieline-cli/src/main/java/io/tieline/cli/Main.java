@@ -6,6 +6,8 @@ import io.tieline.cli.security.SecurityCommand;
 import io.tieline.cli.view.ExplainCommand;
 import io.tieline.cli.view.GetCommand;
 import io.tieline.cli.view.WatchCommand;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -44,6 +46,7 @@ public final class Main {
   /** Creates the parser with every subcommand. */
   public static CommandLine createCommandLine() {
     return new CommandLine(new Main())
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((exception, commandLine, parseResult) -> {

@@ -39,10 +39,10 @@ final class IngestHandler {
    * From the end of the body; the rest of the promised 1.5 s is for a stalled loop and for writing
    * the reply.
    */
-  private static final long OWNER_TIMEOUT_MS = 1_200;
+  private static final long OWNER_TIMEOUT_MS = 1_280;
 
   private static final long MIN_OWNER_TIMEOUT_MS = 300;
-  private static final long LOOP_MARGIN_MS = 120;
+  private static final long LOOP_MARGIN_MS = 100;
 
   private record Submission(
       int typeIndex,

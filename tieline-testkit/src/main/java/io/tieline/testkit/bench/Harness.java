@@ -4,6 +4,7 @@ import io.tieline.client.TielineClient;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyGenerator;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.load.ClusterAccess;
 import io.tieline.testkit.load.LoadCheck;
 import io.tieline.testkit.load.LoadDriver;
@@ -47,7 +48,11 @@ public final class Harness implements AutoCloseable {
   private final ShardClock.Start start;
 
   private Harness(
-      BenchOptions options, Topology topology, boolean burst, Deque<Runnable> closeActions)
+      BenchOptions options,
+      Topology topology,
+      boolean burst,
+      @Nullable EventFormat httpFormat,
+      Deque<Runnable> closeActions)
       throws IOException, InterruptedException {
     this.options = options;
     this.topology = topology;
@@ -59,7 +64,8 @@ public final class Harness implements AutoCloseable {
             options.shape().seed(),
             options.getShard(),
             burst,
-            options.gatewaysPerSite());
+            options.gatewaysPerSite(),
+            httpFormat);
     List<String> sites = load.shard().selectSites(topology);
     ShardClock clock = ShardClock.open(options);
     closeActions.push(clock::close);
@@ -110,9 +116,16 @@ public final class Harness implements AutoCloseable {
 
   public static Harness start(BenchOptions options, Topology topology, boolean burst)
       throws IOException, InterruptedException {
+    return start(options, topology, burst, null);
+  }
+
+  /** With {@code httpFormat}, the gateways post over HTTP. */
+  public static Harness start(
+      BenchOptions options, Topology topology, boolean burst, @Nullable EventFormat httpFormat)
+      throws IOException, InterruptedException {
     Deque<Runnable> closeActions = new ArrayDeque<>();
     try {
-      return new Harness(options, topology, burst, closeActions);
+      return new Harness(options, topology, burst, httpFormat, closeActions);
     } catch (IOException | InterruptedException | RuntimeException exception) {
       closeActions.forEach(Runnable::run);
       throw exception;

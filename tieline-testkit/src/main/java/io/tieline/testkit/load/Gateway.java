@@ -1,10 +1,7 @@
 package io.tieline.testkit.load;
 
-import io.tieline.client.EventWriter;
-import io.tieline.client.TielineClient;
-import io.tieline.client.WriterOptions;
-import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.load.MarkerPlan.MarkerMeter;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named feed that sends the readings of some of one site's transformers when they are due. If the
@@ -47,14 +45,13 @@ final class Gateway implements AutoCloseable {
   private final List<PendingMarker> markers = new ArrayList<>();
   private final BitSet markerMeters = new BitSet();
   private final ReadingGenerator generator;
-  private final TielineClient client;
-  private final EventWriter writer;
-  private final int[] sources;
+  private final ReadingSink sink;
   private final long wallClockOffsetMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
   private long nextTag = ResultCounters.NOT_SAMPLED;
 
   Gateway(
       ClusterAccess cluster,
+      @Nullable EventFormat httpFormat,
       List<Transformer> transformers,
       MarkerPlan markerPlan,
       long seed,
@@ -73,17 +70,12 @@ final class Gateway implements AutoCloseable {
         markerMeters.set(meter);
       }
     }
-    client = cluster.connect(transformers.getFirst().site());
-    try {
-      String feed = "load-" + Integer.toHexString(firstId.hashCode());
-      writer =
-          client.openWriter(
-              WriterOptions.forType(GridTypes.METER).withFeed(feed).withListener(counters));
-      sources = writer.registerSources(meterIds);
-    } catch (InterruptedException | RuntimeException exception) {
-      client.close();
-      throw exception;
-    }
+    String site = transformers.getFirst().site();
+    String feed = "load-" + Integer.toHexString(firstId.hashCode());
+    sink =
+        httpFormat == null
+            ? new BinarySink(cluster, site, feed, meterIds, counters)
+            : new HttpSink(cluster, httpFormat, site, feed, meterIds, counters);
     // Microseconds are above the sequences of earlier runs, and above timestamps used as sequences.
     generator =
         new ReadingGenerator(
@@ -92,7 +84,7 @@ final class Gateway implements AutoCloseable {
 
   private void writeReading(int meter, long sequence, long timestampMs, long[] fields)
       throws InterruptedException {
-    writer.write(sources[meter], 0, sequence, timestampMs, fields, nextTag);
+    sink.writeReading(meter, sequence, timestampMs, fields, nextTag);
     nextTag = ResultCounters.NOT_SAMPLED;
   }
 
@@ -182,7 +174,7 @@ final class Gateway implements AutoCloseable {
 
   /** Returns whether every reading had its result within {@code timeout}. */
   boolean flush(Duration timeout) throws InterruptedException {
-    return writer.flush(timeout);
+    return sink.flush(timeout);
   }
 
   MeterStates getStates() {
@@ -195,6 +187,6 @@ final class Gateway implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
+    sink.close();
   }
 }

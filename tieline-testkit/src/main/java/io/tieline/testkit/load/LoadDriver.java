@@ -53,7 +53,13 @@ public final class LoadDriver implements AutoCloseable {
         driver.tasks.add(
             driver.executor.submit(() -> {
               Gateway gateway =
-                  new Gateway(cluster, transformers, markers, options.seed(), driver.latenciesUs);
+                  new Gateway(
+                      cluster,
+                      options.httpFormat(),
+                      transformers,
+                      markers,
+                      options.seed(),
+                      driver.latenciesUs);
               driver.gateways.add(gateway);
               gateway.sendFirstReadings();
               return null;

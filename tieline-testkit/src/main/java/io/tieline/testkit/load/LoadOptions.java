@@ -1,6 +1,8 @@
 package io.tieline.testkit.load;
 
 import io.tieline.grid.topology.Topology;
+import io.tieline.server.event.EventFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What traffic to send.
@@ -11,6 +13,7 @@ import io.tieline.grid.topology.Topology;
  * @param burst whether all meters report within {@link #BURST_SPREAD_NS} of the same instant
  * @param gatewaysPerSite each gateway is a named feed with its own thread and client; 0 for as many
  *     as the rate needs
+ * @param httpFormat the format in which gateways post over HTTP; null for the Java client
  */
 public record LoadOptions(
     Topology topology,
@@ -18,7 +21,8 @@ public record LoadOptions(
     long seed,
     Shard shard,
     boolean burst,
-    int gatewaysPerSite) {
+    int gatewaysPerSite,
+    @Nullable EventFormat httpFormat) {
   public static final long BURST_SPREAD_NS = 200_000_000;
 
   private static final double READINGS_PER_SECOND_PER_GATEWAY = 1_500_000;
@@ -45,6 +49,17 @@ public record LoadOptions(
     }
   }
 
+  /** Creates traffic that the Java client sends. */
+  public LoadOptions(
+      Topology topology,
+      double readingsPerSecond,
+      long seed,
+      Shard shard,
+      boolean burst,
+      int gatewaysPerSite) {
+    this(topology, readingsPerSecond, seed, shard, burst, gatewaysPerSite, null);
+  }
+
   /** Returns steady traffic for the whole grid, in which each meter reports every 2 s. */
   public static LoadOptions create(Topology topology) {
     return new LoadOptions(
@@ -52,7 +67,7 @@ public record LoadOptions(
   }
 
   public LoadOptions withRate(double rate) {
-    return new LoadOptions(topology, rate, seed, shard, burst, gatewaysPerSite);
+    return new LoadOptions(topology, rate, seed, shard, burst, gatewaysPerSite, httpFormat);
   }
 
   /** Returns the mean time between two readings of a meter. */

@@ -1,5 +1,6 @@
 package io.tieline.testkit.bench.scenario;
 
+import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Report;
 import java.io.IOException;
@@ -13,15 +14,20 @@ public interface Scenario {
 
   /** Returns every scenario by its name on the command line. */
   static SortedMap<String, Scenario> listScenarios() {
-    return new TreeMap<>(
-        Map.of(
-            "steady", new SteadyScenario(false),
-            "burst", new SteadyScenario(true),
-            "capacity", new CapacityScenario(),
-            "crash", new CrashScenario(),
-            "fan-in", new FanInScenario(),
-            "partition", new PartitionScenario(),
-            "slow-subscriber", new SlowSubscriberScenario(),
-            "startup", new StartupScenario()));
+    SortedMap<String, Scenario> scenarios =
+        new TreeMap<>(
+            Map.of(
+                "steady", new SteadyScenario(false),
+                "burst", new SteadyScenario(true),
+                "capacity", new CapacityScenario(),
+                "crash", new CrashScenario(),
+                "fan-in", new FanInScenario(),
+                "partition", new PartitionScenario(),
+                "slow-subscriber", new SlowSubscriberScenario(),
+                "startup", new StartupScenario()));
+    scenarios.put("http", new HttpScenario(EventFormat.CSV));
+    scenarios.put("http-json", new HttpScenario(EventFormat.JSON));
+    scenarios.put("http-json-lines", new HttpScenario(EventFormat.JSON_LINES));
+    return scenarios;
   }
 }
