@@ -18,6 +18,9 @@ final class PendingRequest {
   /** The end of the timeout that is left for collecting tokens. */
   private static final long TOKEN_TIMEOUT_NS = 400_000_000L;
 
+  /** While unanswered events delay the reply, its tokens are renewed at this interval. */
+  private static final long TOKEN_RENEWAL_NS = 100_000_000L;
+
   private final EventLoop loop;
   private final IngestRequest request;
   private final Consumer<IngestReply> callback;
@@ -28,7 +31,7 @@ final class PendingRequest {
   private long deadlineNs;
   private int offeredCount;
   private int resultCount;
-  private boolean tokensRequested;
+  private long tokenRequestNs;
 
   PendingRequest(
       IngestRouter router, ClusterMap map, IngestRequest request, Consumer<IngestReply> callback) {
@@ -73,8 +76,10 @@ final class PendingRequest {
       if (offeredCount == results.length) {
         feed.confirmTokens();
       }
-      if (!tokensRequested && (complete || nowNs >= deadlineNs - TOKEN_TIMEOUT_NS)) {
-        tokensRequested = true;
+      if (complete
+          ? tokenRequestNs == 0
+          : nowNs >= Math.max(deadlineNs - TOKEN_TIMEOUT_NS, tokenRequestNs + TOKEN_RENEWAL_NS)) {
+        tokenRequestNs = nowNs;
         deadlineNs = Math.min(deadlineNs, nowNs + TOKEN_TIMEOUT_NS);
         feed.requestTokens();
       }

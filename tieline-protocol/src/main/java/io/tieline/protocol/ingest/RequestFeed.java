@@ -68,7 +68,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   void requestTokens() {
     stream.getLanes().forEach(lane -> queues.add(lane.queue));
     for (PartitionQueue queue : queues) {
-      newTokens.put(queue.partitionId, FeedToken.NO_TOKEN);
+      newTokens.putIfAbsent(queue.partitionId, FeedToken.NO_TOKEN);
       unansweredQueues.add(queue);
       queue.requestToken(stream.feed, this);
     }

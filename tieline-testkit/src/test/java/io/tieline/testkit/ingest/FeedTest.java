@@ -133,13 +133,17 @@ class FeedTest {
     }
   }
 
-  private FeedToken postEvents(IngestRouter router, @Nullable FeedToken token, String... ids) {
+  private IngestRequest createRequest(@Nullable FeedToken token, String... ids) {
     EventBuffer events = new EventBuffer(1);
     for (String id : ids) {
       events.addEvent(id, 0, cluster.world.getTimeNs(), 0, new long[] {1}, 0);
     }
+    return new IngestRequest(0, events, "gateway", false, token, 1400 * MS);
+  }
+
+  private FeedToken postEvents(IngestRouter router, @Nullable FeedToken token, String... ids) {
     List<IngestReply> replies = new ArrayList<>();
-    router.submit(new IngestRequest(0, events, "gateway", false, token, 1400 * MS), replies::add);
+    router.submit(createRequest(token, ids), replies::add);
     assertThat(cluster.world.runUntil(() -> !replies.isEmpty(), 1401 * MS)).isTrue();
     cluster.world.runFor(100 * MS);
     return FeedToken.parse(Objects.requireNonNull(replies.getFirst().feedToken()).toString());
@@ -167,6 +171,22 @@ class FeedTest {
       token = postEvents(routers.get(0), token);
     }
     assertThat(remote.getFeedAgeMs()).isLessThan(400);
+  }
+
+  @Test
+  void keepsTheOwnSiteConfirmedWhileRequestsWaitForACutSite() {
+    IngestRouter router = createRouter();
+    List<FeedToken> tokens = new ArrayList<>(List.of(postEvents(router, null, "a1", "b1")));
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    for (int step = 0; step < 50; step++) {
+      router.submit(
+          createRequest(tokens.getLast(), "a1", "b1", "b2"),
+          reply -> tokens.add(Objects.requireNonNull(reply.feedToken())));
+      cluster.world.runFor(200 * MS);
+      if (step >= 8) {
+        assertThat(local.getFeedAgeMs()).isLessThan(550);
+      }
+    }
   }
 
   @Test
