@@ -164,7 +164,7 @@ final class Partition implements StateMachine {
       serving = true;
       rules =
           new RuleEvaluator(
-              loop, replica, graph, owner.getTable(), state.getRules(), host.getWebhookSender());
+              loop, replica, graph, owner.getTable(), state.getRules(), host::getWebhookSender);
       host.notifyOwnershipListeners(replica.getGroupId());
     }
   }

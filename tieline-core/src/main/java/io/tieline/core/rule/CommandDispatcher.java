@@ -8,6 +8,7 @@ import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Sends committed commands until each is acknowledged, expired or superseded. A rule has one
@@ -33,13 +34,17 @@ final class CommandDispatcher {
   private final Replica replica;
   private final ActorGraph graph;
   private final RuleBook book;
-  private final WebhookSender sender;
+  private final Supplier<WebhookSender> sender;
   private final Timer timer;
   private final Map<String, Delivery> deliveries = new HashMap<>();
   private boolean closed;
 
   CommandDispatcher(
-      EventLoop loop, Replica replica, ActorGraph graph, RuleBook book, WebhookSender sender) {
+      EventLoop loop,
+      Replica replica,
+      ActorGraph graph,
+      RuleBook book,
+      Supplier<WebhookSender> sender) {
     this.loop = loop;
     this.replica = replica;
     this.graph = graph;
@@ -63,7 +68,7 @@ final class CommandDispatcher {
     deliveries.values().removeIf(delivery -> !delivery.inFlight && !isPending(delivery.sequence));
     for (RuleState state : book.getRules()) {
       if (state.rule().armed()) {
-        sender.prepare();
+        sender.get().prepare();
       }
       Decision command = book.findDecision(state.pendingSequence());
       if (command != null) {
@@ -99,8 +104,9 @@ final class CommandDispatcher {
     } else if (loop.getNowNs() >= delivery.nextAttemptNs
         && replica.getProofNs() > loop.getNowNs() - MAX_PROOF_AGE_NS) {
       delivery.inFlight = true;
-      sender.send(
-          rule.webhookUrl(), command, failure -> completeAttempt(command, delivery, failure));
+      sender
+          .get()
+          .send(rule.webhookUrl(), command, failure -> completeAttempt(command, delivery, failure));
     }
   }
 

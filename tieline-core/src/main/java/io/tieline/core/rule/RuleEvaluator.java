@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Evaluates a partition's rules for one term of ownership. Hold timers are not replicated: a new
@@ -47,7 +48,7 @@ public final class RuleEvaluator implements RowTable.Listener {
       ActorGraph graph,
       RowTable table,
       RuleBook book,
-      WebhookSender sender) {
+      Supplier<WebhookSender> sender) {
     this.loop = loop;
     this.replica = replica;
     this.graph = graph;
