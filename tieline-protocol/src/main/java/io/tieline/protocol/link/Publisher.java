@@ -171,7 +171,7 @@ final class Publisher {
         requestFlush();
         break;
       }
-      fillFrame(window.getFrameLimitBytes());
+      fillFrame(Math.min(window.getFrameLimitBytes(), loop.getFrameLimitBytes()));
       if (encoder.getLength() > 0 || frameRequired) {
         int frameBytes = encoder.getLength() + FRAME_OVERHEAD_BYTES;
         encoder.sendFrame(window.addFrame(frameBytes, nowNs));

@@ -21,6 +21,14 @@ public interface EventLoop {
 
   EventLog getLog();
 
+  /**
+   * Returns the size at which a sender that can split its data must end a frame. The simulator
+   * lowers it, so that small graphs exercise the states between the frames of a sweep.
+   */
+  default int getFrameLimitBytes() {
+    return Connection.MAX_FRAME_BYTES;
+  }
+
   /** Creates a timer that is not scheduled. */
   Timer createTimer(Runnable task);
 

@@ -208,6 +208,11 @@ public final class SimulatedLoop implements EventLoop, EventLog {
   }
 
   @Override
+  public int getFrameLimitBytes() {
+    return world.frameLimitBytes;
+  }
+
+  @Override
   public Timer createTimer(Runnable task) {
     return new SimulatedTimer(task);
   }

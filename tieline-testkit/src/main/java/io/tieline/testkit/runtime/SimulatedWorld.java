@@ -1,5 +1,6 @@
 package io.tieline.testkit.runtime;
 
+import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.protocol.runtime.Peer;
 import io.tieline.protocol.runtime.Service;
@@ -32,6 +33,8 @@ public final class SimulatedWorld {
   }
 
   private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
+
+  int frameLimitBytes = Connection.MAX_FRAME_BYTES;
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<String, SimulatedLoop> processes = new HashMap<>();
@@ -82,6 +85,11 @@ public final class SimulatedWorld {
   /** Sets the conditions of each direction. The function is evaluated for every packet. */
   public void setConditions(BiFunction<SimulatedLoop, SimulatedLoop, PathConditions> conditions) {
     this.conditions = conditions;
+  }
+
+  /** Sets {@link SimulatedLoop#getFrameLimitBytes} for every process. */
+  public void setFrameLimitBytes(int frameLimitBytes) {
+    this.frameLimitBytes = frameLimitBytes;
   }
 
   public void setFrameFilter(FrameFilter frameFilter) {

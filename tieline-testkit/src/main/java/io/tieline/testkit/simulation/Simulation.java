@@ -35,6 +35,7 @@ public final class Simulation {
   /** Initializes the cluster and starts the workload. */
   public Simulation(SimulatedWorld world, Scenario scenario) {
     this.world = world;
+    world.setFrameLimitBytes(scenario.frameLimitBytes());
     cluster =
         new SimulatedCluster(
             world, new GridApplication(), scenario.segmentBytes(), scenario.replicationLimits());
