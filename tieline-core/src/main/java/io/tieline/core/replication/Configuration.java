@@ -17,11 +17,23 @@ record Configuration(LogPosition position, List<Member> members) {
   /** The incarnation of a member that no leader has heard from. */
   static final long NO_INCARNATION = 0;
 
-  record Member(String name, boolean voter, long incarnation) {}
+  enum MemberRole {
+    LEARNER,
+    VOTER,
+    /** A voter that counts toward unanimous decisions only; see {@link MembershipChange}. */
+    LEAVING_VOTER
+  }
+
+  record Member(String name, MemberRole role, long incarnation) {
+    boolean isVoter() {
+      return role != MemberRole.LEARNER;
+    }
+  }
 
   static Configuration ofVoters(LogPosition position, List<String> voters) {
     return new Configuration(
-        position, voters.stream().map(name -> new Member(name, true, NO_INCARNATION)).toList());
+        position,
+        voters.stream().map(name -> new Member(name, MemberRole.VOTER, NO_INCARNATION)).toList());
   }
 
   /** Returns a copy of {@code voters}, which must be non-empty and distinct. */
@@ -51,7 +63,7 @@ record Configuration(LogPosition position, List<Member> members) {
 
   boolean hasVoter(String name) {
     Member member = findMember(name);
-    return member != null && member.voter();
+    return member != null && member.isVoter();
   }
 
   boolean namesIncarnation(String name, long incarnation) {
@@ -60,11 +72,15 @@ record Configuration(LogPosition position, List<Member> members) {
   }
 
   List<String> getVoters() {
-    return members.stream().filter(Member::voter).map(Member::name).toList();
+    return members.stream().filter(Member::isVoter).map(Member::name).toList();
+  }
+
+  List<String> getNames(MemberRole role) {
+    return members.stream().filter(member -> member.role() == role).map(Member::name).toList();
   }
 
   List<String> getLearners() {
-    return members.stream().filter(member -> !member.voter()).map(Member::name).toList();
+    return getNames(MemberRole.LEARNER);
   }
 
   void write(WireWriter output) {
@@ -74,14 +90,15 @@ record Configuration(LogPosition position, List<Member> members) {
         (writer, member) ->
             writer
                 .writeString(member.name())
-                .writeBoolean(member.voter())
+                .writeByte(member.role().ordinal())
                 .writeLong(member.incarnation()));
   }
 
   static Configuration read(WireReader input) {
     return new Configuration(
         LogPosition.read(input),
-        input.readList(
-            reader -> new Member(reader.readString(), reader.readBoolean(), reader.readLong())));
+        input.readList(reader ->
+            new Member(
+                reader.readString(), reader.readEnum(MemberRole.values()), reader.readLong())));
   }
 }

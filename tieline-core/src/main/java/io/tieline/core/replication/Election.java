@@ -8,6 +8,7 @@ import io.tieline.core.replication.Message.VoteResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -293,15 +294,11 @@ final class Election {
 
   private boolean hasQuorum() {
     Configuration configuration = group.log.getConfiguration();
-    List<Ballot> votes = getBallots(configuration.getVoters());
-    long joinedCount =
-        votes.stream()
-            .filter(vote -> vote.granted() && vote.barrierState() == JoinBarrier.State.JOINED)
-            .count();
-    return JoinBarrier.getAgreedValue(votes, vote -> vote.granted() ? 1 : 0) == 1
-        && (JoinBarrier.isMajority(joinedCount, votes.size())
-            || getBallots(JoinBarrier.getRequiredLearners(configuration)).stream()
-                .allMatch(Ballot::granted));
+    ToLongFunction<Ballot> getVote = ballot -> ballot.granted() ? 1 : 0;
+    List<Ballot> stayingVoters = getBallots(configuration.getNames(Configuration.MemberRole.VOTER));
+    return JoinBarrier.getMajorityValue(stayingVoters, getVote) == 1
+        || (JoinBarrier.getUnanimousValue(getBallots(configuration.getVoters()), getVote) == 1
+            && getBallots(getElectors()).stream().allMatch(Ballot::granted));
   }
 
   private List<Ballot> getBallots(List<String> names) {

@@ -38,24 +38,37 @@ final class JoinBarrier {
 
   private JoinBarrier() {}
 
-  /** Returns the highest value that a quorum of {@code voters} has reached. */
-  static <T extends Participant> long getAgreedValue(List<T> voters, ToLongFunction<T> getValue) {
-    long unanimousValue = Long.MAX_VALUE;
+  /**
+   * Returns the highest value that a quorum has reached: a majority of {@code stayingVoters}, or
+   * all of {@code voters}, which also holds a leaving voter.
+   */
+  static <T extends Participant> long getAgreedValue(
+      List<T> stayingVoters, List<T> voters, ToLongFunction<T> getValue) {
+    return Math.max(getMajorityValue(stayingVoters, getValue), getUnanimousValue(voters, getValue));
+  }
+
+  static <T extends Participant> long getMajorityValue(List<T> voters, ToLongFunction<T> getValue) {
     long majorityValue = NO_VALUE;
-    int emptyCount = 0;
     for (int index = 0; index < voters.size(); index++) {
-      T voter = voters.get(index);
-      long value = getValue.applyAsLong(voter);
-      unanimousValue = Math.min(unanimousValue, value);
-      emptyCount += voter.getBarrierState() == State.EMPTY ? 1 : 0;
+      long value = getValue.applyAsLong(voters.get(index));
       if (value > majorityValue
           && isMajority(countJoined(voters, getValue, value), voters.size())) {
         majorityValue = value;
       }
     }
-    return isMajority(emptyCount, voters.size())
-        ? majorityValue
-        : Math.max(majorityValue, unanimousValue);
+    return majorityValue;
+  }
+
+  static <T extends Participant> long getUnanimousValue(
+      List<T> voters, ToLongFunction<T> getValue) {
+    long unanimousValue = Long.MAX_VALUE;
+    int emptyCount = 0;
+    for (int index = 0; index < voters.size(); index++) {
+      T voter = voters.get(index);
+      unanimousValue = Math.min(unanimousValue, getValue.applyAsLong(voter));
+      emptyCount += voter.getBarrierState() == State.EMPTY ? 1 : 0;
+    }
+    return isMajority(emptyCount, voters.size()) ? NO_VALUE : unanimousValue;
   }
 
   static boolean isMajority(long count, int voterCount) {
@@ -71,7 +84,7 @@ final class JoinBarrier {
       return List.of();
     }
     return configuration.members().stream()
-        .filter(member -> !member.voter() && member.incarnation() != Configuration.NO_INCARNATION)
+        .filter(member -> !member.isVoter() && member.incarnation() != Configuration.NO_INCARNATION)
         .map(Member::name)
         .toList();
   }

@@ -31,6 +31,7 @@ final class Leader {
   private final long firstIndex;
   private final MemberProgress self;
   private final List<MemberProgress> voters = new ArrayList<>();
+  private final List<MemberProgress> stayingVoters = new ArrayList<>();
   private List<Replicator> replicators = List.of();
   private boolean serving;
   private long proofNs = Replica.NO_TIME;
@@ -90,19 +91,24 @@ final class Leader {
   void appendConfiguration(List<Member> members) {
     List<Replicator> newReplicators = new ArrayList<>();
     voters.clear();
-    voters.add(self);
+    stayingVoters.clear();
     for (Member member : members) {
+      MemberProgress progress = self;
       if (!member.name().equals(self.name)) {
         Replicator replicator = findReplicator(member.name());
         if (replicator == null) {
-          long sentIndex = member.voter() ? log.getLastIndex() : log.getCommitIndex();
+          long sentIndex = member.isVoter() ? log.getLastIndex() : log.getCommitIndex();
           replicator = new Replicator(group, member.name(), sentIndex);
         }
-        replicator.voter = member.voter();
+        replicator.voter = member.isVoter();
         newReplicators.add(replicator);
-        if (member.voter()) {
-          voters.add(replicator);
-        }
+        progress = replicator;
+      }
+      if (member.isVoter()) {
+        voters.add(progress);
+      }
+      if (member.role() == Configuration.MemberRole.VOTER) {
+        stayingVoters.add(progress);
       }
     }
     replicators.stream()
@@ -142,7 +148,7 @@ final class Leader {
       replicator.onTick();
       allowanceNs = Math.max(allowanceNs, replicator.peer.getAllowanceNs());
     }
-    if (JoinBarrier.getAgreedValue(voters, voter -> voter.lastResponseNs)
+    if (JoinBarrier.getAgreedValue(stayingVoters, voters, voter -> voter.lastResponseNs)
         < context.clock.getTimeNs() - QUORUM_TIMEOUT_NS - allowanceNs) {
       replicators.forEach(replicator -> group.send(replicator.peer, new Message.Resignation()));
       group.stepDown("no quorum has responded");
@@ -158,7 +164,7 @@ final class Leader {
   /** Advances the commit index, and sends entries and due heartbeats. */
   void replicate() {
     updateOwnProgress();
-    long agreedIndex = JoinBarrier.getAgreedValue(voters, voter -> voter.matchIndex);
+    long agreedIndex = JoinBarrier.getAgreedValue(stayingVoters, voters, voter -> voter.matchIndex);
     // An entry of an earlier term is committed only together with one of this term.
     if (agreedIndex >= firstIndex && agreedIndex > log.getCommitIndex()) {
       long configurationIndex = log.getConfiguration().position().index();
@@ -209,7 +215,8 @@ final class Leader {
     long appliedIndex = group.applier.getAppliedIndex();
     if (appliedIndex >= pendingProofIndex) {
       proofNs = Math.max(proofNs, pendingProofNs);
-      pendingProofNs = JoinBarrier.getAgreedValue(voters, voter -> voter.confirmedNs);
+      pendingProofNs =
+          JoinBarrier.getAgreedValue(stayingVoters, voters, voter -> voter.confirmedNs);
       pendingProofIndex = log.getCommitIndex();
       if (appliedIndex >= pendingProofIndex) {
         proofNs = Math.max(proofNs, pendingProofNs);

@@ -1,6 +1,7 @@
 package io.tieline.core.replication;
 
 import io.tieline.core.replication.Configuration.Member;
+import io.tieline.core.replication.Configuration.MemberRole;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * committed in this term, so consecutive majorities overlap. New members catch up as learners, and
  * all are promoted before any voter is removed. The leader never removes itself; it transfers
  * leadership, and its successor does.
+ *
+ * <p>Going from three voters to two takes an extra entry, which marks the third as leaving. Without
+ * it, a stale leader and a voter with an old disk would be unanimous in the uncommitted
+ * configuration of two, while that voter and the third had committed other entries.
  */
 final class MembershipChange {
   private final RaftGroup group;
@@ -28,7 +33,7 @@ final class MembershipChange {
   static List<Member> withIncarnation(List<Member> members, String name, long incarnation) {
     return members.stream()
         .map(member ->
-            member.name().equals(name) ? new Member(name, member.voter(), incarnation) : member)
+            member.name().equals(name) ? new Member(name, member.role(), incarnation) : member)
         .toList();
   }
 
@@ -47,8 +52,12 @@ final class MembershipChange {
 
   /** Takes the next step toward the target voters, if one is possible now. */
   void advance() {
-    List<String> target = targetVoters;
     Configuration current = group.log.getConfiguration();
+    if (targetVoters == null && !current.getNames(MemberRole.LEAVING_VOTER).isEmpty()) {
+      // An earlier leader left the removal unfinished, and nobody has requested it again.
+      targetVoters = current.getVoters();
+    }
+    List<String> target = targetVoters;
     if (target == null
         || current.position().index() > group.log.getCommitIndex()
         || leader.transfer.isActive()) {
@@ -72,10 +81,10 @@ final class MembershipChange {
   /** Returns the current voters, and the other targets as learners, in the order of the target. */
   private static List<Member> getMembersWithLearners(Configuration current, List<String> target) {
     List<Member> members = new ArrayList<>(current.members());
-    members.removeIf(member -> !member.voter() && !target.contains(member.name()));
+    members.removeIf(member -> !member.isVoter() && !target.contains(member.name()));
     for (String name : target) {
       if (!current.hasMember(name)) {
-        members.add(new Member(name, false, Configuration.NO_INCARNATION));
+        members.add(new Member(name, MemberRole.LEARNER, Configuration.NO_INCARNATION));
       }
     }
     members.sort(
@@ -85,29 +94,47 @@ final class MembershipChange {
   }
 
   private List<Member> changeOneVoter(Configuration current, List<String> target) {
+    List<String> leavingNames = current.getNames(MemberRole.LEAVING_VOTER);
+    if (!leavingNames.isEmpty()) {
+      String name = leavingNames.getFirst();
+      boolean stays = target.contains(name) || name.equals(group.context.nodeName);
+      return withRole(current, name, stays ? MemberRole.VOTER : null);
+    }
     boolean hasLearners = !current.getLearners().isEmpty();
     for (Replicator candidate : leader.getReplicators()) {
-      List<Member> members = new ArrayList<>(current.members());
+      List<Member> members;
       if (!candidate.voter && candidate.isCaughtUp()) {
-        members.replaceAll(member ->
-            member.name().equals(candidate.name)
-                ? new Member(member.name(), true, member.incarnation())
-                : member);
+        members = withRole(current, candidate.name, MemberRole.VOTER);
       } else if (!hasLearners && !target.contains(candidate.name)) {
-        members.removeIf(member -> member.name().equals(candidate.name));
+        boolean leavesTwo = current.getVoters().size() == 3;
+        members = withRole(current, candidate.name, leavesTwo ? MemberRole.LEAVING_VOTER : null);
       } else {
         continue;
       }
       if (hasWorkingMajority(members)) {
-        return List.copyOf(members);
+        return members;
       }
     }
     return current.members();
   }
 
+  /** Returns the members with the role of {@code name} changed; a null role removes it. */
+  private static List<Member> withRole(
+      Configuration current, String name, @Nullable MemberRole role) {
+    List<Member> members = new ArrayList<>();
+    for (Member member : current.members()) {
+      if (!member.name().equals(name)) {
+        members.add(member);
+      } else if (role != null) {
+        members.add(new Member(name, role, member.incarnation()));
+      }
+    }
+    return List.copyOf(members);
+  }
+
   /** Returns whether a configuration of {@code members} could commit now. */
   private boolean hasWorkingMajority(List<Member> members) {
-    List<String> voters = new Configuration(LogPosition.START, members).getVoters();
+    List<String> voters = new Configuration(LogPosition.START, members).getNames(MemberRole.VOTER);
     long followerCount =
         leader.getReplicators().stream()
             .filter(member -> voters.contains(member.name) && member.isCaughtUp())

@@ -53,6 +53,28 @@ class MembershipTest extends ThreeVoterFixture {
   }
 
   @Test
+  void staleLeaderAndOldDiskAreNotUnanimousInAnUncommittedGroupOfTwo() {
+    Map<String, byte[]> image = c.disk.captureImage();
+    cluster.isolate(a);
+    a.getMachine(GROUP).replica.changeVoters(List.of("a", "c"));
+    long lastIndex = a.getStatus(GROUP).lastIndex();
+    cluster.waitUntil("the new configuration", () -> a.getStatus(GROUP).lastIndex() > lastIndex);
+    a.getLoop().pause();
+    cluster.commitCommands(GROUP, 3);
+    b.kill();
+    c.kill();
+    c.disk.restoreImage(image);
+    c.start();
+    cluster.heal();
+    a.getLoop().resume();
+    cluster.world.runFor(2 * SECOND);
+    assertStaysLeaderless();
+
+    b.start();
+    cluster.waitForReplication(GROUP, VOTERS);
+  }
+
+  @Test
   void promotionSurvivesAnOldDiskInAGroupOfTwo() {
     cluster.createGroup(1, List.of("a", "b"));
     cluster.commitCommands(1, 1);
