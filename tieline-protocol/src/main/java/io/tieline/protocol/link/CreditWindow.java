@@ -7,8 +7,11 @@ import java.util.ArrayDeque;
  *
  * <p>The publisher asks for credit four times per window, and the time until each answer measures
  * the queues on the path, socket buffers included. The window doubles per round trip while it is in
- * use and no queue forms. It shrinks only if a queue stands for a whole interval, so that one
- * retransmission does not count as congestion.
+ * use and no queue forms, and shrinks if a queue stands for a whole interval.
+ *
+ * <p>A bottleneck releases answers one by one. Answers that arrive together were held up by a busy
+ * processor or a retransmission, where a smaller window would only add delay, so they are allowed a
+ * longer round trip.
  */
 final class CreditWindow {
   private static final int MIN_WINDOW_BYTES = 4 << 10;
@@ -17,17 +20,14 @@ final class CreditWindow {
   private static final long TARGET_DELAY_NS = 30_000_000L;
   private static final long SHRINK_ABOVE_DELAY_NS = 45_000_000L;
   private static final long INTERVAL_NS = 300_000_000L;
-  private static final long BURST_NS = 5_000_000L;
+  private static final long BURST_GAP_NS = 1_000_000L;
+  private static final long BURST_ALLOWANCE_NS = 120_000_000L;
   private static final int MAX_CONGESTED_INTERVALS_AT_MINIMUM = 10;
 
   /** Without an answer for this long nothing is sent, so a one-way cut becomes silence. */
   private static final long MAX_UNANSWERED_NS = 2_000_000_000L;
 
   private record Request(long id, long endBytes, long inFlightBytes, long sentNs) {}
-
-  private record Sample(long roundTripNs, long inFlightBytes) {}
-
-  private static final Sample NO_SAMPLE = new Sample(Long.MAX_VALUE, 0);
 
   private final PublisherLimits limits;
   private final ArrayDeque<Request> requests = new ArrayDeque<>(4);
@@ -40,12 +40,17 @@ final class CreditWindow {
 
   private long baseRoundTripNs = Long.MAX_VALUE;
   private long intervalEndNs;
-  private long burstStartNs;
-  private long burstRoundTripNs;
-  private Sample fastestOfInterval = NO_SAMPLE;
+  private long lastAnswerNs;
 
-  /** The first of the latest run of congested intervals with about the same round trip. */
-  private Sample plateau = NO_SAMPLE;
+  /** The answers of this interval that arrived with the previous one, less those that did not. */
+  private int burstBalance;
+
+  private long intervalMinRoundTripNs = Long.MAX_VALUE;
+  private long intervalMaxInFlightBytes;
+
+  // The first of the latest run of congested intervals with about the same round trip.
+  private long plateauRoundTripNs;
+  private long plateauInFlightBytes;
 
   private int congestedIntervalsAtMinimum;
 
@@ -91,54 +96,53 @@ final class CreditWindow {
     }
     long roundTripNs = nowNs - answered.sentNs();
     baseRoundTripNs = Math.min(baseRoundTripNs, roundTripNs);
-    if (roundTripNs - baseRoundTripNs < GROW_BELOW_DELAY_NS
+    boolean inBurst = nowNs - lastAnswerNs < BURST_GAP_NS;
+    lastAnswerNs = nowNs;
+    burstBalance += inBurst ? 1 : -1;
+    if (roundTripNs < getQueuelessRoundTripNs(inBurst) + GROW_BELOW_DELAY_NS
         && answered.inFlightBytes() >= windowBytes / 2) {
-      windowBytes =
-          Math.min(limits.maxWindowBytes(), windowBytes + answered.endBytes() - creditedBytes);
+      setWindow(windowBytes + answered.endBytes() - creditedBytes);
     }
     creditedBytes = answered.endBytes();
-    addSample(new Sample(roundTripNs, answered.inFlightBytes()), nowNs);
-  }
-
-  private void addSample(Sample sample, long nowNs) {
-    if (nowNs - burstStartNs > BURST_NS) {
-      burstStartNs = nowNs;
-      burstRoundTripNs = sample.roundTripNs();
-      if (nowNs >= intervalEndNs) {
-        endInterval(fastestOfInterval);
-        fastestOfInterval = NO_SAMPLE;
-        intervalEndNs = nowNs + INTERVAL_NS;
-      }
-    }
-    if (burstRoundTripNs - sample.roundTripNs() > SHRINK_ABOVE_DELAY_NS) {
-      // A queue releases answers one by one. These waited behind a retransmission or a pause.
-      fastestOfInterval = NO_SAMPLE;
+    intervalMinRoundTripNs = Math.min(intervalMinRoundTripNs, roundTripNs);
+    intervalMaxInFlightBytes = Math.max(intervalMaxInFlightBytes, answered.inFlightBytes());
+    if (nowNs >= intervalEndNs) {
+      endInterval(intervalMinRoundTripNs, intervalMaxInFlightBytes);
+      intervalMinRoundTripNs = Long.MAX_VALUE;
+      intervalMaxInFlightBytes = 0;
+      burstBalance = 0;
       intervalEndNs = nowNs + INTERVAL_NS;
-    } else if (sample.roundTripNs() < fastestOfInterval.roundTripNs()) {
-      fastestOfInterval = sample;
     }
   }
 
-  private void endInterval(Sample fastest) {
-    long roundTripNs = fastest.roundTripNs();
-    if (fastest == NO_SAMPLE || roundTripNs - baseRoundTripNs <= SHRINK_ABOVE_DELAY_NS) {
-      plateau = NO_SAMPLE;
+  private long getQueuelessRoundTripNs(boolean inBurst) {
+    return baseRoundTripNs + (inBurst ? BURST_ALLOWANCE_NS : 0);
+  }
+
+  private void setWindow(long bytes) {
+    windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(limits.maxWindowBytes(), bytes));
+  }
+
+  private void endInterval(long roundTripNs, long inFlightBytes) {
+    long queuelessNs = getQueuelessRoundTripNs(burstBalance >= 0);
+    if (roundTripNs <= queuelessNs + SHRINK_ABOVE_DELAY_NS) {
+      plateauRoundTripNs = 0;
       congestedIntervalsAtMinimum = 0;
       return;
     }
-    if (Math.abs(roundTripNs - plateau.roundTripNs()) > roundTripNs / 8) {
-      plateau = fastest;
+    if (Math.abs(roundTripNs - plateauRoundTripNs) > roundTripNs / 8) {
+      plateauRoundTripNs = roundTripNs;
+      plateauInFlightBytes = inFlightBytes;
     }
     congestedIntervalsAtMinimum += windowBytes == MIN_WINDOW_BYTES ? 1 : 0;
-    if (fastest.inFlightBytes() * 3 <= plateau.inFlightBytes()
+    if (inFlightBytes * 3 <= plateauInFlightBytes
         || congestedIntervalsAtMinimum >= MAX_CONGESTED_INTERVALS_AT_MINIMUM) {
       // Sending less did not shorten the round trip: the path itself has become longer.
       baseRoundTripNs = roundTripNs;
-      windowBytes =
-          Math.max(windowBytes, Math.min(limits.maxWindowBytes(), plateau.inFlightBytes()));
-      return;
+      setWindow(Math.max(windowBytes, plateauInFlightBytes));
+    } else if (inFlightBytes >= windowBytes / 2) {
+      long targetNs = queuelessNs + TARGET_DELAY_NS;
+      setWindow(Math.min(windowBytes, inFlightBytes) * targetNs / roundTripNs);
     }
-    long productBytes = fastest.inFlightBytes() * (baseRoundTripNs + TARGET_DELAY_NS) / roundTripNs;
-    windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, productBytes));
   }
 }

@@ -82,7 +82,7 @@ final class Dialer implements ConnectionListener {
     } else if (connection != null && silenceNs > timeoutNs) {
       setFailed(true);
     }
-    if ((connection == null || silenceNs > 2 * timeoutNs) && nowNs >= nextDialNs) {
+    if ((connection == null || failed) && nowNs >= nextDialNs) {
       nextDialNs = nowNs + DIAL_INTERVAL_NS;
       if (attempts.size() == MAX_ATTEMPT_COUNT) {
         attempts.remove(0).connection().close();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.runtime.SimulatedLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -65,6 +66,23 @@ class LinkFlowControlTest {
     cluster.crossSite = PathConditions.withDelay(100 * MS);
     cluster.world.runFor(4 * SECOND);
     assertThat(measureMaximum(() -> getMaxLagMs(readers), SECOND)).isLessThan(100 + 25);
+  }
+
+  private void pauseRepeatedly(SimulatedLoop loop) {
+    loop.pause();
+    long pauseNs = cluster.world.getRandom().nextLong(60 * MS);
+    cluster.world.schedule(pauseNs, loop::resume);
+    cluster.world.schedule(pauseNs + MS, () -> pauseRepeatedly(loop));
+  }
+
+  @Test
+  void schedulingDelaysOfAnOverloadedMachineAreNotTakenForAQueue() {
+    List<CheckedReader> readers = subscribeToTransformers(3_000);
+    startTraffic(readers, 30_000);
+    pauseRepeatedly(cluster.getNode("b0").loop);
+    cluster.crossSite = PathConditions.withDelay(60 * MS);
+    cluster.world.runFor(2 * SECOND);
+    assertThat(measureMaximum(() -> getMaxLagMs(readers), 5 * SECOND)).isLessThan(60 + 60 + 40);
   }
 
   @Test
