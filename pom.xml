@@ -18,6 +18,7 @@
     <module>tieline-testkit</module>
     <module>tieline-connectors</module>
     <module>tieline-cli</module>
+    <module>examples/parking</module>
   </modules>
 
   <properties>

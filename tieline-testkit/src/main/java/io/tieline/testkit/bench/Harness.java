@@ -45,6 +45,7 @@ public final class Harness implements AutoCloseable {
   private final LoadCheck check;
   private final LoadDriver driver;
   private final RegionObservers observers;
+  private final ShardClock clock;
   private final ShardClock.Start start;
 
   private Harness(
@@ -67,7 +68,7 @@ public final class Harness implements AutoCloseable {
             options.gatewaysPerSite(),
             httpFormat);
     List<String> sites = load.shard().selectSites(topology);
-    ShardClock clock = ShardClock.open(options);
+    clock = ShardClock.open(options);
     closeActions.push(clock::close);
     switch (options.target()) {
       case BenchOptions.Local local -> {
@@ -95,7 +96,7 @@ public final class Harness implements AutoCloseable {
     MarkerPlan markers = MarkerPlan.create(topology, burst ? load.getCycleNs() : 0);
     driver = LoadDriver.connect(access, load, markers);
     closeActions.push(driver::close);
-    start = clock.waitForStart();
+    start = clock.waitForShards(ShardClock.Barrier.LOAD_START);
     driver.start(start.timeNs());
     observers = new RegionObservers(topology.listRegionIds(), markers, start.timeNs());
     closeActions.push(observers::close);
@@ -167,6 +168,7 @@ public final class Harness implements AutoCloseable {
                 "%.0f readings/s, lag p99 %.1f ms; checking every view",
                 measurement.readingsPerSecond(),
                 measurement.getLagMs(99)));
+    clock.waitForShards(ShardClock.Barrier.LOAD_END);
     LoadCheck.Outcome outcome = check.checkViews(driver);
     report
         .addErrors(outcome.mismatches())

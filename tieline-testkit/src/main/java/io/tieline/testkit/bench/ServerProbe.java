@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -66,14 +68,14 @@ interface ServerProbe {
                           HttpResponse.BodyHandlers.ofString())
                       .thenAccept(response -> {
                         String text = response.body();
-                        double cpuSeconds = findNumber(text, "process_cpu_seconds_total ");
+                        double cpuSeconds = findNumber(text, "process_cpu_seconds_total");
                         if (!Double.isNaN(cpuSeconds)) {
                           samples.put(
-                              node.name() + findNumber(text, "process_start_time_seconds "),
+                              node.name() + findNumber(text, "process_start_time_seconds"),
                               new Sample(
                                   node.name(),
                                   cpuSeconds,
-                                  findNumber(text, "process_resident_memory_bytes "),
+                                  findNumber(text, "process_resident_memory_bytes"),
                                   System.nanoTime()));
                         }
                       })
@@ -95,13 +97,9 @@ interface ServerProbe {
     }
   }
 
-  /** Returns the number after {@code prefix} on the first line that starts with it, or NaN. */
-  private static double findNumber(String text, String prefix) {
-    return text.lines()
-        .filter(line -> line.startsWith(prefix))
-        .mapToDouble(
-            line -> Double.parseDouble(line.substring(prefix.length()).strip().split("\\s+")[0]))
-        .findFirst()
-        .orElse(Double.NaN);
+  /** Returns the first value of {@code name}, after any labels in braces, or NaN. */
+  private static double findNumber(String text, String name) {
+    Matcher matcher = Pattern.compile("(?m)^" + name + "(?:\\{.*\\})?\\s+([0-9][0-9.eE+-]*)").matcher(text);
+    return matcher.find() ? Double.parseDouble(matcher.group(1)) : Double.NaN;
   }
 }

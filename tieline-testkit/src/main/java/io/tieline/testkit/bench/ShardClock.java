@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,24 +18,31 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives all shards one start time on their own monotonic clocks. No wall clock is involved.
  *
- * <p>A shard that is ready sends UDP requests to shard 0: format version, shard index, shard count
- * and its send time. The reply repeats them and adds shard 0's time, and the start time, which is 0
- * until all shards have been heard. The exchange with the shortest round trip gives the offset,
- * whose error is at most half of that round trip, and near 0 on a symmetric path.
+ * <p>A shard that is ready sends UDP requests to shard 0: format version, shard index, shard count,
+ * barrier and its send time. The reply repeats them and adds shard 0's time, and the start time,
+ * which is 0 until all shards have been heard. The exchange with the shortest round trip gives the
+ * offset, whose error is at most half of that round trip, and near 0 on a symmetric path.
  */
 final class ShardClock implements AutoCloseable {
+  /** What a shard waits for. No shard may stop its markers while another still measures. */
+  enum Barrier {
+    LOAD_START,
+    LOAD_END
+  }
+
   /** The start on this machine's clock, and the bound on its difference from shard 0's start. */
   record Start(long timeNs, long maxErrorNs) {}
 
   private static final int FORMAT_VERSION = 1;
-  private static final int PACKET_BYTES = 3 * Integer.BYTES + 3 * Long.BYTES;
-  private static final int SEND_TIME_OFFSET = 3 * Integer.BYTES;
+  private static final int PACKET_BYTES = 4 * Integer.BYTES + 3 * Long.BYTES;
+  private static final int BARRIER_OFFSET = 3 * Integer.BYTES;
+  private static final int SEND_TIME_OFFSET = BARRIER_OFFSET + Integer.BYTES;
   private static final int SERVER_TIME_OFFSET = SEND_TIME_OFFSET + Long.BYTES;
   private static final int START_TIME_OFFSET = SERVER_TIME_OFFSET + Long.BYTES;
   private static final int MIN_EXCHANGE_COUNT = 10;
   private static final int REPLY_TIMEOUT_MS = 500;
   private static final long EXCHANGE_INTERVAL_MS = 50;
-  private static final Duration START_DELAY = Duration.ofSeconds(3);
+  private static final Duration START_DELAY = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   private final Shard shard;
@@ -67,24 +75,30 @@ final class ShardClock implements AutoCloseable {
   }
 
   private void serveRequests(DatagramSocket socket) {
-    BitSet readyShards = new BitSet();
-    long startNs = 0;
+    long[] startsNs = new long[Barrier.values().length];
+    BitSet[] readyShards = new BitSet[startsNs.length];
+    Arrays.setAll(readyShards, barrier -> new BitSet());
     ByteBuffer bytes = ByteBuffer.allocate(PACKET_BYTES);
     while (!socket.isClosed()) {
       try {
         DatagramPacket packet = new DatagramPacket(bytes.array(), PACKET_BYTES);
         socket.receive(packet);
         int index = bytes.getInt(Integer.BYTES);
+        int barrier = bytes.getInt(BARRIER_OFFSET);
         if (packet.getLength() == PACKET_BYTES
             && bytes.getInt(0) == FORMAT_VERSION
             && bytes.getInt(2 * Integer.BYTES) == shard.count()
             && index >= 0
-            && index < shard.count()) {
-          readyShards.set(index);
-          if (startNs == 0 && readyShards.cardinality() == shard.count()) {
-            startNs = System.nanoTime() + START_DELAY.toNanos();
+            && index < shard.count()
+            && barrier >= 0
+            && barrier < startsNs.length) {
+          readyShards[barrier].set(index);
+          if (startsNs[barrier] == 0 && readyShards[barrier].cardinality() == shard.count()) {
+            startsNs[barrier] = System.nanoTime() + START_DELAY.toNanos();
           }
-          bytes.putLong(SERVER_TIME_OFFSET, System.nanoTime()).putLong(START_TIME_OFFSET, startNs);
+          bytes
+              .putLong(SERVER_TIME_OFFSET, System.nanoTime())
+              .putLong(START_TIME_OFFSET, startsNs[barrier]);
           socket.send(packet);
         }
       } catch (IOException exception) {
@@ -96,8 +110,8 @@ final class ShardClock implements AutoCloseable {
     }
   }
 
-  /** Declares this shard ready, and returns the common start once all shards are. */
-  Start waitForStart() throws IOException, InterruptedException {
+  /** Declares this shard ready, and returns at a common time once all shards are. */
+  Start waitForShards(Barrier barrier) throws IOException, InterruptedException {
     if (coordinator == null) {
       return new Start(System.nanoTime(), 0);
     }
@@ -113,6 +127,7 @@ final class ShardClock implements AutoCloseable {
             .putInt(FORMAT_VERSION)
             .putInt(shard.index())
             .putInt(shard.count())
+            .putInt(barrier.ordinal())
             .putLong(System.nanoTime());
         socket.send(new DatagramPacket(bytes.array(), PACKET_BYTES, coordinator));
         try {
@@ -127,7 +142,9 @@ final class ShardClock implements AutoCloseable {
               bytes.getLong(SEND_TIME_OFFSET) + roundTripNs / 2 - bytes.getLong(SERVER_TIME_OFFSET);
         }
         if (++exchangeCount >= MIN_EXCHANGE_COUNT && bytes.getLong(START_TIME_OFFSET) != 0) {
-          return new Start(bytes.getLong(START_TIME_OFFSET) + offsetNs, minRoundTripNs / 2);
+          long startNs = bytes.getLong(START_TIME_OFFSET) + offsetNs;
+          TimeUnit.NANOSECONDS.sleep(startNs - System.nanoTime());
+          return new Start(startNs, minRoundTripNs / 2);
         }
         TimeUnit.MILLISECONDS.sleep(EXCHANGE_INTERVAL_MS);
       }

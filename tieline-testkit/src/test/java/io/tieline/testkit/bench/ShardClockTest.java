@@ -19,9 +19,10 @@ class ShardClockTest {
     }
     try (ShardClock first = new ShardClock(new Shard(0, 2), address);
         ShardClock second = new ShardClock(new Shard(1, 2), address)) {
-      FutureTask<ShardClock.Start> firstTask = new FutureTask<>(first::waitForStart);
+      FutureTask<ShardClock.Start> firstTask =
+          new FutureTask<>(() -> first.waitForShards(ShardClock.Barrier.LOAD_START));
       Thread.ofPlatform().daemon().start(firstTask);
-      ShardClock.Start secondStart = second.waitForStart();
+      ShardClock.Start secondStart = second.waitForShards(ShardClock.Barrier.LOAD_START);
       ShardClock.Start firstStart = firstTask.get(30, TimeUnit.SECONDS);
       assertThat(secondStart.timeNs())
           .isCloseTo(

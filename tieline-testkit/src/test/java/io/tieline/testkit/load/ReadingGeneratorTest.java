@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReadingGeneratorTest {
@@ -53,7 +54,9 @@ class ReadingGeneratorTest {
           .containsExactly(
               states.powersW[meter], states.voltagesMv[meter], states.energiesWh[meter]);
     }
-    assertThat(duplicateCount).isBetween(800, 1_200);
+    long neighborCount = IntStream.range(1, states.count).filter(meter -> states.transformerIndexes[meter] == states.transformerIndexes[meter - 1]).count();
+assertThat(neighborCount).as("consecutive meters of one transformer").isLessThan(200);
+assertThat(duplicateCount).isBetween(800, 1_200);
     assertThat(lateCount).isBetween(400, 600);
     assertThat(Arrays.stream(states.readingCounts).max().orElseThrow()).isGreaterThan(5 * 50);
     assertThat(Arrays.stream(states.powersW).filter(powerW -> powerW < -300).count())
