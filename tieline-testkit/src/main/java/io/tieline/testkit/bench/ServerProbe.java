@@ -13,10 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reads the operating system's accounting of each server process that can be reached. */
 interface ServerProbe {
@@ -99,7 +99,8 @@ interface ServerProbe {
 
   /** Returns the first value of {@code name}, after any labels in braces, or NaN. */
   private static double findNumber(String text, String name) {
-    Matcher matcher = Pattern.compile("(?m)^" + name + "(?:\\{.*\\})?\\s+([0-9][0-9.eE+-]*)").matcher(text);
+    Matcher matcher =
+        Pattern.compile("(?m)^" + name + "(?:\\{.*\\})?\\s+([0-9][0-9.eE+-]*)").matcher(text);
     return matcher.find() ? Double.parseDouble(matcher.group(1)) : Double.NaN;
   }
 }

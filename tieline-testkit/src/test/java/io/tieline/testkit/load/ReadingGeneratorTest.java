@@ -54,9 +54,13 @@ class ReadingGeneratorTest {
           .containsExactly(
               states.powersW[meter], states.voltagesMv[meter], states.energiesWh[meter]);
     }
-    long neighborCount = IntStream.range(1, states.count).filter(meter -> states.transformerIndexes[meter] == states.transformerIndexes[meter - 1]).count();
-assertThat(neighborCount).as("consecutive meters of one transformer").isLessThan(200);
-assertThat(duplicateCount).isBetween(800, 1_200);
+    long neighborCount =
+        IntStream.range(1, states.count)
+            .filter(
+                meter -> states.transformerIndexes[meter] == states.transformerIndexes[meter - 1])
+            .count();
+    assertThat(neighborCount).as("consecutive meters of one transformer").isLessThan(200);
+    assertThat(duplicateCount).isBetween(800, 1_200);
     assertThat(lateCount).isBetween(400, 600);
     assertThat(Arrays.stream(states.readingCounts).max().orElseThrow()).isGreaterThan(5 * 50);
     assertThat(Arrays.stream(states.powersW).filter(powerW -> powerW < -300).count())
