@@ -43,18 +43,34 @@ async function saveScreenshot(name) {
 }
 
 async function listRegionStatuses() {
-  return [...new Set(await page.locator("article").evaluateAll((cards) => cards.map((card) => card.dataset.status)))].join();
+  return [
+    ...new Set(await page.locator("article").evaluateAll((cards) => cards.map((card) => card.dataset.status))),
+  ].join();
 }
 
 before(async () => {
   const generated = join(directory, "generated.csv");
   const topology = join(directory, "topology.csv");
-  await runTieline("topology", "generate", "--meters", process.env.METER_COUNT ?? "8000", "--sites", "4", "--output", generated);
+  await runTieline(
+    "topology",
+    "generate",
+    "--meters",
+    process.env.METER_COUNT ?? "8000",
+    "--sites",
+    "4",
+    "--output",
+    generated,
+  );
   writeFileSync(topology, `${readFileSync(generated, "utf8")}${HOSTILE_ID},T-extra,S-extra,R1,site-a,100\n`);
   await runLocal("start", "--topology", topology, "--nodes-per-site", "1");
   nodes = JSON.parse(readFileSync(join(directory, "cluster.json"))).nodes;
-  load = spawn(launcher, ["load", "--url", nodes[0].http_url, "--topology", generated, "--seconds", "600"], { stdio: "ignore" });
-  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim() });
+  load = spawn(launcher, ["load", "--url", nodes[0].http_url, "--topology", generated, "--seconds", "600"], {
+    stdio: "ignore",
+  });
+  browser = await chromium.launch({
+    executablePath:
+      process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
+  });
   page = await browser.newPage({ viewport: { width: 1320, height: 900 } });
   page.on("pageerror", (error) => assert.fail(error));
   page.on("dialog", () => assert.fail("an id ran as a script"));
@@ -95,7 +111,9 @@ test("the client saves a reading once, and its copy turns stale while the node i
 test("the console shows one alarm, running ages and live parts during a partition", async () => {
   await waitUntil(async () => (await listRegionStatuses()) === "fresh");
   await saveScreenshot("healthy");
-  const blocks = ["site-a", "site-b"].flatMap((near) => ["site-c", "site-d"].flatMap((far) => [`${near}:${far}`, `${far}:${near}`]));
+  const blocks = ["site-a", "site-b"].flatMap((near) =>
+    ["site-c", "site-d"].flatMap((far) => [`${near}:${far}`, `${far}:${near}`]),
+  );
   await runLocal("partition", "--block", ...blocks);
   await page.getByRole("alert").getByText("Cut off from site-c and site-d").waitFor();
   assert.equal(await page.getByRole("alert").count(), 1);
@@ -104,7 +122,10 @@ test("the console shows one alarm, running ages and live parts during a partitio
   await waitUntil(async () => /STALE [5-9]\.\d s · v\d+/.test(await badge.textContent()));
   const nearPart = card.locator(".parts .line", { hasText: "R1@site-b" });
   const previousText = await nearPart.textContent();
-  await waitUntil(async () => { const text = await nearPart.textContent(); return text !== previousText && text.includes("fresh"); });
+  await waitUntil(async () => {
+    const text = await nearPart.textContent();
+    return text !== previousText && text.includes("fresh");
+  });
   assert.match(await card.locator(".parts .line", { hasText: "R1@site-d" }).textContent(), /STALE/);
   await saveScreenshot("partition");
 
