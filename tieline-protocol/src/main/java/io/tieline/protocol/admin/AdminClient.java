@@ -122,13 +122,20 @@ public final class AdminClient {
   }
 
   public CompletableFuture<NodeStatus> waitUntilReady(NodeInfo node) {
+    return waitForStatus(node, "see node " + node.name() + " ready", NodeStatus::readinessProblem);
+  }
+
+  /** Polls a node until {@code problemFinder} returns an empty string for its status. */
+  public CompletableFuture<NodeStatus> waitForStatus(
+      NodeInfo node, String action, Function<NodeStatus, String> problemFinder) {
     return retryStep(
-        "see node " + node.name() + " ready",
+        action,
         attempt ->
             getStatus(node.endpoint())
                 .thenApply(status -> {
-                  if (!status.readinessProblem().isEmpty()) {
-                    throw new AdminException(status.readinessProblem());
+                  String problem = problemFinder.apply(status);
+                  if (!problem.isEmpty()) {
+                    throw new AdminException(problem);
                   }
                   return status;
                 }));

@@ -8,7 +8,9 @@ import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each site has its own queue and window, so a site that is cut off delays no other. When the
  * contact refuses or is silent, the next node becomes the contact and gets the open requests too;
- * the first reply wins. Silence is measured since the site's last reply of any kind, so a long
- * queue at a healthy node causes neither duplicates nor failures.
+ * the first reply wins. Silence is measured since the last reply of any kind, so a long queue at a
+ * healthy node causes neither duplicates nor failures. While the whole site is silent only one bulk
+ * request is duplicated, because the cause may be overload.
  */
 final class SiteChannel {
   /** The silence after which a request fails. */
@@ -55,6 +58,7 @@ final class SiteChannel {
   private final Timer timer;
   private final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
   private final List<Call> openCalls = new ArrayList<>();
+  private final Map<String, Long> lastRepliesNs = new HashMap<>();
   private int contactIndex;
   private long lastReplyNs;
 
@@ -86,9 +90,9 @@ final class SiteChannel {
   /** Queues a request; an {@code urgent} one passes those that wait for the window. */
   void send(Request request, boolean urgent) {
     if (urgent) {
-      queuedCalls.addFirst(new Call(request));
+      queuedCalls.addFirst(new Call(request, true));
     } else {
-      queuedCalls.addLast(new Call(request));
+      queuedCalls.addLast(new Call(request, false));
     }
     timer.scheduleBy(loop.getNowNs());
   }
@@ -117,14 +121,16 @@ final class SiteChannel {
 
   private final class Call {
     private final Request request;
+    private final boolean urgent;
     private final long creationNs = loop.getNowNs();
     private final List<NodeInfo> askedNodes = new ArrayList<>();
     private WireWriter body = new WireWriter(0);
     private long sendTimeNs;
     private int failureCount;
 
-    Call(Request request) {
+    Call(Request request, boolean urgent) {
       this.request = request;
+      this.urgent = urgent;
     }
 
     long getDeadlineNs() {
@@ -136,10 +142,13 @@ final class SiteChannel {
     }
 
     long getHedgeTimeNs() {
-      return canRetry()
-          ? Math.max(sendTimeNs, lastReplyNs)
-              + (home ? HOME_HEDGE_TIMEOUT_NS : REMOTE_HEDGE_TIMEOUT_NS)
-          : Long.MAX_VALUE;
+      if (!canRetry() || !(urgent || openCalls.get(0) == this || lastReplyNs > sendTimeNs)) {
+        return Long.MAX_VALUE;
+      }
+      long nodeReplyNs =
+          lastRepliesNs.getOrDefault(askedNodes.get(askedNodes.size() - 1).name(), 0L);
+      return Math.max(sendTimeNs, nodeReplyNs)
+          + (home ? HOME_HEDGE_TIMEOUT_NS : REMOTE_HEDGE_TIMEOUT_NS);
     }
 
     void start() {
@@ -183,6 +192,7 @@ final class SiteChannel {
 
     private void handleReply(NodeInfo node, WireReader reply) {
       lastReplyNs = loop.getNowNs();
+      lastRepliesNs.put(node.name(), lastReplyNs);
       timer.scheduleBy(lastReplyNs);
       if (openCalls.contains(this)) {
         // If the reply is malformed, the call stays open and times out.

@@ -17,6 +17,7 @@ import io.tieline.protocol.runtime.Timer;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,9 +32,19 @@ import java.util.Objects;
 public final class LookupService {
   private static final long CATALOG_TIMEOUT_NS = 250_000_000;
 
+  /**
+   * Larger requests are queued and run one per timer call, so that heartbeats pass between them.
+   */
+  private static final int MAX_IMMEDIATE_ID_COUNT = 256;
+
+  private static final int MAX_QUEUED_SEARCH_COUNT = 64;
+
   private final NodeDirectory directory;
   private final SitePeers peers;
   private final IdIndex index;
+  private final PartitionHost partitions;
+  private final ArrayDeque<Runnable> queuedSearches = new ArrayDeque<>();
+  private final Timer queueTimer;
 
   public LookupService(
       EventLoop loop,
@@ -44,6 +55,8 @@ public final class LookupService {
       PartitionHost partitions,
       ProofWaiter proofWaiter) {
     this.directory = directory;
+    this.partitions = partitions;
+    queueTimer = loop.createTimer(this::startQueuedSearch);
     peers = new SitePeers(loop, control, directory);
     index = new IdIndex(directory, server, peers);
     new ReplicaQueryServer(directory, server, replication, partitions, proofWaiter);
@@ -69,10 +82,29 @@ public final class LookupService {
       throw new MalformedDataException(
           "expected 1 to " + LookupCodec.MAX_ID_COUNT + " ids, got " + ids.size());
     }
+    if (ids.size() <= MAX_IMMEDIATE_ID_COUNT) {
+      startSearch(typeIndex, ids, confirming, reply);
+    } else if (queuedSearches.size() < MAX_QUEUED_SEARCH_COUNT) {
+      queuedSearches.add(() -> startSearch(typeIndex, ids, confirming, reply));
+      queueTimer.scheduleBy(peers.getLoop().getNowNs());
+    } else {
+      reply.onFailure("node " + directory.getSelf().name() + " has too many queued look-ups");
+    }
+  }
+
+  private void startQueuedSearch() {
+    queuedSearches.remove().run();
+    if (!queuedSearches.isEmpty()) {
+      queueTimer.scheduleBy(peers.getLoop().getNowNs());
+    }
+  }
+
+  private void startSearch(
+      int typeIndex, List<String> ids, boolean confirming, ControlCallback reply) {
     SiteMap site = Objects.requireNonNull(directory.getOwnSite());
     SiteSearch search = new SiteSearch(peers, site, typeIndex, ids, confirming, reply);
     if (index.getShardCount() == 0) {
-      search.searchPartitions();
+      search.searchPartitions(partitions);
     } else if (confirming) {
       searchAfterCatalogCheck(site, search);
     } else {
@@ -87,7 +119,7 @@ public final class LookupService {
             .getLoop()
             .createTimer(() -> {
               started[0] = true;
-              search.searchPartitions();
+              search.searchPartitions(partitions);
             });
     fallbackTimer.scheduleBy(peers.getLoop().getNowNs() + CATALOG_TIMEOUT_NS);
     for (String replica : site.catalog().replicas()) {

@@ -70,6 +70,17 @@ final class ReplicaQueryServer {
     return site.topologyStable() ? site.topologyVersion() : 0;
   }
 
+  /** Fills in the locations of those {@code ids} that have none yet and are in the partition. */
+  static void findLocations(
+      int partitionId, ActorIndex index, int typeIndex, List<String> ids, long[] locations) {
+    for (int position = 0; position < locations.length; position++) {
+      int handle = locations[position] >= 0 ? -1 : index.findHandle(typeIndex, ids.get(position));
+      if (handle >= 0) {
+        locations[position] = Directory.createLocation(partitionId, handle);
+      }
+    }
+  }
+
   private void handleQuery(WireReader request, ControlCallback reply, Evaluator evaluator) {
     boolean current = request.readBoolean();
     List<Integer> partitionIds = request.readList(WireReader::readVarInt);
@@ -126,14 +137,8 @@ final class ReplicaQueryServer {
     List<String> ids = arguments.readList(WireReader::readString);
     long[] locations = new long[ids.size()];
     Arrays.fill(locations, Directory.UNKNOWN);
-    indexes.forEach((partitionId, index) -> {
-      for (int position = 0; position < locations.length; position++) {
-        int handle = locations[position] >= 0 ? -1 : index.findHandle(typeIndex, ids.get(position));
-        if (handle >= 0) {
-          locations[position] = Directory.createLocation(partitionId, handle);
-        }
-      }
-    });
+    indexes.forEach(
+        (partitionId, index) -> findLocations(partitionId, index, typeIndex, ids, locations));
     LookupCodec.writeMatches(result, locations);
   }
 

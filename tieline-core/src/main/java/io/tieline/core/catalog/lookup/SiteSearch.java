@@ -1,5 +1,7 @@
 package io.tieline.core.catalog.lookup;
 
+import io.tieline.core.partition.ActorIndex;
+import io.tieline.core.partition.PartitionHost;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -54,10 +56,25 @@ final class SiteSearch {
     Arrays.fill(locations, Directory.UNKNOWN);
   }
 
-  /** Asks every partition for every id. */
-  void searchPartitions() {
-    List<Integer> positions = IntStream.range(0, ids.size()).boxed().toList();
-    queryReplicas(site.partitions(), partitionIds -> positions);
+  /** Reads the replicas in {@code host}, and asks every other partition for the remaining ids. */
+  void searchPartitions(PartitionHost host) {
+    List<PartitionInfo> remote = new ArrayList<>();
+    for (PartitionInfo partition : site.partitions()) {
+      ActorIndex index = confirming ? null : host.findActorIndex(partition.id());
+      if (index == null) {
+        remote.add(partition);
+      } else {
+        ReplicaQueryServer.findLocations(partition.id(), index, typeIndex, ids, locations);
+      }
+    }
+    List<Integer> positions =
+        remote.isEmpty()
+            ? List.of()
+            : IntStream.range(0, ids.size())
+                .filter(position -> locations[position] < 0)
+                .boxed()
+                .toList();
+    queryReplicas(positions.isEmpty() ? List.of() : remote, partitionIds -> positions);
   }
 
   /** Asks {@code index}, which must have shards, and then the partitions that it names. */

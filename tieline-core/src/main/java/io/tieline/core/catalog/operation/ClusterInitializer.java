@@ -158,6 +158,7 @@ public final class ClusterInitializer {
         .retryStep(
             "send the map to node " + firstNode.name(),
             attempt -> admin.pushMap(firstNode.endpoint(), map))
+        .thenCompose(ignored -> AdminClient.runForEach(site.nodes(), this::waitForMap))
         .thenCompose(
             ignored -> AdminClient.runForEach(site.nodes(), node -> createGroups(map, node.name())))
         .thenCompose(ignored ->
@@ -174,6 +175,14 @@ public final class ClusterInitializer {
                         ? current
                         : current.withTopology(FIRST_TOPOLOGY_VERSION, true)))
         .thenApply(loaded -> true);
+  }
+
+  /** A node accepts replication connections only once it has the map. */
+  private CompletableFuture<NodeStatus> waitForMap(NodeInfo node) {
+    return admin.waitForStatus(
+        node,
+        "give the map to node " + node.name(),
+        status -> status.mapVersions().clusterId() == 0 ? "its peers have not reached it" : "");
   }
 
   private CompletableFuture<Boolean> createGroups(ClusterMap map, String nodeName) {
