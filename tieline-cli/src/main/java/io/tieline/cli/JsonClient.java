@@ -6,6 +6,7 @@ import io.tieline.client.TielineClient;
 import io.tieline.client.transport.Credentials;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.ProtocolException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -77,6 +78,10 @@ public final class JsonClient {
           failures.add(url + ": " + detail);
         } catch (ConnectException exception) {
           failures.add(url + ": cannot connect; is a node running there?");
+        } catch (ProtocolException exception) {
+          failures.add(
+              url
+                  + ": the answer is not HTTP; use the port of http_address, not of listen_address");
         } catch (IOException exception) {
           failures.add(url + ": " + exception.getMessage());
         } catch (JacksonException exception) {

@@ -195,7 +195,10 @@ final class SocketConnection extends AbstractConnection {
     } else if (loop.isOtherCluster(handshake.clusterId())) {
       refuse("the two ends belong to different clusters");
     } else if (inbound && acceptor == null) {
-      refuse("the node does not serve " + handshake.service() + " yet");
+      // Nodes start and join at different times, so this is no cause for a warning.
+      String cause = "the node does not serve " + handshake.service() + " yet";
+      send(loop.createHandshake(cause, Service.CONTROL).encode());
+      fail(cause);
     } else {
       handshakeTimer.cancel();
       peer = new Peer(handshake.nodeName(), handshake.site(), role);

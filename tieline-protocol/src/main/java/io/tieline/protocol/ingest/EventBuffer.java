@@ -94,6 +94,16 @@ public final class EventBuffer {
         ids.getArray(), (int) (idRange >>> 32), (int) idRange, StandardCharsets.UTF_8);
   }
 
+  /**
+   * Makes room for {@code eventCount} events at once, which spares a large buffer the copies of
+   * growing.
+   */
+  public void reserveEvents(int eventCount) {
+    if (rows.length < eventCount * rowLength) {
+      rows = Arrays.copyOf(rows, eventCount * rowLength);
+    }
+  }
+
   public void clear() {
     count = 0;
     ids.reset();

@@ -29,12 +29,15 @@ public final class ParsedEvents {
    * Reads {@code input} to its end, or until it has more than {@code maxCount} events. A valid
    * event's tag is its line number.
    *
+   * @param expectedCount an estimate that sizes the buffer; 0 for none
    * @throws MalformedInputException if the input as a whole cannot be read
    */
   public static ParsedEvents parse(
-      EventFormat format, InputStream input, EventSchema schema, int maxCount) throws IOException {
+      EventFormat format, InputStream input, EventSchema schema, int expectedCount, int maxCount)
+      throws IOException {
     ParsedEvents events = new ParsedEvents(schema);
     EventReader reader = format.openReader(input, schema);
+    events.validEvents.reserveEvents(Math.min(expectedCount, maxCount));
     while (events.getCount() <= maxCount && reader.readEvent()) {
       String error = reader.getError();
       if (error == null) {

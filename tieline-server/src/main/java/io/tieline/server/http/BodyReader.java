@@ -31,12 +31,23 @@ final class BodyReader {
 
   /** A complete body. Reading it releases its chunks. */
   static final class Body implements Enumeration<InputStream> {
-    private final ArrayDeque<InputStream> chunks = new ArrayDeque<>();
+    private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
     private int length;
     private long heldBytes;
 
     int getLength() {
       return length;
+    }
+
+    /** Returns how often {@code character} occurs in the unread part. */
+    int countCharacter(char character) {
+      int count = 0;
+      for (byte[] chunk : chunks) {
+        for (byte value : chunk) {
+          count += value == character ? 1 : 0;
+        }
+      }
+      return count;
     }
 
     InputStream openStream() {
@@ -50,7 +61,7 @@ final class BodyReader {
 
     @Override
     public InputStream nextElement() {
-      return chunks.remove();
+      return new ByteArrayInputStream(chunks.remove());
     }
   }
 
@@ -112,7 +123,7 @@ final class BodyReader {
     } else {
       heldBytes += cost;
       body.heldBytes += cost;
-      body.chunks.add(new ByteArrayInputStream(chunk.getBytes()));
+      body.chunks.add(chunk.getBytes());
     }
   }
 

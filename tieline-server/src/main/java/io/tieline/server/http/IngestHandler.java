@@ -35,14 +35,20 @@ final class IngestHandler {
   private static final int MAX_EVENT_COUNT = 1_000_000;
   private static final long NS_PER_MS = 1_000_000;
 
-  /**
-   * From the end of the body; the rest of the promised 1.5 s is for a stalled loop and for writing
-   * the reply.
-   */
-  private static final long OWNER_TIMEOUT_MS = 1_280;
+  /** From the end of the body; the rest of the promised 1.5 s is for the network. */
+  private static final long REPLY_TIMEOUT_NS = 1_420_000_000;
 
-  private static final long MIN_OWNER_TIMEOUT_MS = 300;
-  private static final long LOOP_MARGIN_MS = 100;
+  /**
+   * Owners get the reply's timeout less the time to cancel and list every event, but at least the
+   * minimum.
+   */
+  private static final long MARGIN_NS = 120_000_000;
+
+  private static final long MARGIN_PER_EVENT_NS = 500;
+  private static final long MIN_OWNER_TIMEOUT_NS = 300_000_000;
+
+  /** Keeps a body of blank lines from reserving room for an event per byte. */
+  private static final int MIN_EXPECTED_EVENT_BYTES = 16;
 
   private record Submission(
       int typeIndex,
@@ -69,7 +75,7 @@ final class IngestHandler {
     return bodies.readBody(
         request,
         body -> {
-          long deadlineNs = NettyLoop.readClockNs() + OWNER_TIMEOUT_MS * NS_PER_MS;
+          long deadlineNs = NettyLoop.readClockNs() + REPLY_TIMEOUT_NS;
           Future<ParsedEvents> parsed =
               body.getLength() <= MAX_INLINE_BYTES
                   ? Future.succeededFuture(parseBody(submission, body))
@@ -147,6 +153,10 @@ final class IngestHandler {
   }
 
   private static ParsedEvents parseBody(Submission submission, Body body) {
+    int expectedCount =
+        Math.min(
+            body.getLength() / MIN_EXPECTED_EVENT_BYTES,
+            1 + body.countCharacter(submission.format() == EventFormat.JSON ? '{' : '\n'));
     boolean isHeartbeat = body.getLength() == 0 && !submission.feed().isEmpty();
     try {
       ParsedEvents events =
@@ -154,6 +164,7 @@ final class IngestHandler {
               isHeartbeat ? EventFormat.JSON_LINES : submission.format(),
               body.openStream(),
               submission.schema(),
+              expectedCount,
               MAX_EVENT_COUNT);
       if (events.getCount() > MAX_EVENT_COUNT) {
         throw new HttpProblem(
@@ -171,18 +182,21 @@ final class IngestHandler {
 
   private Future<IngestReply> submitEvents(
       Submission submission, ParsedEvents events, long deadlineNs) {
-    long timeoutMs =
-        Math.max(MIN_OWNER_TIMEOUT_MS, (deadlineNs - NettyLoop.readClockNs()) / NS_PER_MS);
-    IngestRequest request =
-        new IngestRequest(
-            submission.typeIndex(),
-            events.getValidEvents(),
-            submission.feed(),
-            submission.backfill(),
-            submission.feedToken(),
-            timeoutMs * NS_PER_MS);
+    long nowNs = NettyLoop.readClockNs();
+    long marginNs = MARGIN_NS + MARGIN_PER_EVENT_NS * events.getCount();
+    long ownerDeadlineNs = Math.max(nowNs + MIN_OWNER_TIMEOUT_NS, deadlineNs - marginNs);
     return node.<IngestReply>callNode(
-            timeoutMs + LOOP_MARGIN_MS, reply -> router.submit(request, reply))
+            (ownerDeadlineNs + marginNs - nowNs) / NS_PER_MS,
+            reply ->
+                router.submit(
+                    new IngestRequest(
+                        submission.typeIndex(),
+                        events.getValidEvents(),
+                        submission.feed(),
+                        submission.backfill(),
+                        submission.feedToken(),
+                        ownerDeadlineNs - node.getLoop().getNowNs()),
+                    reply))
         .otherwise(timeout -> {
           byte[] results = new byte[events.getValidEvents().getCount()];
           Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
