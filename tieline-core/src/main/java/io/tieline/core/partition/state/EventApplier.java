@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies batches of events to the sources. This is the hot path of every replica. */
 public final class EventApplier {
+  /** The rows of this many events fit in the first-level cache. */
+  private static final int STAGE_EVENT_COUNT = 64;
+
+  /** Never read. Storing it keeps the compiler from removing the loads that warm the cache. */
+  long loadedSum;
+
   private final ActorGraph graph;
   private final SourceTable sources;
   private final SourceCursor source;
@@ -77,7 +83,12 @@ public final class EventApplier {
     allSaved = validators[typeIndex].validateBatch(events, graph.getWallClockMs(), results);
     // The reference removes a new feed again if it does not become the feed of any source.
     graph.getFeeds().addReferences(feedId, 1);
-    applyEvents(typeIndex, SourceStatuses.createActiveStatus(feed), version);
+    long status = SourceStatuses.createActiveStatus(feed);
+    for (int start = 0; start < eventCount; start += STAGE_EVENT_COUNT) {
+      int end = Math.min(eventCount, start + STAGE_EVENT_COUNT);
+      checkHandlesAndLoadRows(typeIndex, start, end);
+      applyEvents(graph.types.getSourceType(typeIndex), start, end, status, version);
+    }
     graph.getFeeds().addReferences(feedId, -1);
   }
 
@@ -86,25 +97,47 @@ public final class EventApplier {
     Arrays.fill(results, 0, eventCount, (byte) result.ordinal());
   }
 
-  private void applyEvents(int typeIndex, long status, long version) {
-    SourceType type = graph.types.getSourceType(typeIndex);
+  /**
+   * Refuses the events whose handles are invalid, and brings the rows of the others into the cache.
+   * The loads of these short loops do not depend on each other, so their cache misses overlap.
+   */
+  private void checkHandlesAndLoadRows(int typeIndex, int start, int end) {
     long[] handles = events.getHandles();
-    for (int index = 0; index < eventCount; index++) {
-      if (results[index] != 0) {
-        continue;
-      }
+    long[] rows = sources.rows;
+    int stride = sources.stride;
+    long sum = 0;
+    for (int index = start; index < end; index++) {
       long handle = handles[index];
-      EventResult result =
-          handle < 0
-                  || handle >= sources.getCount()
-                  || sources.getTypeIndex((int) handle) != typeIndex
-              ? EventResult.MOVED
-              : applyEvent(type, index, (int) handle, status, version);
-      if (result != EventResult.SAVED) {
-        results[index] = (byte) result.ordinal();
-        allSaved = false;
+      int offset = (int) handle * stride;
+      if (handle >= 0 && handle < sources.getCount() && SourceTable.extractTypeIndex(rows[offset]) == typeIndex) {
+        sum += rows[offset + stride / 2] + rows[offset + stride - 1];
+      } else if (results[index] == 0) {
+        setResult(index, EventResult.MOVED);
       }
     }
+    for (int index = start; index < end; index++) {
+      if (results[index] == 0) {
+        sum += graph.getViews().loadWorkingRow(SourceTable.extractView(rows[(int) handles[index] * stride]));
+      }
+    }
+    loadedSum = sum;
+  }
+
+  private void applyEvents(SourceType type, int start, int end, long status, long version) {
+    long[] handles = events.getHandles();
+    for (int index = start; index < end; index++) {
+      if (results[index] == 0) {
+        EventResult result = applyEvent(type, index, (int) handles[index], status, version);
+        if (result != EventResult.SAVED) {
+          setResult(index, result);
+        }
+      }
+    }
+  }
+
+  private void setResult(int index, EventResult result) {
+    results[index] = (byte) result.ordinal();
+    allSaved = false;
   }
 
   private EventResult applyEvent(

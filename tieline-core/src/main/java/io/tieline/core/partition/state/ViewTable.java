@@ -123,6 +123,16 @@ public final class ViewTable {
     return parameter < parameters.length ? parameters[parameter][view] : NULL;
   }
 
+  /** Reads a value from each cache line of a working row, and returns their meaningless sum. */
+  long loadWorkingRow(int view) {
+    return loadRow(working, view);
+  }
+
+  private long loadRow(long[] rows, int view) {
+    int start = view * stride;
+    return rows[start] + rows[start + stride / 3] + rows[start + 2 * stride / 3] + rows[start + stride - 1];
+  }
+
   void copyToPublished(int view) {
     System.arraycopy(working, view * stride, published, view * stride, stride);
   }
