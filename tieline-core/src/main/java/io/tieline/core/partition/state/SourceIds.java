@@ -23,6 +23,9 @@ final class SourceIds {
   /** Handles plus one; 0 marks an empty bucket. At most three quarters full. */
   private int[] buckets = new int[16];
 
+  /** For each bucket, a byte of its key's hash, never 0; most look-ups of absent ids read only this. */
+  private byte[] tags = new byte[16];
+
   /** Adds an id and returns its handle, which is the number of ids that were added before. */
   int addId(int typeIndex, byte[] bytes, int offset, int length) {
     if (length > MAX_ID_BYTES) {
@@ -46,6 +49,7 @@ final class SourceIds {
     System.arraycopy(bytes, offset, keys, keysLength + HEADER_BYTES, length);
     keysLength += HEADER_BYTES + length;
     buckets[bucket] = ++count;
+    tags[bucket] = getTag(hashKey(typeIndex, bytes, offset, length));
     if (4L * count > 3L * buckets.length) {
       growBuckets();
     }
@@ -55,7 +59,8 @@ final class SourceIds {
   /** Returns the handle, or -1. */
   int findHandle(int typeIndex, String id) {
     byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    return buckets[findBucket(typeIndex, bytes, 0, bytes.length)] - 1;
+    int bucket = findBucket(typeIndex, bytes, 0, bytes.length);
+    return tags[bucket] == 0 ? -1 : buckets[bucket] - 1;
   }
 
   String getId(int handle) {
@@ -96,17 +101,16 @@ final class SourceIds {
 
   /** Returns the bucket that holds the key, or the empty one that would. */
   private int findBucket(int typeIndex, byte[] bytes, int offset, int length) {
-    long hash = typeIndex;
-    for (int index = offset; index < offset + length; index++) {
-      hash = (hash + bytes[index]) * 0x9E3779B97F4A7C15L;
-      hash ^= hash >>> 32;
-    }
+    long hash = hashKey(typeIndex, bytes, offset, length);
     int mask = buckets.length - 1;
     for (int bucket = (int) hash & mask; ; bucket = (bucket + 1) & mask) {
-      int handle = buckets[bucket] - 1;
-      if (handle < 0) {
+      if (tags[bucket] == 0) {
         return bucket;
       }
+      if (tags[bucket] != getTag(hash)) {
+        continue;
+      }
+      int handle = buckets[bucket] - 1;
       int start = getIdOffset(handle);
       if (getTypeIndex(handle) == typeIndex
           && Arrays.equals(
@@ -116,11 +120,26 @@ final class SourceIds {
     }
   }
 
+  private static long hashKey(int typeIndex, byte[] bytes, int offset, int length) {
+    long hash = typeIndex;
+    for (int index = offset; index < offset + length; index++) {
+      hash = (hash + bytes[index]) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> 32;
+    }
+    return hash;
+  }
+
+  private static byte getTag(long hash) {
+    return (byte) (hash >>> 56 | 1);
+  }
+
   private void growBuckets() {
     buckets = new int[2 * buckets.length];
+    tags = new byte[buckets.length];
     for (int handle = 0; handle < count; handle++) {
       int bucket = findBucket(getTypeIndex(handle), keys, getIdOffset(handle), getIdLength(handle));
       buckets[bucket] = handle + 1;
+      tags[bucket] = getTag(hashKey(getTypeIndex(handle), keys, getIdOffset(handle), getIdLength(handle)));
     }
   }
 }
