@@ -130,13 +130,14 @@ final class Partition implements StateMachine {
 
   @Override
   public void restoreSnapshot(long index, WireReader input) {
-    state.restoreSnapshot(input);
+    state.restoreSnapshot(index, input);
     firstApplyNs = Replica.NO_TIME;
     lastApplyNs = Replica.NO_TIME;
   }
 
   /** Committed entries may be lost, so no version that a reader holds may stand for a row. */
-  public void onHistoryReset(long index) {
+  @Override
+ public void onHistoryReset(long index) {
     ActorGraph graph = state.getGraph();
     if (graph != null) {
       graph.resetVersions(index);
@@ -156,7 +157,8 @@ final class Partition implements StateMachine {
       return;
     }
     if (owner == null) {
-      owner =
+ graph.getEntries().setOwned(true);
+ owner =
           new PartitionOwner(loop, replica, graph, host.getRowTables(), estimateElapsedMs(graph));
     }
     owner.onProgress();

@@ -32,17 +32,20 @@ public final class ActorGraph {
   private final ViewTable views;
   private final FeedTable feeds = new FeedTable();
   private final EventApplier eventApplier;
+ private final EntryQueue entries;
   private long topologyVersion;
   private long versionOffset;
   private long timeMs;
   private long wallClockMs;
 
-  private ActorGraph(Application application, ClusterSettings settings, EventColumns scratch) {
+  private ActorGraph(Application application, ClusterSettings settings, EventColumns scratch, long index) {
     this.settings = settings;
     types = new ActorTypes(application, settings);
     sources = new SourceTable(types);
     views = new ViewTable(types);
-    evaluator = new ViewEvaluator(types, sources, views);
+    DerivedChanges derivedChanges = new DerivedChanges(views);
+    evaluator = new ViewEvaluator(types, sources, views, derivedChanges);
+    entries = new EntryQueue(this, derivedChanges, index);
     statuses = new SourceStatuses(this);
     eventApplier = new EventApplier(this, scratch);
   }
@@ -54,7 +57,7 @@ public final class ActorGraph {
       WireReader definition,
       long topologyVersion,
       long index) {
-    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(definition), scratch);
+    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(definition), scratch, index);
     graph.topologyVersion = topologyVersion;
     DefinitionCodec.readActors(definition, graph, index);
     for (int view = 0; view < graph.views.getCount(); view++) {
@@ -89,7 +92,11 @@ public final class ActorGraph {
     return eventApplier;
   }
 
-  public long getTopologyVersion() {
+  public EntryQueue getEntries() {
+ return entries;
+ }
+
+ public long getTopologyVersion() {
     return topologyVersion;
   }
 
@@ -131,13 +138,14 @@ public final class ActorGraph {
     return sources.readRow(handle, topologyVersion, destination);
   }
 
-  /** Brings the published row of every view up to the last applied entry. */
+  /** Brings the published row of every view up to date. On a follower, catch up first. */
   public void publishViews() {
     evaluator.publishViews(observer);
   }
 
   /** Gives every actor the version of the log index {@code index}. */
   public void resetVersions(long index) {
+ entries.catchUp();
     long version = index + versionOffset;
     for (int handle = 0; handle < sources.getCount(); handle++) {
       sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
@@ -191,6 +199,7 @@ public final class ActorGraph {
   }
 
   void writeSnapshot(WireWriter output) {
+ entries.catchUp();
     publishViews();
     MapCodec.writeSettings(output, settings);
     output.writeVarLong(topologyVersion).writeVarLong(versionOffset);
@@ -201,8 +210,8 @@ public final class ActorGraph {
   }
 
   static ActorGraph restoreSnapshot(
-      Application application, EventColumns scratch, WireReader input) {
-    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(input), scratch);
+      Application application, EventColumns scratch, long index, WireReader input) {
+    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(input), scratch, index);
     graph.topologyVersion = input.readVarLong();
     graph.versionOffset = input.readVarLong();
     graph.timeMs = input.readVarLong();

@@ -25,9 +25,4 @@ public enum EntryType {
   RULE_DELIVERY;
 
   static final EntryType[] VALUES = values();
-
-  /** Starts an entry of the owner, which carries the owner time and the wall-clock time. */
-  public WireWriter writeHeader(WireWriter output, long timeMs, long wallClockMs) {
-    return output.writeByte(ordinal()).writeVarLong(timeMs).writeVarLong(wallClockMs);
-  }
 }

@@ -115,9 +115,7 @@ public final class EventApplier {
         setResult(index, EventResult.MOVED);
       }
     }
-    for (int index = start; index < end; index++) {
-      if (results[index] == 0) {
-        sum += graph.getViews().loadWorkingRow(SourceTable.extractView(rows[(int) handles[index] * stride]));
+    for (int index = start; index < end && !graph.evaluator.isSuspended(); index++) { if (results[index] == 0) { sum += graph.getViews().loadWorkingRow(SourceTable.extractView(rows[(int) handles[index] * stride]));
       }
     }
     loadedSum = sum;
@@ -158,7 +156,7 @@ public final class EventApplier {
     }
     long metadata = rows[offset + SourceTable.METADATA];
     int view = SourceTable.extractView(metadata);
-    ViewLayout layout = graph.evaluator.startSourceChange(view, source.moveTo(handle));
+    graph.evaluator.startSourceChange(view, source.moveTo(handle));
     if (outcome == SequenceOutcome.NEWEST) {
       rows[offset + SourceTable.ACTIVITY_MS] = graph.getTimeMs();
       if ((metadata & STATUS_MASK) != status) {
@@ -169,7 +167,7 @@ public final class EventApplier {
       type.applyLateEvent(event, source);
     }
     rows[offset + SourceTable.VERSION] = version;
-    graph.evaluator.finishSourceChange(view, layout, source, version);
+    graph.evaluator.finishSourceChange(view, source, version);
     graph.observer.onSourceChanged(handle);
     return EventResult.SAVED;
   }

@@ -72,8 +72,14 @@ public final class PartitionState {
   public String applyEntry(long index, byte[] command) {
     WireReader input = new WireReader(command);
     EntryType type = input.readEnum(EntryType.VALUES);
-    if (isAdministrativeCommand(command)) {
-      try {
+    if (graph != null && (type == EntryType.EVENTS || type == EntryType.INPUTS || type == EntryType.TICK)) {
+      graph.getEntries().addEntry(type, index, input);
+      return "";
+    }
+    if (graph != null) {
+      graph.getEntries().catchUp();
+    }
+    if (isAdministrativeCommand(command)) { try {
         if (type != EntryType.RULES) {
           applyTopologyCommand(type, index, input);
         } else if (graph != null) {
@@ -84,12 +90,10 @@ public final class PartitionState {
       } catch (MalformedDataException | IllegalArgumentException exception) {
         return "command refused: " + exception.getMessage();
       }
-    } else if (graph != null) {
-      switch (type) {
-        case RULE_DECISION -> rules.applyDecision(index, input, graph);
-        case RULE_DELIVERY -> rules.applyDelivery(index, input);
-        default -> graph.applyEntry(type, index, input);
-      }
+    } else if (graph != null && type == EntryType.RULE_DECISION) {
+      rules.applyDecision(index, input, graph);
+    } else if (type == EntryType.RULE_DELIVERY) {
+      rules.applyDelivery(index, input);
     }
     return "";
   }
@@ -141,7 +145,7 @@ public final class PartitionState {
     }
   }
 
-  public void restoreSnapshot(WireReader input) {
+  public void restoreSnapshot(long index, WireReader input) {
     int version = input.readByte();
     if (version != SNAPSHOT_VERSION) {
       throw new MalformedDataException(
@@ -153,6 +157,6 @@ public final class PartitionState {
       chunks.put(input.readIndex(MAX_CHUNK_COUNT), input.readBytes());
     }
     rules.restoreSnapshot(input);
-    graph = input.readBoolean() ? ActorGraph.restoreSnapshot(application, scratch, input) : null;
+    graph = input.readBoolean() ? ActorGraph.restoreSnapshot(application, scratch, index, input) : null;
   }
 }

@@ -13,7 +13,7 @@ import java.util.Objects;
  * <p>An extreme is stored with its multiplicity: the number of contributions that equal it. When
  * the last of them is retracted, the value remains as a bound that every contribution lies beyond.
  * A contribution at or past the bound makes it exact again. Otherwise the view's inputs are scanned
- * when the extreme is next read, which a follower hardly ever does.
+ * when the extreme is next read.
  */
 final class ViewCursor implements Accumulator {
   static final int ADD = 1;
@@ -23,6 +23,11 @@ final class ViewCursor implements Accumulator {
   static final int RESCAN = 0;
 
   private final ViewTable views;
+  
+  @SuppressWarnings("NullAway.Init") // Set by the first moveTo.
+  private ViewLayout layout;
+
+  private long typeIndex = -1;
   private int view;
   private int offset;
   private long sumMask;
@@ -36,12 +41,23 @@ final class ViewCursor implements Accumulator {
 
   /** Moves to {@code view} and returns its layout. */
   ViewLayout moveTo(int view) {
-    ViewLayout layout = views.getLayout(view);
     this.view = view;
     offset = views.getOffset(view);
-    sumMask = layout.sumMask();
-    extremeMask = layout.extremeMask();
-    minimumMask = layout.minimumMask();
+    if (views.working[offset + ViewTable.TYPE_INDEX] != typeIndex) {
+      typeIndex = views.working[offset + ViewTable.TYPE_INDEX];
+      layout = views.getLayout(view);
+      sumMask = layout.sumMask();
+      extremeMask = layout.extremeMask();
+      minimumMask = layout.minimumMask();
+    }
+    return layout;
+  }
+
+  int getView() {
+    return view;
+  }
+
+  ViewLayout getLayout() {
     return layout;
   }
 
@@ -106,6 +122,13 @@ final class ViewCursor implements Accumulator {
       }
     }
     return false;
+  }
+
+  void clearSums() {
+    views.working[offset + ViewTable.STALE_COUNT] = 0;
+    for (long mask = sumMask; mask != 0; mask &= mask - 1) {
+      views.working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = 0;
+    }
   }
 
   void clearExtremes() {

@@ -22,7 +22,9 @@ import org.agrona.collections.IntArrayList;
  * derived fields links other views, every replica publishes after each entry.
  */
 final class ViewEvaluator {
-  private final ViewTable views;
+  private final SourceTable sources;
+ private final ViewTable views;
+ private final DerivedChanges derivedChanges;
   private final ViewCursor cursor;
   private final SourceCursor scannedSource;
   private final ViewInput oldInput;
@@ -35,8 +37,11 @@ final class ViewEvaluator {
   private final IntArrayList[] dirtyViews;
 
   private boolean publishesEachEntry;
+ private boolean suspended;
 
-  ViewEvaluator(ActorTypes types, SourceTable sources, ViewTable views) {
+  ViewEvaluator(ActorTypes types, SourceTable sources, ViewTable views, DerivedChanges derivedChanges) {
+ this.sources = sources;
+ this.derivedChanges = derivedChanges;
     this.views = views;
     cursor = new ViewCursor(views);
     scannedSource = new SourceCursor(sources, types);
@@ -59,20 +64,52 @@ final class ViewEvaluator {
   }
 
   boolean publishesEachEntry() {
-    return publishesEachEntry;
+    return publishesEachEntry && !suspended;
+  }
+
+  /** Stops accumulating the changes of sources, until {@link #rebuildViews}. */
+  void suspend() {
+    suspended = true;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  /** Recomputes the aggregates and versions of all views, and keeps their derived fields. */
+  void rebuildViews() {
+    for (int view = 0; view < views.getCount(); view++) {
+      ViewNode node = views.getNode(view);
+      if (node.isRemote()) {
+        continue;
+      }
+      long version = 0;
+      for (int index = 0; index < node.sources().size(); index++) {
+        version = Math.max(version, sources.getVersion(node.sources().getInt(index)));
+      }
+      cursor.moveTo(view);
+      cursor.clearSums();
+      cursor.clearExtremes();
+      accumulateAllInputs(view, ADD);
+      markDirty(view, version);
+    }
+    publishViews(GraphObserver.NONE);
+    suspended = false;
   }
 
   /** Retracts a source from its view. Change the source, then call {@link #finishSourceChange}. */
-  ViewLayout startSourceChange(int view, SourceCursor source) {
-    ViewLayout layout = cursor.moveTo(view);
-    accumulateSource(layout.type(), source, RETRACT);
-    return layout;
+  void startSourceChange(int view, SourceCursor source) {
+    if (!suspended) {
+      accumulateSource(cursor.moveTo(view).type(), source, RETRACT);
+    }
   }
 
-  void finishSourceChange(int view, ViewLayout layout, SourceCursor source, long version) {
-    accumulateSource(layout.type(), source, ADD);
-    deriveFields(view, layout);
-    markDirty(view, version);
+  void finishSourceChange(int view, SourceCursor source, long version) {
+    if (!suspended) {
+      accumulateSource(cursor.getLayout().type(), source, ADD);
+      deriveFields();
+      markDirty(view, version);
+    }
   }
 
   /** Accumulates every input of a view that has none accumulated yet. */
@@ -80,7 +117,7 @@ final class ViewEvaluator {
     if (!views.getNode(view).isRemote()) {
       accumulateAllInputs(view, ADD);
       if (views.getNode(view).inputs().isEmpty()) {
-        deriveFields(view, views.getLayout(view));
+        deriveFields();
       }
     }
     markDirty(view, version);
@@ -116,9 +153,7 @@ final class ViewEvaluator {
     if (!node.isRemote()) {
       ViewLayout layout = views.getLayout(view);
       repairExtremes(view);
-      if (!node.inputs().isEmpty()) {
-        deriveFields(view, layout);
-      }
+      if (!node.inputs().isEmpty() && !suspended) { deriveFields(); }
       rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
           layout.type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
     }
@@ -162,48 +197,36 @@ final class ViewEvaluator {
     type.addInput(input, cursor.startInput(sign, input.isStale()));
   }
 
-  private void deriveFields(int view, ViewLayout layout) {
-    if (layout.derivedMask() != 0) {
-      layout.type().deriveFields(derivedRow.moveTo(view, layout), parameters);
+  /** Derives the fields of the view that the cursor is on. */
+  private void deriveFields() {
+    if (cursor.getLayout().derivedMask() != 0) {
+      cursor.getLayout().type().deriveFields(derivedRow, parameters);
     }
   }
 
-  /** Shows a working row with exact extremes, and lets only the derived fields change. */
+  /** Shows the cursor's row with exact extremes, and lets only the derived fields change. */
   private final class DerivedRow implements MutableRow {
-    private int view;
-    private int fieldOffset;
-    private int fieldCount;
-    private long extremeMask;
-    private long derivedMask;
-
-    DerivedRow moveTo(int view, ViewLayout layout) {
-      this.view = view;
-      fieldOffset = views.getOffset(view) + ViewTable.FIRST_FIELD;
-      fieldCount = layout.fieldCount();
-      extremeMask = layout.extremeMask();
-      derivedMask = layout.derivedMask();
-      return this;
-    }
-
     @Override
     public long get(int field) {
-      if ((extremeMask >>> Objects.checkIndex(field, fieldCount) & 1) != 0) {
-        repairExtremes(view);
+      ViewLayout layout = cursor.getLayout();
+      int fieldOffset = cursor.getFieldOffset(field, (1L << layout.fieldCount()) - 1);
+      if ((layout.extremeMask() >>> field & 1) != 0) {
+        repairExtremes(cursor.getView());
       }
-      return views.working[fieldOffset + field];
+      return views.working[fieldOffset];
     }
 
     @Override
     public void set(int field, long value) {
-      if ((derivedMask >>> Objects.checkIndex(field, fieldCount) & 1) == 0) {
-        throw new IllegalArgumentException(
-            "field " + field + " of " + views.getNode(view).address() + " is not derived");
+      int fieldOffset = cursor.getFieldOffset(field, cursor.getLayout().derivedMask());
+      if (views.working[fieldOffset] != value) {
+        views.working[fieldOffset] = value;
+        derivedChanges.markChanged(cursor.getView());
       }
-      views.working[fieldOffset + field] = value;
     }
 
     long getParameter(int parameter) {
-      return views.getParameter(view, parameter);
+      return views.getParameter(cursor.getView(), parameter);
     }
   }
 }

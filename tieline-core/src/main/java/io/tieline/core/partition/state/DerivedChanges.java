@@ -1,0 +1,61 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.BitSet;
+
+/**
+ * The checkpoint in the header of each entry of an owner: two log indexes, and the derived fields,
+ * at the second index, of every view in which they changed after the first. See {@link EntryQueue}.
+ */
+final class DerivedChanges {
+  /** Keeps a checkpoint and the largest batch within the limit on a command. */
+  private static final int MAX_BYTES = 128 << 10;
+
+  private final ViewTable views;
+  private final BitSet changedViews = new BitSet(0);
+  private long baseIndex;
+
+  DerivedChanges(ViewTable views) {
+    this.views = views;
+  }
+
+  void markChanged(int view) {
+    changedViews.set(view);
+  }
+
+  /** Starts the next checkpoint after the last applied entry, {@code appliedIndex}. */
+  void restart(long appliedIndex) {
+    changedViews.clear();
+    baseIndex = appliedIndex;
+  }
+
+  /** Writes the checkpoint. If it is too large, writes one that covers no entry. */
+  void write(WireWriter output, long appliedIndex, WireWriter records) {
+    records.reset();
+    for (int view = changedViews.nextSetBit(0); view >= 0; view = changedViews.nextSetBit(view + 1)) {
+      int offset = views.getOffset(view) + ViewTable.FIRST_FIELD;
+      records.writeVarLong(view);
+      for (long mask = views.getLayout(view).derivedMask(); mask != 0; mask &= mask - 1) {
+        records.writeSignedVarLong(views.working[offset + Long.numberOfTrailingZeros(mask)]);
+      }
+      if (records.getLength() > MAX_BYTES) {
+        records.reset();
+        restart(appliedIndex);
+      }
+    }
+    output.writeVarLong(baseIndex).writeVarLong(appliedIndex - baseIndex);
+    output.writeVarLong(records.getLength()).writeRaw(records.getArray(), 0, records.getLength());
+  }
+
+  /** Sets the derived fields that the records of a checkpoint hold. */
+  void applyRecords(WireReader records) {
+    while (records.hasRemaining()) {
+      int view = records.readIndex(views.getCount());
+      int offset = views.getOffset(view) + ViewTable.FIRST_FIELD;
+      for (long mask = views.getLayout(view).derivedMask(); mask != 0; mask &= mask - 1) {
+        views.working[offset + Long.numberOfTrailingZeros(mask)] = records.readSignedVarLong();
+      }
+    }
+  }
+}

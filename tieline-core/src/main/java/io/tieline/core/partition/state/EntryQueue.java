@@ -1,0 +1,110 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+
+/**
+ * Lets a follower apply entries without evaluating any view, which is two thirds of their cost.
+ *
+ * <p>A view can be rebuilt from its inputs at any time, except for its derived fields, which depend
+ * on history. So each entry of the owner carries a checkpoint with the derived fields that changed
+ * in the entries that the owner has applied since its previous one. A follower holds an entry until
+ * a later checkpoint covers it, then applies it to the sources alone and copies the derived fields.
+ *
+ * <p>{@link #catchUp} rebuilds the views and applies the held entries in full. That gives the state
+ * of a replica that never deferred anything, so <b>anything that reads or changes views, sources or
+ * the time on a follower must call it first</b>. Ids and links are never deferred.
+ */
+public final class EntryQueue {
+  private static final int MAX_HELD_BYTES = 16 << 20;
+  private static final int MAX_HELD_ENTRY_COUNT = 32_768;
+
+  /** A rebuild reads every source, so this many entries are applied in full after each. */
+  private static final int FULL_ENTRY_COUNT = 32;
+
+  private record HeldEntry(EntryType type, long index, WireReader body, int byteCount) {}
+
+  private final ActorGraph graph;
+  private final DerivedChanges derivedChanges;
+  private final ArrayDeque<HeldEntry> heldEntries = new ArrayDeque<>();
+  private final WireWriter records = new WireWriter();
+  private int heldBytes;
+  private int remainingFullEntryCount;
+  private boolean owned;
+
+  /** The index through which the derived fields are exact. */
+  private long appliedIndex;
+
+  EntryQueue(ActorGraph graph, DerivedChanges derivedChanges, long appliedIndex) {
+    this.graph = graph;
+    this.derivedChanges = derivedChanges;
+    this.appliedIndex = appliedIndex;
+  }
+
+  /** Sets whether this replica is the owner, which applies each entry at once and in full. */
+  public void setOwned(boolean owned) {
+    this.owned = owned;
+    if (owned) {
+      catchUp();
+      derivedChanges.restart(appliedIndex);
+    }
+  }
+
+  /** Writes the header of an entry of the owner. */
+  public WireWriter writeHeader(WireWriter output, EntryType type, long timeMs, long wallClockMs) {
+    derivedChanges.write(output.writeByte(type.ordinal()), appliedIndex, records);
+    return output.writeVarLong(timeMs).writeVarLong(wallClockMs);
+  }
+
+  /** Call this when the replica has accepted the entry whose header was written last. */
+  public void onProposed() {
+    derivedChanges.restart(appliedIndex);
+  }
+
+  /** Applies or holds a committed entry; {@code input} is positioned after its type. */
+  void addEntry(EntryType type, long index, WireReader input) {
+    int byteCount = input.getRemaining();
+    long baseIndex = input.readVarLong();
+    long coveredIndex = baseIndex + input.readVarLong();
+    int recordBytes = input.readVarInt();
+    int recordOffset = input.skipBytes(recordBytes);
+    if (owned || remainingFullEntryCount > 0) {
+      remainingFullEntryCount = Math.max(0, remainingFullEntryCount - 1);
+      applyEntry(type, index, input);
+      return;
+    }
+    heldEntries.add(new HeldEntry(type, index, input, byteCount));
+    heldBytes += byteCount;
+    boolean hasGap = heldEntries.element().index() <= baseIndex;
+    if (hasGap || heldBytes > MAX_HELD_BYTES || heldEntries.size() > MAX_HELD_ENTRY_COUNT) {
+      catchUp();
+    } else if (heldEntries.element().index() <= coveredIndex) {
+      graph.evaluator.suspend();
+      applyHeldEntries(coveredIndex);
+      derivedChanges.applyRecords(new WireReader(input.getArray(), recordOffset, recordBytes));
+    }
+  }
+
+  /** Brings the whole graph up to the last committed entry. */
+  public void catchUp() {
+    if (graph.evaluator.isSuspended()) {
+      graph.evaluator.rebuildViews();
+      remainingFullEntryCount = FULL_ENTRY_COUNT;
+    }
+    applyHeldEntries(Long.MAX_VALUE);
+  }
+
+  private void applyHeldEntries(long lastIndex) {
+    while (!heldEntries.isEmpty() && heldEntries.element().index() <= lastIndex) {
+      HeldEntry entry = heldEntries.remove();
+      heldBytes -= entry.byteCount();
+      applyEntry(entry.type(), entry.index(), entry.body());
+    }
+  }
+
+  private void applyEntry(EntryType type, long index, WireReader body) {
+    graph.applyEntry(type, index, body);
+    appliedIndex = index;
+  }
+}
