@@ -137,7 +137,7 @@ final class Partition implements StateMachine {
 
   /** Committed entries may be lost, so no version that a reader holds may stand for a row. */
   @Override
- public void onHistoryReset(long index) {
+  public void onHistoryReset(long index) {
     ActorGraph graph = state.getGraph();
     if (graph != null) {
       graph.resetVersions(index);
@@ -157,8 +157,8 @@ final class Partition implements StateMachine {
       return;
     }
     if (owner == null) {
- graph.getEntries().setOwned(true);
- owner =
+      graph.getEntries().setOwned(true);
+      owner =
           new PartitionOwner(loop, replica, graph, host.getRowTables(), estimateElapsedMs(graph));
     }
     owner.onProgress();

@@ -43,7 +43,8 @@ class DerivedFieldTest {
 
   @Test
   void replicasAgreeOnDerivedFieldsAcrossFailoversAndSnapshots() {
-    cluster.define(List.of(List.of(createRoom(0), createRoom(1), createView("floor/F", "room/0", "room/1"))));
+    cluster.define(
+        List.of(List.of(createRoom(0), createRoom(1), createView("floor/F", "room/0", "room/1"))));
     SplittableRandom random = new SplittableRandom(1);
     long[] levels = new long[SENSOR_COUNT];
     long highestLevel = 0;
@@ -51,7 +52,11 @@ class DerivedFieldTest {
       int sensor = random.nextInt(SENSOR_COUNT);
       levels[sensor] = random.nextInt(100 + sequence);
       highestLevel = Math.max(highestLevel, levels[sensor]);
-      cluster.submit(0, "", false, List.of(new Reading("S" + sensor, 0, sequence, sequence, List.of(levels[sensor]))));
+      cluster.submit(
+          0,
+          "",
+          false,
+          List.of(new Reading("S" + sensor, 0, sequence, sequence, List.of(levels[sensor]))));
       // Several entries are in flight at a time, so their checkpoints cover different ranges.
       if (random.nextInt(4) > 0) {
         continue;
@@ -62,7 +67,9 @@ class DerivedFieldTest {
           .containsEntry("highest_level", highestLevel);
       switch (random.nextInt(60)) {
         case 0 -> partition.restartFollowerFromSnapshot();
-        case 1 -> assertThat(partition.writeFollowerSnapshot()).isEqualTo(partition.writeLeaderSnapshot());
+        case 1 ->
+            assertThat(partition.writeFollowerSnapshot())
+                .isEqualTo(partition.writeLeaderSnapshot());
         case 2 -> {
           partition.failOver();
           cluster.runForMs(20);
@@ -73,8 +80,20 @@ class DerivedFieldTest {
   }
 
   private static ViewDefinition createRoom(int number) {
-    List<String> sensors = IntStream.range(0, SENSOR_COUNT).filter(sensor -> sensor % 2 == number).mapToObj(sensor -> "S" + sensor).toList();
-    return new ViewDefinition(new ActorAddress("room", "" + number), "site", List.of(), List.of(), "sensor", sensors, List.of(), Map.of());
+    List<String> sensors =
+        IntStream.range(0, SENSOR_COUNT)
+            .filter(sensor -> sensor % 2 == number)
+            .mapToObj(sensor -> "S" + sensor)
+            .toList();
+    return new ViewDefinition(
+        new ActorAddress("room", "" + number),
+        "site",
+        List.of(),
+        List.of(),
+        "sensor",
+        sensors,
+        List.of(),
+        Map.of());
   }
 
   private static final class SensorApplication implements Application {
@@ -97,7 +116,8 @@ class DerivedFieldTest {
   private static final class SensorType implements SourceType {
     @Override
     public ActorSchema getSchema() {
-      EventSchema events = new EventSchema("levels", "id", List.of(new EventField("level", true, 0, 1_000_000)));
+      EventSchema events =
+          new EventSchema("levels", "id", List.of(new EventField("level", true, 0, 1_000_000)));
       return new ActorSchema("sensor", List.of("level"), LinkPriority.LOW, false, events);
     }
 
@@ -117,7 +137,12 @@ class DerivedFieldTest {
 
     @Override
     public ActorSchema getSchema() {
-      return new ActorSchema(name, List.of("level", "highest_level", "history_hash"), LinkPriority.NORMAL, false, null);
+      return new ActorSchema(
+          name,
+          List.of("level", "highest_level", "history_hash"),
+          LinkPriority.NORMAL,
+          false,
+          null);
     }
 
     @Override

@@ -13,7 +13,7 @@ final class OwnerLog {
 
   private final EventLoop loop;
   private final Replica replica;
- private final EntryQueue entries;
+  private final EntryQueue entries;
   private final WireWriter header = new WireWriter();
   private final long startNs;
   private final long startTimeMs;
@@ -22,10 +22,11 @@ final class OwnerLog {
   private long appliedIndex;
 
   /** {@code startTimeMs} is the owner time now. */
-  OwnerLog(EventLoop loop, Replica replica, EntryQueue entries, long startTimeMs, long staleAfterMs) {
+  OwnerLog(
+      EventLoop loop, Replica replica, EntryQueue entries, long startTimeMs, long staleAfterMs) {
     this.loop = loop;
     this.replica = replica;
- this.entries = entries;
+    this.entries = entries;
     this.startTimeMs = startTimeMs;
     startNs = loop.getNowNs();
     staleAfterNs = staleAfterMs * NS_PER_MS;
@@ -59,7 +60,7 @@ final class OwnerLog {
   /** Returns a buffer with the header of an entry, valid until the next call. */
   WireWriter startEntry(EntryType type) {
     long timeMs = startTimeMs + (loop.getNowNs() - startNs) / NS_PER_MS;
-    return entries.writeHeader(header.reset(), type,  timeMs, loop.getWallClockMs());
+    return entries.writeHeader(header.reset(), type, timeMs, loop.getWallClockMs());
   }
 
   /** Proposes the started entry followed by {@code body}. Returns its index, or -1 if refused. */
@@ -70,7 +71,7 @@ final class OwnerLog {
     long index = replica.propose(command);
     if (index >= 0) {
       lastProposalNs = loop.getNowNs();
- entries.onProposed();
+      entries.onProposed();
     }
     return index;
   }

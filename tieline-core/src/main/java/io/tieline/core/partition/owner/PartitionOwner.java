@@ -73,7 +73,9 @@ public final class PartitionOwner implements IngestTarget {
     long staleAfterMs = graph.getSettings().staleAfterMs();
     // What the previous owner had not logged as stale was proven at most staleAfterMs before.
     long inheritedMs = Math.max(0, graph.getWallClockMs() - staleAfterMs);
-    log = new OwnerLog(loop, replica, graph.getEntries(), graph.getTimeMs() + elapsedMs, staleAfterMs);
+    log =
+        new OwnerLog(
+            loop, replica, graph.getEntries(), graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
     inputs =
@@ -191,7 +193,7 @@ public final class PartitionOwner implements IngestTarget {
   /** Ends the term: closes the links, and refuses the batches whose outcome is unknown. */
   public void close() {
     graph.setObserver(GraphObserver.NONE);
- graph.getEntries().setOwned(false);
+    graph.getEntries().setOwned(false);
     checkTimer.cancel();
     progressTimer.cancel();
     inputs.close();

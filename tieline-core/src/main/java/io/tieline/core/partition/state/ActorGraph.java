@@ -32,13 +32,14 @@ public final class ActorGraph {
   private final ViewTable views;
   private final FeedTable feeds = new FeedTable();
   private final EventApplier eventApplier;
- private final EntryQueue entries;
+  private final EntryQueue entries;
   private long topologyVersion;
   private long versionOffset;
   private long timeMs;
   private long wallClockMs;
 
-  private ActorGraph(Application application, ClusterSettings settings, EventColumns scratch, long index) {
+  private ActorGraph(
+      Application application, ClusterSettings settings, EventColumns scratch, long index) {
     this.settings = settings;
     types = new ActorTypes(application, settings);
     sources = new SourceTable(types);
@@ -57,7 +58,8 @@ public final class ActorGraph {
       WireReader definition,
       long topologyVersion,
       long index) {
-    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(definition), scratch, index);
+    ActorGraph graph =
+        new ActorGraph(application, MapCodec.readSettings(definition), scratch, index);
     graph.topologyVersion = topologyVersion;
     DefinitionCodec.readActors(definition, graph, index);
     for (int view = 0; view < graph.views.getCount(); view++) {
@@ -93,10 +95,10 @@ public final class ActorGraph {
   }
 
   public EntryQueue getEntries() {
- return entries;
- }
+    return entries;
+  }
 
- public long getTopologyVersion() {
+  public long getTopologyVersion() {
     return topologyVersion;
   }
 
@@ -145,7 +147,7 @@ public final class ActorGraph {
 
   /** Gives every actor the version of the log index {@code index}. */
   public void resetVersions(long index) {
- entries.catchUp();
+    entries.catchUp();
     long version = index + versionOffset;
     for (int handle = 0; handle < sources.getCount(); handle++) {
       sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
@@ -199,7 +201,7 @@ public final class ActorGraph {
   }
 
   void writeSnapshot(WireWriter output) {
- entries.catchUp();
+    entries.catchUp();
     publishViews();
     MapCodec.writeSettings(output, settings);
     output.writeVarLong(topologyVersion).writeVarLong(versionOffset);

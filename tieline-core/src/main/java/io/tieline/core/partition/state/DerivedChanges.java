@@ -33,7 +33,9 @@ final class DerivedChanges {
   /** Writes the checkpoint. If it is too large, writes one that covers no entry. */
   void write(WireWriter output, long appliedIndex, WireWriter records) {
     records.reset();
-    for (int view = changedViews.nextSetBit(0); view >= 0; view = changedViews.nextSetBit(view + 1)) {
+    for (int view = changedViews.nextSetBit(0);
+        view >= 0;
+        view = changedViews.nextSetBit(view + 1)) {
       int offset = views.getOffset(view) + ViewTable.FIRST_FIELD;
       records.writeVarLong(view);
       for (long mask = views.getLayout(view).derivedMask(); mask != 0; mask &= mask - 1) {

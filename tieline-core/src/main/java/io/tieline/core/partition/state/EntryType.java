@@ -1,7 +1,5 @@
 package io.tieline.core.partition.state;
 
-import io.tieline.protocol.wire.WireWriter;
-
 /**
  * The kinds of log entries. An entry starts with its kind's ordinal, so a changed format gets a new
  * constant. See docs/formats/partition.md.

@@ -109,13 +109,20 @@ public final class EventApplier {
     for (int index = start; index < end; index++) {
       long handle = handles[index];
       int offset = (int) handle * stride;
-      if (handle >= 0 && handle < sources.getCount() && SourceTable.extractTypeIndex(rows[offset]) == typeIndex) {
+      if (handle >= 0
+          && handle < sources.getCount()
+          && SourceTable.extractTypeIndex(rows[offset]) == typeIndex) {
         sum += rows[offset + stride / 2] + rows[offset + stride - 1];
       } else if (results[index] == 0) {
         setResult(index, EventResult.MOVED);
       }
     }
-    for (int index = start; index < end && !graph.evaluator.isSuspended(); index++) { if (results[index] == 0) { sum += graph.getViews().loadWorkingRow(SourceTable.extractView(rows[(int) handles[index] * stride]));
+    for (int index = start; index < end && !graph.evaluator.isSuspended(); index++) {
+      if (results[index] == 0) {
+        sum +=
+            graph
+                .getViews()
+                .loadWorkingRow(SourceTable.extractView(rows[(int) handles[index] * stride]));
       }
     }
     loadedSum = sum;

@@ -72,14 +72,16 @@ public final class PartitionState {
   public String applyEntry(long index, byte[] command) {
     WireReader input = new WireReader(command);
     EntryType type = input.readEnum(EntryType.VALUES);
-    if (graph != null && (type == EntryType.EVENTS || type == EntryType.INPUTS || type == EntryType.TICK)) {
+    if (graph != null
+        && (type == EntryType.EVENTS || type == EntryType.INPUTS || type == EntryType.TICK)) {
       graph.getEntries().addEntry(type, index, input);
       return "";
     }
     if (graph != null) {
       graph.getEntries().catchUp();
     }
-    if (isAdministrativeCommand(command)) { try {
+    if (isAdministrativeCommand(command)) {
+      try {
         if (type != EntryType.RULES) {
           applyTopologyCommand(type, index, input);
         } else if (graph != null) {
@@ -157,6 +159,7 @@ public final class PartitionState {
       chunks.put(input.readIndex(MAX_CHUNK_COUNT), input.readBytes());
     }
     rules.restoreSnapshot(input);
-    graph = input.readBoolean() ? ActorGraph.restoreSnapshot(application, scratch, index, input) : null;
+    graph =
+        input.readBoolean() ? ActorGraph.restoreSnapshot(application, scratch, index, input) : null;
   }
 }

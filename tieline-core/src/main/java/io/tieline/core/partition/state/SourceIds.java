@@ -23,7 +23,9 @@ final class SourceIds {
   /** Handles plus one; 0 marks an empty bucket. At most three quarters full. */
   private int[] buckets = new int[16];
 
-  /** For each bucket, a byte of its key's hash, never 0; most look-ups of absent ids read only this. */
+  /**
+   * For each bucket, a byte of its key's hash, never 0; most look-ups of absent ids read only this.
+   */
   private byte[] tags = new byte[16];
 
   /** Adds an id and returns its handle, which is the number of ids that were added before. */
@@ -139,7 +141,8 @@ final class SourceIds {
     for (int handle = 0; handle < count; handle++) {
       int bucket = findBucket(getTypeIndex(handle), keys, getIdOffset(handle), getIdLength(handle));
       buckets[bucket] = handle + 1;
-      tags[bucket] = getTag(hashKey(getTypeIndex(handle), keys, getIdOffset(handle), getIdLength(handle)));
+      tags[bucket] =
+          getTag(hashKey(getTypeIndex(handle), keys, getIdOffset(handle), getIdLength(handle)));
     }
   }
 }

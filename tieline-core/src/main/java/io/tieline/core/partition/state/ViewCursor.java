@@ -23,7 +23,7 @@ final class ViewCursor implements Accumulator {
   static final int RESCAN = 0;
 
   private final ViewTable views;
-  
+
   @SuppressWarnings("NullAway.Init") // Set by the first moveTo.
   private ViewLayout layout;
 

@@ -8,7 +8,6 @@ import io.tieline.api.MutableRow;
 import io.tieline.api.Row;
 import io.tieline.api.ViewType;
 import io.tieline.protocol.link.RowLayout;
-import java.util.Objects;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -23,8 +22,8 @@ import org.agrona.collections.IntArrayList;
  */
 final class ViewEvaluator {
   private final SourceTable sources;
- private final ViewTable views;
- private final DerivedChanges derivedChanges;
+  private final ViewTable views;
+  private final DerivedChanges derivedChanges;
   private final ViewCursor cursor;
   private final SourceCursor scannedSource;
   private final ViewInput oldInput;
@@ -37,11 +36,12 @@ final class ViewEvaluator {
   private final IntArrayList[] dirtyViews;
 
   private boolean publishesEachEntry;
- private boolean suspended;
+  private boolean suspended;
 
-  ViewEvaluator(ActorTypes types, SourceTable sources, ViewTable views, DerivedChanges derivedChanges) {
- this.sources = sources;
- this.derivedChanges = derivedChanges;
+  ViewEvaluator(
+      ActorTypes types, SourceTable sources, ViewTable views, DerivedChanges derivedChanges) {
+    this.sources = sources;
+    this.derivedChanges = derivedChanges;
     this.views = views;
     cursor = new ViewCursor(views);
     scannedSource = new SourceCursor(sources, types);
@@ -153,7 +153,9 @@ final class ViewEvaluator {
     if (!node.isRemote()) {
       ViewLayout layout = views.getLayout(view);
       repairExtremes(view);
-      if (!node.inputs().isEmpty() && !suspended) { deriveFields(); }
+      if (!node.inputs().isEmpty() && !suspended) {
+        deriveFields();
+      }
       rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
           layout.type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
     }

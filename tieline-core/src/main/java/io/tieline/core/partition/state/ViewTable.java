@@ -130,7 +130,10 @@ public final class ViewTable {
 
   private long loadRow(long[] rows, int view) {
     int start = view * stride;
-    return rows[start] + rows[start + stride / 3] + rows[start + 2 * stride / 3] + rows[start + stride - 1];
+    return rows[start]
+        + rows[start + stride / 3]
+        + rows[start + 2 * stride / 3]
+        + rows[start + stride - 1];
   }
 
   void copyToPublished(int view) {
