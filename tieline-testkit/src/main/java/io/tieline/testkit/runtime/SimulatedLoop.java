@@ -21,7 +21,6 @@ import java.util.random.RandomGenerator;
 
 /** One simulated process, with its own clocks. It can be paused and can crash. */
 public final class SimulatedLoop implements EventLoop, EventLog {
-  private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
 
   final SimulatedWorld world;
   final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
@@ -184,7 +183,7 @@ public final class SimulatedLoop implements EventLoop, EventLog {
 
   @Override
   public long getWallClockMs() {
-    return WALL_CLOCK_ORIGIN_MS + wallClockOffsetMs + world.getTimeNs() / 1_000_000;
+    return SimulatedWorld.WALL_CLOCK_ORIGIN_MS + wallClockOffsetMs + world.getTimeNs() / 1_000_000;
   }
 
   @Override

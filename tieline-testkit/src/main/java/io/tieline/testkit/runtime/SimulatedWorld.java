@@ -32,6 +32,8 @@ public final class SimulatedWorld {
     byte[] filterFrame(SimulatedLoop from, SimulatedLoop to, Service service, byte[] frame);
   }
 
+  static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
+
   private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
 
   int frameLimitBytes = Connection.MAX_FRAME_BYTES;
@@ -58,6 +60,11 @@ public final class SimulatedWorld {
   /** Returns the endpoint of the process on {@code host}. */
   public static Endpoint getEndpoint(String host) {
     return new Endpoint(host, 1);
+  }
+
+  /** Returns the true time of a reading of a wall clock that was never stepped. */
+  public static long convertToTrueTimeNs(long wallClockMs) {
+    return (wallClockMs - WALL_CLOCK_ORIGIN_MS) * 1_000_000;
   }
 
   /** Returns the true time, which no simulated process can read. */

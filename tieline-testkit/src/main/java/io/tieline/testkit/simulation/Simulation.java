@@ -9,9 +9,11 @@ import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.fault.FaultInjector;
+import io.tieline.testkit.simulation.fault.FaultKind;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.simulation.workload.GridModel;
+import io.tieline.testkit.simulation.workload.RuleWorkload;
 import io.tieline.testkit.simulation.workload.Workload;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,10 @@ import java.util.function.Supplier;
 public final class Simulation {
   private static final long NS_PER_MS = 1_000_000;
   private static final long POLL_INTERVAL_NS = 50 * NS_PER_MS;
+
+  /** The extra time for an operator's command, whose moves are throttled. */
+  private static final long OPERATION_NS = 20_000 * NS_PER_MS;
+
   private static final long WARM_UP_NS = 500 * NS_PER_MS;
 
   private final SimulatedWorld world;
@@ -68,6 +74,10 @@ public final class Simulation {
                     new PlacementLimits(
                         scenario.maxPartitionSourceCount(), scenario.maxPartitionSourceCount())));
     Disruptions disruptions = new Disruptions();
+    if (!scenario.faultKinds().contains(FaultKind.CLOCK_STEP)
+        && world.getRandom().nextInt(3) == 0) {
+      RuleWorkload.start(cluster, grid, disruptions);
+    }
     workload = new Workload(cluster, grid, disruptions, scenario.silentAfterMs());
     faults = new FaultInjector(cluster, workload, disruptions);
     world.runFor(WARM_UP_NS);
@@ -125,7 +135,8 @@ public final class Simulation {
     waitUntilResolved(healNs, () -> workload.findPendingReading(healNs));
     waitUntilResolved(healNs, () -> workload.findLaggingCopy(healNs));
     long recoveryNs = world.getTimeNs() - healNs;
-    waitUntilResolved(healNs, this::findUnreadyNode);
+    waitUntilResolved(healNs + OPERATION_NS, faults::findUnfinishedOperation);
+    waitUntilResolved(world.getTimeNs() - recoveryNs, this::findUnreadyNode);
     workload.stopMeters();
     long stopNs = world.getTimeNs();
     waitUntilResolved(stopNs, () -> workload.findPendingReading(Long.MAX_VALUE - 1));
@@ -149,7 +160,7 @@ public final class Simulation {
   private void waitUntilResolved(long startNs, Supplier<String> problemFinder) {
     for (String problem = problemFinder.get(); !problem.isEmpty(); problem = problemFinder.get()) {
       if (world.getTimeNs() - startNs >= Disruptions.RECOVERY_NS) {
-        throw new Violation("P5", "10 s after the last repair, " + problem);
+        throw new Violation("P5", "the cluster did not recover in time: " + problem);
       }
       world.runFor(POLL_INTERVAL_NS);
     }

@@ -19,12 +19,15 @@ import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,8 @@ public final class SimulatedCluster {
   private final int segmentBytes;
   private final ReplicationLimits limits;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<Consumer<SimulatedNode>> nodeStartListeners = new ArrayList<>();
+  private @Nullable ClusterMap initialMap;
   private int hostCount;
 
   /** Creates a cluster without nodes. Small sizes make snapshots and their transfer frequent. */
@@ -71,11 +76,14 @@ public final class SimulatedCluster {
   public List<SimulatedNode> addNodes(String site, int count) {
     int firstIndex = nodes.size();
     for (int index = 0; index < count; index++) {
-      String name = site + "-" + (listNodes(site).size() + 1);
+      String name =
+          site + "-" + (nodes.stream().filter(other -> other.getSite().equals(site)).count() + 1);
       nodes.add(
           new SimulatedNode(
               world, name, site, application, new SimulatedDisk(world, segmentBytes), limits));
-      nodes.getLast().start();
+      SimulatedNode node = nodes.getLast();
+      nodeStartListeners.forEach(listener -> node.addStartListener(() -> listener.accept(node)));
+      node.start();
     }
     return List.copyOf(nodes.subList(firstIndex, nodes.size()));
   }
@@ -91,7 +99,24 @@ public final class SimulatedCluster {
     SimulatedLoop loop = startAdminProcess(infos.getFirst().site());
     ClusterMap map = waitForResult(ClusterInitializer.initialize(loop, definition));
     loop.crash(true);
+    initialMap = map;
     return map;
+  }
+
+  /** Calls {@code listener} for each running node, and after each later start of any node. */
+  public void addNodeStartListener(Consumer<SimulatedNode> listener) {
+    nodeStartListeners.add(listener);
+    nodes.forEach(node -> node.addStartListener(() -> listener.accept(node)));
+  }
+
+  /** Returns the copy of the map that is newest for {@code site}, as an operator would fetch it. */
+  public ClusterMap getNewestMap(String site) {
+    return Stream.concat(
+            Stream.of(initialMap),
+            nodes.stream().map(node -> node.getNode().getDirectory().getMap()))
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(map -> Objects.requireNonNull(map.findSite(site)).version()))
+        .orElseThrow();
   }
 
   /** Starts a client in {@code site} that reads only through that site's nodes. */
@@ -126,11 +151,11 @@ public final class SimulatedCluster {
   }
 
   public List<SimulatedNode> listNodes() {
-    return List.copyOf(nodes);
+    return nodes.stream().filter(node -> !node.isRemoved()).toList();
   }
 
   public List<SimulatedNode> listNodes(String site) {
-    return nodes.stream().filter(node -> node.getSite().equals(site)).toList();
+    return nodes.stream().filter(node -> node.getSite().equals(site) && !node.isRemoved()).toList();
   }
 
   public List<String> listSites() {

@@ -20,6 +20,7 @@ public final class SimulatedNode extends SimulatedHost {
   private final SimulatedDisk disk;
   private final ReplicationLimits limits;
   private @Nullable Node node;
+  private boolean removed;
 
   SimulatedNode(
       SimulatedWorld world,
@@ -46,6 +47,15 @@ public final class SimulatedNode extends SimulatedHost {
   /** Returns the components of the latest process. */
   public Node getNode() {
     return Objects.requireNonNull(node, "the node was never started");
+  }
+
+  /** Takes the node out of {@link SimulatedCluster#listNodes}. Its process is left as it is. */
+  public void markRemoved() {
+    removed = true;
+  }
+
+  public boolean isRemoved() {
+    return removed;
   }
 
   public boolean isReady() {

@@ -1,16 +1,19 @@
 package io.tieline.testkit.simulation.fault;
 
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedHost;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** What all faults share: their timing, their log, and the rules for what they excuse. */
@@ -35,6 +38,7 @@ final class FaultContext {
 
   private final Map<String, Long> faultEndTimesNs = new HashMap<>();
   private final Set<String> sitesWithLateFrames = new HashSet<>();
+  private final Set<String> sitesWithOperation = new HashSet<>();
   private FaultKind kind = FaultKind.KILL;
   private long durationNs;
   private int faultCount;
@@ -83,6 +87,26 @@ final class FaultContext {
         });
   }
 
+  /** Fails the simulation if the operation fails. */
+  void trackOperation(String site, CompletableFuture<?> operation) {
+    sitesWithOperation.add(site);
+    operation.whenComplete((result, failure) ->
+        world.schedule(
+            0,
+            () -> {
+              if (failure != null) {
+                throw new Violation(
+                    "operation", "in " + site + ": " + AdminClient.unwrapFailure(failure));
+              }
+              world.writeLog("fault", "the operation in " + site + " has finished");
+              sitesWithOperation.remove(site);
+            }));
+  }
+
+  boolean hasRunningOperation(String site) {
+    return sitesWithOperation.contains(site);
+  }
+
   void pauseHost(SimulatedHost host) {
     if (host.isRunning() && !host.getLoop().isPaused()) {
       host.getLoop().pause();
@@ -95,6 +119,7 @@ final class FaultContext {
     long nowNs = world.getTimeNs();
     Long faultEndNs = faultEndTimesNs.get(site);
     return (faultEndNs == null || nowNs > faultEndNs + FAILOVER_NS)
+        && !hasRunningOperation(site)
         && cluster.listNodes(site).stream().allMatch(SimulatedNode::isReady);
   }
 

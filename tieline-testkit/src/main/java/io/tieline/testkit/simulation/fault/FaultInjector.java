@@ -16,6 +16,7 @@ public final class FaultInjector {
   private final FaultContext context;
   private final NodeFaults nodeFaults;
   private final NetworkFaults networkFaults;
+  private final NodeOperations operations;
   private final Workload workload;
 
   public FaultInjector(SimulatedCluster cluster, Workload workload, Disruptions disruptions) {
@@ -23,6 +24,7 @@ public final class FaultInjector {
     context = new FaultContext(cluster, disruptions);
     nodeFaults = new NodeFaults(context);
     networkFaults = new NetworkFaults(context);
+    operations = new NodeOperations(context);
   }
 
   /** Schedules the faults of the next {@code phaseNs}, on average {@code meanGapNs} apart. */
@@ -56,6 +58,15 @@ public final class FaultInjector {
 
   public int getFaultCount() {
     return context.getFaultCount();
+  }
+
+  /** Names a site in which an operator's command has not finished; empty if there is none. */
+  public String findUnfinishedOperation() {
+    return context.cluster.listSites().stream()
+        .filter(context::hasRunningOperation)
+        .findFirst()
+        .map(site -> "an operation on the nodes of " + site + " has not finished")
+        .orElse("");
   }
 
   /** Starts one fault now, at {@code node} or at its site or that site's clients. */
@@ -110,8 +121,15 @@ public final class FaultInjector {
         context.beginFault(node, () -> {});
         node.getLoop().resetConnections();
       }
+      case GRACEFUL_RESTART -> operations.restartGracefully(node);
+      case LEADERSHIP_TRANSFER -> operations.transferLeadership(node);
+      case ADD_NODE -> operations.addNode(site);
+      case DRAIN_NODE -> operations.drainNode(node);
+      case REMOVE_NODE -> operations.removeNode(node);
       case READER_PAUSE, READER_SLEEP, READER_RESTART, SLOW_READER -> {
-        context.excuseHost(reader);
+        long recoveryNs =
+            kind == FaultKind.SLOW_READER ? Disruptions.RECOVERY_NS : Disruptions.CLIENT_START_NS;
+        context.disruptions.excuseHost(reader.getName(), context.getEndNs() + recoveryNs);
         injectClientFault(kind, reader);
       }
       case GATEWAY_PAUSE, GATEWAY_RESTART, GATEWAY_CUT -> {

@@ -14,6 +14,9 @@ public final class Disruptions {
   /** The time after a fault in which P5 demands full recovery. */
   public static final long RECOVERY_NS = 10_000_000_000L;
 
+  /** The time in which a new client must have its copies, and a new feed its first proof. */
+  public static final long CLIENT_START_NS = 2_000_000_000L;
+
   /** P4's limit for flagging a view that is cut off is 2 s; the design's target is this. */
   private static final long STALE_FLAG_NS = 1_200_000_000L;
 
@@ -96,6 +99,11 @@ public final class Disruptions {
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code site} must be able to give a new reader each pinned view. */
+  boolean mustHoldPinnedViews(String site, long nowNs) {
+    return !isSiteExcused(site, nowNs) && !ownerTimeLossesNs.containsKey(site);
   }
 
   boolean mayHaveLostOwnerTime(String site, long sinceNs) {

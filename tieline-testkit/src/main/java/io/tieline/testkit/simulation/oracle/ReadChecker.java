@@ -57,6 +57,12 @@ public final class ReadChecker {
           "P4", notFound ? "the actor is reported as not found" : "the copy disappeared");
     }
     checkStaleIsExcused("there is no copy", nowNs);
+    if (view.isPinned()
+        && !disruptions.isHostExcused(host, nowNs)
+        && disruptions.mustHoldPinnedViews(site, nowNs)) {
+      throw createViolation(
+          "P4", "the site has no last version of a view that it must always hold");
+    }
   }
 
   /** Checks a read at true time {@code nowNs}. */

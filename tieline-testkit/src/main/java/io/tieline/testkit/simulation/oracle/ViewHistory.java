@@ -48,6 +48,11 @@ public final class ViewHistory {
     return meters;
   }
 
+  /** Returns whether every site always holds a copy. */
+  boolean isPinned() {
+    return address.type().equals("substation") || address.type().equals("region");
+  }
+
   public boolean isMeter() {
     return address.type().equals("meter");
   }

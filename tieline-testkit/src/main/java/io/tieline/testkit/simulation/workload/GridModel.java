@@ -63,6 +63,10 @@ public final class GridModel {
     return List.copyOf(meters.values());
   }
 
+  public ViewHistory getView(ActorAddress address) {
+    return Objects.requireNonNull(views.get(address));
+  }
+
   /** Returns the histories of all actors, meters included. */
   public List<ViewHistory> listViews() {
     return List.copyOf(views.values());
@@ -85,7 +89,7 @@ public final class GridModel {
     TreeSet<String> sites = new TreeSet<>(List.of(definition.site()));
     definition.sourceIds().forEach(id -> viewMeters.add(Objects.requireNonNull(meters.get(id))));
     for (ActorAddress address : definition.inputs()) {
-      ViewHistory input = Objects.requireNonNull(views.get(address));
+      ViewHistory input = getView(address);
       viewMeters.addAll(input.getMeters());
       sites.addAll(input.getSites());
     }

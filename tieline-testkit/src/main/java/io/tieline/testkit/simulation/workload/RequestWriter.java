@@ -11,6 +11,7 @@ import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ final class RequestWriter implements ReadingWriter {
   private static final long INTERVAL_NS = 200_000_000;
 
   private final SimulatedWorld world;
-  private final List<SimulatedNode> nodes;
+  private final Supplier<List<SimulatedNode>> nodeSupplier;
   private final Disruptions disruptions;
   private final String feed;
   private final List<Reading> pendingReadings = new ArrayList<>();
@@ -31,9 +32,12 @@ final class RequestWriter implements ReadingWriter {
   private long tokenRequestNs;
 
   RequestWriter(
-      SimulatedWorld world, List<SimulatedNode> nodes, Disruptions disruptions, String feed) {
+      SimulatedWorld world,
+      Supplier<List<SimulatedNode>> nodeSupplier,
+      Disruptions disruptions,
+      String feed) {
     this.world = world;
-    this.nodes = nodes;
+    this.nodeSupplier = nodeSupplier;
     this.disruptions = disruptions;
     this.feed = feed;
     world.schedule(0, this::sendRequests);
@@ -46,6 +50,7 @@ final class RequestWriter implements ReadingWriter {
 
   private void sendRequests() {
     long nowNs = world.getTimeNs();
+    List<SimulatedNode> nodes = nodeSupplier.get();
     // A feed is expected to stay fresh, so it avoids faulty nodes as a load balancer would.
     List<SimulatedNode> candidates =
         nodes.stream()

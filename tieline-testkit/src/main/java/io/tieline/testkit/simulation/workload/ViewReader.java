@@ -5,6 +5,7 @@ import io.tieline.protocol.link.ViewSource;
 import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedHost;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.ReadChecker;
 import io.tieline.testkit.simulation.oracle.ViewHistory;
 import java.util.ArrayList;
@@ -72,6 +73,9 @@ final class ViewReader {
 
   /** Describes the copies that are not yet proven complete up to {@code timeNs}. */
   Stream<String> describeLaggingCopies(long timeNs) {
+    if (host instanceof SimulatedNode node && node.isRemoved()) {
+      return Stream.of();
+    }
     SimulatedLoop loop = host.getLoop();
     return links.stream()
         .filter(link -> !link.checker().isCompleteUpTo(timeNs))

@@ -23,9 +23,6 @@ public final class Workload {
   private static final long MEAN_READ_INTERVAL_NS = 50_000_000;
   private static final long ACKNOWLEDGEMENT_LIMIT_NS = 2_000_000_000L;
 
-  /** The time in which a new client must have its copies and a new feed its first proof. */
-  private static final long START_NS = 2_000_000_000L;
-
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -48,7 +45,7 @@ public final class Workload {
     world = cluster.getWorld();
     random = world.getRandom().split();
     for (String site : cluster.listSites()) {
-      disruptions.excuseSite(site, world.getTimeNs() + START_NS);
+      disruptions.excuseSite(site, world.getTimeNs() + Disruptions.CLIENT_START_NS);
       addWriters(site);
       SimulatedClient client = cluster.addClient(site, random.nextInt(3) == 0);
       readingClients.add(client);
@@ -106,8 +103,8 @@ public final class Workload {
     boolean requestsHaveFeed = random.nextInt(3) == 0;
     ReadingWriter requests =
         requestsHaveFeed
-            ? new RequestWriter(world, cluster.listNodes(site), disruptions, "http-" + site)
-            : new RequestWriter(world, cluster.listNodes(), disruptions, "");
+            ? new RequestWriter(world, () -> cluster.listNodes(site), disruptions, "http-" + site)
+            : new RequestWriter(world, cluster::listNodes, disruptions, "");
     for (MeterHistory meter : grid.listMeters()) {
       if (meter.getSite().equals(site)) {
         boolean usesGateway = random.nextInt(3) > 0;

@@ -1,0 +1,124 @@
+package io.tieline.testkit.simulation.fault;
+
+import io.tieline.core.catalog.operation.MembershipEditor;
+import io.tieline.core.replication.GroupStatus;
+import io.tieline.core.replication.Replica;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** What an operator does to a running cluster. Alone, none of it may make a site unavailable. */
+final class NodeOperations {
+  private static final int REPLICA_COUNT = 3;
+
+  /** Keeps one of the nodes that the site's clients were configured with. */
+  private static final int MAX_OPERATIONS_PER_SITE = 2;
+
+  private final FaultContext context;
+  private final SimulatedCluster cluster;
+  private final Map<String, Integer> operationCounts = new HashMap<>();
+
+  NodeOperations(FaultContext context) {
+    this.context = context;
+    cluster = context.cluster;
+  }
+
+  void addNode(String site) {
+    startOperation(site, site, editors -> addNewNode(editors, site));
+  }
+
+  /** Drains a node and returns it to service. */
+  void drainNode(SimulatedNode node) {
+    startOperation(
+        node.getSite(),
+        node,
+        editors ->
+            ensureSpareNode(editors, node.getSite())
+                .thenCompose(ignored -> editors.get().drainNode(node.getName()))
+                .thenCompose(ignored -> editors.get().addNode(node.getInfo())));
+  }
+
+  /** The removed node keeps running, with whatever it has on its disk. */
+  void removeNode(SimulatedNode node) {
+    startOperation(
+        node.getSite(),
+        node,
+        editors -> {
+          context.disruptions.excuseHost(node.getName(), Long.MAX_VALUE);
+          return ensureSpareNode(editors, node.getSite())
+              .thenCompose(ignored -> editors.get().removeNode(node.getName()))
+              .thenRun(node::markRemoved);
+        });
+  }
+
+  /** Stops a node as SIGTERM does. */
+  void restartGracefully(SimulatedNode node) {
+    SimulatedLoop loop = node.getLoop();
+    long endNs = context.getEndNs();
+    context.excuseNodeOutage(node);
+    context.beginFault(
+        node,
+        () -> {
+          if (node.getLoop() == loop) {
+            node.kill();
+          }
+          node.start();
+        });
+    loop.execute(() ->
+        node.getNode()
+            .prepareShutdown(() -> {
+              if (context.world.getTimeNs() < endNs) {
+                context.world.schedule(0, () -> loop.crash(true));
+              }
+            }));
+  }
+
+  /** Moves each group that the node leads to a random voter, which exposes diverged replicas. */
+  void transferLeadership(SimulatedNode node) {
+    context.beginFault(node, () -> {});
+    node.getLoop()
+        .execute(() -> {
+          for (GroupStatus status : node.getNode().getReplicationHost().getStatuses()) {
+            if (status.leading()) {
+              Replica replica =
+                  Objects.requireNonNull(
+                      node.getNode().getReplicationHost().findReplica(status.groupId()));
+              replica.transferLeadership(context.pickElement(status.voters()));
+            }
+          }
+        });
+  }
+
+  private void startOperation(
+      String site,
+      Object target,
+      Function<Supplier<MembershipEditor>, CompletableFuture<?>> operation) {
+    if (!context.hasRunningOperation(site)
+        && operationCounts.merge(site, 1, Integer::sum) <= MAX_OPERATIONS_PER_SITE) {
+      context.beginFault(target, () -> {});
+      // Each step is a command of its own, which fetches the map anew.
+      AdminClient admin = cluster.createAdminClient(site);
+      context.trackOperation(
+          site,
+          operation.apply(
+              () -> new MembershipEditor(admin, cluster.getNewestMap(site), message -> {})));
+    }
+  }
+
+  private CompletableFuture<?> ensureSpareNode(Supplier<MembershipEditor> editors, String site) {
+    return cluster.listNodes(site).size() > REPLICA_COUNT
+        ? CompletableFuture.completedFuture(true)
+        : addNewNode(editors, site);
+  }
+
+  private CompletableFuture<?> addNewNode(Supplier<MembershipEditor> editors, String site) {
+    return editors.get().addNode(cluster.addNodes(site, 1).getFirst().getInfo());
+  }
+}
