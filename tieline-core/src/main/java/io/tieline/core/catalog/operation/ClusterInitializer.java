@@ -44,8 +44,8 @@ import java.util.zip.CRC32C;
 public final class ClusterInitializer {
   private static final long FIRST_TOPOLOGY_VERSION = 1;
 
-  /** With commands of up to 1 MiB, this bounds the bytes in flight to one site. */
-  private static final int PARALLEL_PARTITION_COUNT = 8;
+  /** A site loads this many partitions at once, and one more for every four of its nodes. */
+  private static final int MIN_PARALLEL_PARTITION_COUNT = 8;
 
   /** After this many failed attempts at a command, its group is created again. */
   private static final int RECREATION_INTERVAL = 15;
@@ -163,7 +163,7 @@ public final class ClusterInitializer {
             ignored -> AdminClient.runForEach(site.nodes(), node -> createGroups(map, node.name())))
         .thenCompose(ignored ->
             AdminClient.runForEach(
-                Collections.nCopies(PARALLEL_PARTITION_COUNT, queue),
+                Collections.nCopies(MIN_PARALLEL_PARTITION_COUNT + site.nodes().size() / 4, queue),
                 work -> loadPartitions(map, work)))
         .thenCompose(ignored ->
             AdminClient.runForEach(site.catalog().replicas(), name -> createGroups(map, name)))
