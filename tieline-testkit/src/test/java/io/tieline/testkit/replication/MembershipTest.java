@@ -54,23 +54,23 @@ class MembershipTest extends ThreeVoterFixture {
 
   @Test
   void staleLeaderAndOldDiskAreNotUnanimousInAnUncommittedGroupOfTwo() {
-    Map<String, byte[]> image = c.disk.captureImage();
+    Map<String, byte[]> image = b.disk.captureImage();
     cluster.isolate(a);
-    a.getMachine(GROUP).replica.changeVoters(List.of("a", "c"));
+    a.getMachine(GROUP).replica.changeVoters(List.of("a", "b"));
     long lastIndex = a.getStatus(GROUP).lastIndex();
     cluster.waitUntil("the new configuration", () -> a.getStatus(GROUP).lastIndex() > lastIndex);
     a.getLoop().pause();
     cluster.commitCommands(GROUP, 3);
-    b.kill();
     c.kill();
-    c.disk.restoreImage(image);
-    c.start();
+    b.kill();
+    b.disk.restoreImage(image);
+    b.start();
     cluster.heal();
     a.getLoop().resume();
     cluster.world.runFor(2 * SECOND);
     assertStaysLeaderless();
 
-    b.start();
+    c.start();
     cluster.waitForReplication(GROUP, VOTERS);
   }
 
