@@ -1,6 +1,7 @@
 package io.tieline.testkit.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.Topology;
@@ -59,7 +60,14 @@ class ReadingGeneratorTest {
             .filter(
                 meter -> states.transformerIndexes[meter] == states.transformerIndexes[meter - 1])
             .count();
-    assertThat(neighborCount).as("consecutive meters of one transformer").isLessThan(200);
+    double randomNeighborCount =
+        TOPOLOGY.transformers().stream()
+            .mapToDouble(transformer -> transformer.meterIds().size())
+            .map(size -> size * (size - 1) / states.count)
+            .sum();
+    assertThat((double) neighborCount)
+        .as("consecutive meters of one transformer")
+        .isCloseTo(randomNeighborCount, withinPercentage(20));
     assertThat(duplicateCount).isBetween(800, 1_200);
     assertThat(lateCount).isBetween(400, 600);
     assertThat(Arrays.stream(states.readingCounts).max().orElseThrow()).isGreaterThan(5 * 50);
