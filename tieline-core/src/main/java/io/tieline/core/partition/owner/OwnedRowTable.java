@@ -175,8 +175,8 @@ final class OwnedRowTable implements RowTable, GraphObserver {
   }
 
   @Override
-  public void onFeedsChanged(int view) {
-    groups.markOutdated(view);
+  public void onFeedChanged(int view, int oldFeedId, int feedId) {
+    groups.onFeedChanged(view, oldFeedId, feedId);
   }
 
   void notifyUpdate() {

@@ -79,8 +79,11 @@ final class ProofGroups {
     }
   }
 
-  void markOutdated(int view) {
-    outdatedViews.set(view);
+  void onFeedChanged(int view, int oldFeedId, int feedId) {
+    // When a gateway returns, only the first of a view's sources can change the view's group.
+    if (oldFeedId != FeedTable.NO_FEED || !groupsByView[view].dependencies.get(2 * feedId)) {
+      outdatedViews.set(view);
+    }
   }
 
   /** Regroups the outdated views, passing each whose group changed to {@code listener}. */

@@ -20,9 +20,6 @@ public final class EventApplier {
   /** The rows of this many events fit in the first-level cache. */
   private static final int STAGE_EVENT_COUNT = 64;
 
-  /** Never read. Storing it keeps the compiler from removing the loads that warm the cache. */
-  long loadedSum;
-
   private final ActorGraph graph;
   private final SourceTable sources;
   private final SourceCursor source;
@@ -97,35 +94,33 @@ public final class EventApplier {
     Arrays.fill(results, 0, eventCount, (byte) result.ordinal());
   }
 
-  /**
-   * Refuses the events whose handles are invalid, and brings the rows of the others into the cache.
-   * The loads of these short loops do not depend on each other, so their cache misses overlap.
-   */
+  /** Refuses the events whose handles are invalid, and loads the rows of the others. */
   private void checkHandlesAndLoadRows(int typeIndex, int start, int end) {
     long[] handles = events.getHandles();
-    long[] rows = sources.rows;
-    int stride = sources.stride;
-    long sum = 0;
     for (int index = start; index < end; index++) {
       long handle = handles[index];
-      int offset = (int) handle * stride;
       if (handle >= 0
           && handle < sources.getCount()
-          && SourceTable.extractTypeIndex(rows[offset]) == typeIndex) {
-        sum += rows[offset + stride / 2] + rows[offset + stride - 1];
+          && sources.getTypeIndex((int) handle) == typeIndex) {
+        sources.loadRow((int) handle);
       } else if (results[index] == 0) {
         setResult(index, EventResult.MOVED);
       }
     }
-    for (int index = start; index < end && !graph.evaluator.isSuspended(); index++) {
-      if (results[index] == 0) {
-        sum +=
-            graph
-                .getViews()
-                .loadWorkingRow(SourceTable.extractView(rows[(int) handles[index] * stride]));
+    if (graph.evaluator.isSuspended()) {
+      return;
+    }
+    int loadedView = -1;
+    for (int index = start; index < end; index++) {
+      int view =
+          results[index] == 0
+              ? SourceTable.extractView(sources.getMetadata((int) handles[index]))
+              : loadedView;
+      if (view != loadedView) {
+        graph.getViews().loadWorkingRow(view);
+        loadedView = view;
       }
     }
-    loadedSum = sum;
   }
 
   private void applyEvents(SourceType type, int start, int end, long status, long version) {

@@ -12,5 +12,5 @@ public interface GraphObserver {
   default void onViewPublished(int view) {}
 
   /** {@link SourceTable#getProofFeedId} changed for one of the view's sources. */
-  default void onFeedsChanged(int view) {}
+  default void onFeedChanged(int view, int oldFeedId, int feedId) {}
 }

@@ -68,8 +68,10 @@ final class SourceStatuses {
       long deadlineMs = sources.rows[offset + SourceTable.ACTIVITY_MS] + silentAfterMs;
       views.silenceDeadlinesMs[view] = Math.min(views.silenceDeadlinesMs[view], deadlineMs);
     }
-    if (SourceTable.extractProofFeedId(metadata) != SourceTable.extractProofFeedId(oldMetadata)) {
-      graph.observer.onFeedsChanged(view);
+    int oldFeedId = SourceTable.extractProofFeedId(oldMetadata);
+    int feedId = SourceTable.extractProofFeedId(metadata);
+    if (feedId != oldFeedId) {
+      graph.observer.onFeedChanged(view, oldFeedId, feedId);
     }
   }
 

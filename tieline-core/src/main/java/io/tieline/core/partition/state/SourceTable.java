@@ -37,6 +37,7 @@ public final class SourceTable {
   long[] rows = new long[0];
 
   private final ActorTypes types;
+  private final RowLoader loader = new RowLoader();
   private int count;
 
   SourceTable(ActorTypes types) {
@@ -82,6 +83,10 @@ public final class SourceTable {
     System.arraycopy(
         rows, handle * stride + FIRST_FIELD, destination, RowLayout.FIRST_FIELD, fieldCount);
     return RowLayout.FIRST_FIELD + fieldCount;
+  }
+
+  void loadRow(int handle) {
+    loader.loadRow(rows, handle * stride, stride);
   }
 
   long getMetadata(int handle) {

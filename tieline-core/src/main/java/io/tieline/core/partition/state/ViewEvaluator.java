@@ -21,6 +21,9 @@ import org.agrona.collections.IntArrayList;
  * derived fields links other views, every replica publishes after each entry.
  */
 final class ViewEvaluator {
+  /** How many rows are loaded into the cache before they are used. */
+  private static final int STAGE_ROW_COUNT = 32;
+
   private final SourceTable sources;
   private final ViewTable views;
   private final DerivedChanges derivedChanges;
@@ -35,6 +38,7 @@ final class ViewEvaluator {
   /** By type index, which is a topological order. */
   private final IntArrayList[] dirtyViews;
 
+  private LinkIndex links;
   private boolean publishesEachEntry;
   private boolean suspended;
 
@@ -43,6 +47,7 @@ final class ViewEvaluator {
     this.sources = sources;
     this.derivedChanges = derivedChanges;
     this.views = views;
+    links = new LinkIndex(views);
     cursor = new ViewCursor(views);
     scannedSource = new SourceCursor(sources, types);
     oldInput = new ViewInput(views);
@@ -56,6 +61,7 @@ final class ViewEvaluator {
 
   /** Call this after the set of views or their links changed. */
   void onTopologyChanged() {
+    links = new LinkIndex(views);
     publishesEachEntry = false;
     for (int view = 0; view < views.getCount(); view++) {
       publishesEachEntry |=
@@ -137,31 +143,35 @@ final class ViewEvaluator {
   /** Makes every published row equal to its working row, inputs before their parents. */
   void publishViews(GraphObserver observer) {
     for (IntArrayList dirty : dirtyViews) {
-      for (int index = 0; index < dirty.size(); index++) {
-        publishView(dirty.getInt(index));
-        observer.onViewPublished(dirty.getInt(index));
+      for (int start = 0; start < dirty.size(); start += STAGE_ROW_COUNT) {
+        int end = Math.min(dirty.size(), start + STAGE_ROW_COUNT);
+        for (int index = start; index < end; index++) {
+          views.loadBothRows(dirty.getInt(index));
+        }
+        for (int index = start; index < end; index++) {
+          publishView(dirty.getInt(index));
+          observer.onViewPublished(dirty.getInt(index));
+        }
       }
       dirty.clear();
     }
   }
 
   private void publishView(int view) {
-    ViewNode node = views.getNode(view);
     long[] rows = views.working;
     int offset = views.getOffset(view);
     newInput.moveTo(rows, view);
-    if (!node.isRemote()) {
-      ViewLayout layout = views.getLayout(view);
+    if (!links.isRemote(view)) {
       repairExtremes(view);
-      if (!node.inputs().isEmpty() && !suspended) {
+      if (links.hasViewInputs(view) && !suspended) {
         deriveFields();
       }
       rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
-          layout.type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
+          cursor.getLayout().type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
     }
     oldInput.moveTo(views.published, view);
-    for (int index = 0; index < node.parents().size(); index++) {
-      int parent = node.parents().getInt(index);
+    for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
+      int parent = links.getParent(link);
       ViewType parentType = cursor.moveTo(parent).type();
       accumulateView(parentType, oldInput, RETRACT);
       accumulateView(parentType, newInput, ADD);
@@ -183,6 +193,13 @@ final class ViewEvaluator {
     ViewType type = cursor.moveTo(view).type();
     ViewNode node = views.getNode(view);
     for (int index = 0; index < node.sources().size(); index++) {
+      if (index % STAGE_ROW_COUNT == 0) {
+        for (int ahead = index;
+            ahead < Math.min(node.sources().size(), index + STAGE_ROW_COUNT);
+            ahead++) {
+          sources.loadRow(node.sources().getInt(ahead));
+        }
+      }
       accumulateSource(type, scannedSource.moveTo(node.sources().getInt(index)), sign);
     }
     for (int index = 0; index < node.inputs().size(); index++) {

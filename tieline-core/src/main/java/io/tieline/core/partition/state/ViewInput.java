@@ -7,13 +7,14 @@ import java.util.Objects;
 /** A flyweight that shows the working or published row of one view to the application. */
 final class ViewInput implements Input {
   private final ViewTable views;
+  private final int fieldCapacity;
   private long[] rows = new long[0];
   private int view;
   private int offset;
-  private int fieldCount;
 
   ViewInput(ViewTable views) {
     this.views = views;
+    fieldCapacity = views.stride - views.getOffset(0) - ViewTable.FIRST_FIELD;
   }
 
   /** Moves to the row of {@code view} in {@code rows}, which is one of the table's two arrays. */
@@ -21,13 +22,13 @@ final class ViewInput implements Input {
     this.rows = rows;
     this.view = view;
     offset = views.getOffset(view);
-    fieldCount = views.getLayout(view).fieldCount();
+
     return this;
   }
 
   @Override
   public long get(int field) {
-    return rows[offset + ViewTable.FIRST_FIELD + Objects.checkIndex(field, fieldCount)];
+    return rows[offset + ViewTable.FIRST_FIELD + Objects.checkIndex(field, fieldCapacity)];
   }
 
   @Override

@@ -52,6 +52,7 @@ public final class ViewTable {
   long[] proofWallClocksMs = new long[0];
 
   private final ActorTypes types;
+  private final RowLoader loader = new RowLoader();
   private final int extremeCapacity;
   private final List<ViewNode> nodes = new ArrayList<>();
   private final Map<ActorAddress, Integer> indexes = new HashMap<>();
@@ -123,17 +124,16 @@ public final class ViewTable {
     return parameter < parameters.length ? parameters[parameter][view] : NULL;
   }
 
-  /** Reads a value from each cache line of a working row, and returns their meaningless sum. */
-  long loadWorkingRow(int view) {
-    return loadRow(working, view);
+  void loadWorkingRow(int view) {
+    loader.loadRow(working, view * stride, stride);
+    for (long[] column : parameters) {
+      loader.loadRow(column, view, 1);
+    }
   }
 
-  private long loadRow(long[] rows, int view) {
-    int start = view * stride;
-    return rows[start]
-        + rows[start + stride / 3]
-        + rows[start + 2 * stride / 3]
-        + rows[start + stride - 1];
+  void loadBothRows(int view) {
+    loader.loadRow(working, view * stride, stride);
+    loader.loadRow(published, view * stride, stride);
   }
 
   void copyToPublished(int view) {

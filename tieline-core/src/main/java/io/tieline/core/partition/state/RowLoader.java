@@ -1,0 +1,20 @@
+package io.tieline.core.partition.state;
+
+/**
+ * Brings rows into the cache before they are used; Java has no prefetch instruction. In a short
+ * loop of calls the loads do not depend on each other, so their cache misses overlap.
+ */
+final class RowLoader {
+  /** Never read. Storing it keeps the compiler from removing the loads. */
+  long loadedSum;
+
+  /** Reads from each cache line of a row of up to 24 values. */
+  void loadRow(long[] rows, int offset, int length) {
+    int last = offset + length - 1;
+    loadedSum +=
+        rows[offset]
+            + rows[Math.min(last, offset + 8)]
+            + rows[Math.min(last, offset + 16)]
+            + rows[last];
+  }
+}
