@@ -44,6 +44,7 @@ public final class SimulatedLoop implements EventLoop, EventLog {
   private boolean alive = true;
   private boolean paused;
   private boolean asleep;
+  private boolean steppedBack;
   private long resumeTimeNs = -1;
 
   SimulatedLoop(SimulatedWorld world, String host, Peer identity, RandomGenerator random) {
@@ -172,7 +173,12 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     crash(true);
   }
 
+  public boolean wasWallClockSteppedBack() {
+    return steppedBack;
+  }
+
   public void stepWallClock(long stepMs) {
+    steppedBack |= stepMs < 0;
     wallClockOffsetMs += stepMs;
   }
 

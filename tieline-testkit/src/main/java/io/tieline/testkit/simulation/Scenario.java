@@ -3,6 +3,7 @@ package io.tieline.testkit.simulation;
 import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.testkit.simulation.fault.FaultKind;
+import io.tieline.testkit.simulation.oracle.MeterHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -65,6 +66,8 @@ public record Scenario(
       kinds.retainAll(CROSS_SITE_KINDS);
     }
     Collections.shuffle(kinds, random);
+    // A few runs are long enough for TCP's backoff and the product's slowest timers.
+    boolean isLong = random.nextInt(60) == 0;
     return new Scenario(
         IntStream.range(0, siteCount)
             .mapToObj(site -> NODE_COUNTS[random.nextInt(NODE_COUNTS.length)])
@@ -85,8 +88,13 @@ public record Scenario(
         random.nextLong(2_500, 6_001),
         random.nextBoolean() ? 30_000 : random.nextLong(1_500, 5_000),
         kinds.stream().limit(drawLogUniform(random, 2, 20)).sorted().toList(),
-        drawLogUniform(random, 150, 5_000),
-        random.nextInt(30) == 0 ? random.nextLong(14_000, 40_000) : random.nextLong(4_000, 14_000));
+        drawLogUniform(random, 150, 5_000) * (isLong ? 8 : 1),
+        isLong ? random.nextLong(20_000, 150_000) : random.nextLong(4_000, 14_000));
+  }
+
+  /** Returns the shortest interval at which a meter's readings last for the whole run. */
+  public long getMinReadingIntervalMs() {
+    return Math.max(90, (faultPhaseMs + 10_000) / MeterHistory.RADIX);
   }
 
   public List<String> listSites() {

@@ -78,7 +78,13 @@ public final class Simulation {
         && world.getRandom().nextInt(3) == 0) {
       RuleWorkload.start(cluster, grid, disruptions);
     }
-    workload = new Workload(cluster, grid, disruptions, scenario.silentAfterMs());
+    workload =
+        new Workload(
+            cluster,
+            grid,
+            disruptions,
+            scenario.silentAfterMs(),
+            scenario.getMinReadingIntervalMs());
     faults = new FaultInjector(cluster, workload, disruptions);
     world.runFor(WARM_UP_NS);
   }

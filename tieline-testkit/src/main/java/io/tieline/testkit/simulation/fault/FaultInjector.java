@@ -41,7 +41,9 @@ public final class FaultInjector {
               : context.pickElement(context.cluster.listSites());
       double drawnNs =
           MIN_DURATION_NS
-              * Math.pow(MAX_DURATION_NS / MIN_DURATION_NS, Math.sqrt(context.random.nextDouble()));
+              * Math.pow(
+                  Math.max(MAX_DURATION_NS, phaseNs) / MIN_DURATION_NS,
+                  Math.sqrt(context.random.nextDouble()));
       long durationNs = Math.min((long) drawnNs, phaseNs - startNs);
       context.world.schedule(
           startNs,
@@ -143,7 +145,10 @@ public final class FaultInjector {
     switch (kind) {
       case READER_PAUSE, GATEWAY_PAUSE -> context.pauseHost(client);
       case READER_SLEEP -> {
-        if (client.isRunning() && !client.getLoop().isPaused()) {
+        // Only the wall clock can reveal a sleep, so the two must not fail together.
+        if (client.isRunning()
+            && !client.getLoop().isPaused()
+            && !client.getLoop().wasWallClockSteppedBack()) {
           client.getLoop().sleep();
           context.beginFault(client, client.getLoop()::resume);
         }

@@ -18,12 +18,12 @@ final class MeterSource {
   private final ArrayDeque<Integer> withheldNumbers = new ArrayDeque<>();
   private boolean stopped;
 
-  MeterSource(SimulatedWorld world, MeterHistory meter, ReadingWriter writer) {
+  MeterSource(SimulatedWorld world, MeterHistory meter, ReadingWriter writer, long minIntervalMs) {
     this.world = world;
     this.meter = meter;
     this.writer = writer;
     random = world.getRandom().split();
-    intervalNs = (long) (90e6 * Math.pow(8, random.nextDouble()));
+    intervalNs = (long) (minIntervalMs * 1e6 * Math.pow(8, random.nextDouble()));
     world.schedule(random.nextLong(intervalNs), this::reportReading);
   }
 

@@ -37,7 +37,11 @@ public final class Workload {
   private long readCount;
 
   public Workload(
-      SimulatedCluster cluster, GridModel grid, Disruptions disruptions, long silentAfterMs) {
+      SimulatedCluster cluster,
+      GridModel grid,
+      Disruptions disruptions,
+      long silentAfterMs,
+      long minReadingIntervalMs) {
     this.cluster = cluster;
     this.grid = grid;
     this.disruptions = disruptions;
@@ -46,7 +50,7 @@ public final class Workload {
     random = world.getRandom().split();
     for (String site : cluster.listSites()) {
       disruptions.excuseSite(site, world.getTimeNs() + Disruptions.CLIENT_START_NS);
-      addWriters(site);
+      addWriters(site, minReadingIntervalMs);
       SimulatedClient client = cluster.addClient(site, random.nextInt(3) == 0);
       readingClients.add(client);
       addReader(client, client::getLinkClient);
@@ -95,7 +99,7 @@ public final class Workload {
         .collect(Collectors.joining("; "));
   }
 
-  private void addWriters(String site) {
+  private void addWriters(String site, long minReadingIntervalMs) {
     boolean gatewayHasFeed = random.nextBoolean();
     gateways.add(cluster.addClient(site));
     ReadingWriter gateway =
@@ -114,7 +118,8 @@ public final class Workload {
         if (usesGateway || requestsHaveFeed) {
           locallyWrittenMeters.add(meter);
         }
-        sources.add(new MeterSource(world, meter, usesGateway ? gateway : requests));
+        sources.add(
+            new MeterSource(world, meter, usesGateway ? gateway : requests, minReadingIntervalMs));
       }
     }
   }
