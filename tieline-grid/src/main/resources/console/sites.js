@@ -38,7 +38,11 @@ export function createSiteCard(site) {
           createText("span", "badge", () => describeLink(site)),
         ),
       ),
-      createText("div", "muted", () => `${site.nodeCount} nodes · ${formatCount(countMeters())} meters`),
+      createText(
+        "div",
+        "muted",
+        () => `${site.nodeCount} node${site.nodeCount === 1 ? "" : "s"} · ${formatCount(countMeters())} meters`,
+      ),
     ),
   );
 }
