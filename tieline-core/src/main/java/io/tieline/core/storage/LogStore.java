@@ -1,8 +1,6 @@
 package io.tieline.core.storage;
 
 import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Durable state of all groups on a node, in one write-ahead log with group commit. Writes become
@@ -31,9 +29,6 @@ public interface LogStore {
    * (index, term) or was appended from index + 1 after the callback ran.
    */
   void saveSnapshot(int groupId, Snapshot snapshot, Runnable callback);
-
-  /** Reads the group's latest durable snapshot; null if it has none or the file is corrupt. */
-  void loadSnapshot(int groupId, Consumer<@Nullable Snapshot> callback);
 
   /** Deletes the group's entries and snapshot, and keeps its metadata. */
   void deleteLog(int groupId);

@@ -7,10 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.MutableReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link LogStore} of a node: one sequence of segment files for all groups, and one snapshot
@@ -95,21 +92,6 @@ public final class WriteAheadLog implements LogStore {
             releaseSegmentsAfterSync();
           }
           callback.run();
-        });
-  }
-
-  @Override
-  public void loadSnapshot(int groupId, Consumer<@Nullable Snapshot> callback) {
-    String name = SnapshotFile.getName(groupId);
-    MutableReference<SnapshotFile> result = new MutableReference<>();
-    disk.submit(
-        JobQueue.BACKGROUND,
-        files -> result.set(SnapshotFile.read(files, name)),
-        () -> {
-          SnapshotFile file = result.get();
-          boolean isCurrent =
-              file != null && file.state().generation() == getGroup(groupId).state.generation();
-          callback.accept(isCurrent ? file.snapshot() : null);
         });
   }
 

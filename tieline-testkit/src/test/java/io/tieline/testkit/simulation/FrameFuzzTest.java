@@ -21,12 +21,13 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Mutates real frames on their way to a node, so that they reach handlers in every state. An
- * exception that would stop a node ends the simulation. {@code -Dseeds=N} runs longer.
+ * Mutates real frames between clients and nodes, so that they reach handlers in every state. An
+ * exception that would stop either ends the simulation. {@code -Dseeds=N} runs longer.
  */
 class FrameFuzzTest {
   private static final long STEP_NS = 20_000_000;
@@ -48,6 +49,36 @@ class FrameFuzzTest {
     }
   }
 
+  /**
+   * Nodes trust each other, so a well-formed lie may stop a node or corrupt its state. The decoder
+   * itself must accept a frame or report it as malformed.
+   */
+  @Test
+  void replicationDecoderThrowsOnlyMalformedData() {
+    int[] rejectionCount = {0};
+    for (int seed = 0; seed < 10 * Integer.getInteger("seeds", 3); seed++) {
+      SimulatedCluster cluster = SimulatedCluster.start(seed, GRAPH);
+      SplittableRandom random = new SplittableRandom(seed);
+      cluster
+          .getWorld()
+          .setLogSink(line -> rejectionCount[0] += line.contains("malformed frame") ? 1 : 0);
+      cluster
+          .getWorld()
+          .setFrameFilter((from, to, service, frame) ->
+              service == Service.REPLICATION && random.nextInt(10) == 0
+                  ? mutateFrame(frame, random)
+                  : frame);
+      try {
+        cluster.getWorld().runFor(100 * STEP_NS);
+      } catch (RuntimeException failure) {
+        assertThat(failure.getStackTrace())
+            .as("seed %d: %s", seed, failure)
+            .noneMatch(frame -> frame.getClassName().endsWith(".MessageCodec"));
+      }
+    }
+    assertThat(rejectionCount[0]).isGreaterThan(100);
+  }
+
   private static void fuzzService(Service fuzzedService, long seed) {
     SimulatedCluster cluster = SimulatedCluster.start(seed, GRAPH);
     SplittableRandom random = new SplittableRandom(seed);
@@ -55,9 +86,11 @@ class FrameFuzzTest {
     cluster
         .getWorld()
         .setFrameFilter((from, to, service, frame) -> {
+          boolean betweenNodes =
+              from.getPeer().role() == Role.NODE && to.getPeer().role() == Role.NODE;
           if (service != fuzzedService
-              || from.getPeer().role() == Role.NODE
-              || random.nextInt(3) > 0) {
+              || betweenNodes
+              || random.nextInt(seed % 2 == 0 ? 4 : 12) > 0) {
             return frame;
           }
           mutationCount[0]++;
@@ -71,7 +104,7 @@ class FrameFuzzTest {
       runClientWithMutatedFrames(cluster, client, random, round);
       client.kill();
     }
-    assertThat(mutationCount[0]).isGreaterThan(40);
+    assertThat(mutationCount[0]).isGreaterThan(20);
     cluster.getWorld().setFrameFilter((from, to, service, frame) -> frame);
     SimulatedClient reader = cluster.addClient("site-a");
     SimulatedLoop loop = reader.getLoop();

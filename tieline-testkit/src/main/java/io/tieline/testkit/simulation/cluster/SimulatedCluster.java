@@ -138,8 +138,12 @@ public final class SimulatedCluster {
 
   /** Starts an operator's process in {@code site}. */
   public AdminClient createAdminClient(String site) {
+    return createAdminClient(site, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+  }
+
+  public AdminClient createAdminClient(String site, long retryTimeoutNs) {
     SimulatedLoop loop = startAdminProcess(site);
-    return new AdminClient(loop, new ControlClient(loop), AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+    return new AdminClient(loop, new ControlClient(loop), retryTimeoutNs);
   }
 
   public SimulatedWorld getWorld() {

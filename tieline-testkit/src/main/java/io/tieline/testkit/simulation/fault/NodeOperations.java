@@ -21,6 +21,9 @@ final class NodeOperations {
   /** Keeps one of the nodes that the site's clients were configured with. */
   private static final int MAX_OPERATIONS_PER_SITE = 2;
 
+  /** Longer than any run, so a command outlasts the faults. */
+  private static final long RETRY_TIMEOUT_NS = 600_000_000_000L;
+
   private final FaultContext context;
   private final SimulatedCluster cluster;
   private final Map<String, Integer> operationCounts = new HashMap<>();
@@ -104,7 +107,7 @@ final class NodeOperations {
         && operationCounts.merge(site, 1, Integer::sum) <= MAX_OPERATIONS_PER_SITE) {
       context.beginFault(target, () -> {});
       // Each step is a command of its own, which fetches the map anew.
-      AdminClient admin = cluster.createAdminClient(site);
+      AdminClient admin = cluster.createAdminClient(site, RETRY_TIMEOUT_NS);
       context.trackOperation(
           site,
           operation.apply(

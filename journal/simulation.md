@@ -1,0 +1,33 @@
+# The simulator's oracle
+
+## Problem
+
+`age` promises that a copy includes every reading acknowledged more than `age` ago. A view shows only
+sums, and the checker must not use the product's own state to learn what is in them.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Bounds on the total `reading_count` | A meter that is ahead hides one that is behind |
+| `min_voltage_mv` as a send time | Shows only the slowest meter, and leaves out silent ones |
+| Random values, and a search for a matching subset | Exponential in the number of meters |
+| One digit per meter (chosen) | Limits a region to 8 meters and a meter to 315 readings |
+
+The ranges of `power_w` and `energy_wh` hold four digits of base 316 each. Every read then decodes to
+the exact reading of each meter, and a meter that is counted twice or in the wrong view changes a
+digit. Size matters less than the number of interleavings, and the product's size limits are lowered
+instead, so that snapshots, windows and multi-frame sweeps still occur.
+
+## Availability
+
+Safety checks always apply. A check that demands freshness only after the heal would miss a side of a
+split that stalls, so each fault declares what it excuses: a cut between sites excuses nothing inside
+a site, a single node's fault 3 s, and overlapping faults the 10 s of P5.
+
+## Cost
+
+A seed simulates about 12 s, with 15 faults and 8,500 checked operations, in about 85 ms of one core.
+The profile is flat: the event queue takes 17% and no product method more than 2%, so nothing was
+optimized. Each seed enables a random subset of the fault kinds, because with all of them a site is
+rarely up for long enough to commit anything that a bug could lose.
