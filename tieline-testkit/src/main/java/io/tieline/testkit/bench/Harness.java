@@ -98,7 +98,8 @@ public final class Harness implements AutoCloseable {
     closeActions.push(driver::close);
     start = clock.waitForShards(ShardClock.Barrier.LOAD_START);
     driver.start(start.timeNs());
-    observers = new RegionObservers(topology.listRegionIds(), markers, start.timeNs());
+    observers =
+        new RegionObservers(topology.listRegionIds(), markers, start.timeNs(), options.progress());
     closeActions.push(observers::close);
     int groupCount = sites.size() * load.shard().count();
     for (String site : sites) {

@@ -45,6 +45,14 @@ public final class LagRecorder {
         silentMeterCount = newSilentMeterCount;
       }
     }
+
+    /**
+     * Returns for how long the oldest marker that a view lacks has been due; 0 if it shows none.
+     */
+    long getLagNs(long minVoltageMv, long nowNs) {
+      long includedCount = MarkerPlan.countIncludedMarkers(minVoltageMv);
+      return includedCount == 0 ? 0 : Math.max(0, nowNs - schedule.getDueTimeNs(includedCount));
+    }
   }
 
   private final Schedule schedule;

@@ -18,6 +18,7 @@ public record Measurement(
     Histogram ackLatenciesUs,
     long readCount,
     long staleReadCount,
+    double maxUnflaggedLagMs,
     ServerUsage servers,
     double crossSiteMbitS,
     double generatorCores) {
@@ -53,6 +54,7 @@ public record Measurement(
         addHistograms(ackLatenciesUs, other.ackLatenciesUs),
         readCount + other.readCount,
         staleReadCount + other.staleReadCount,
+        Math.max(maxUnflaggedLagMs, other.maxUnflaggedLagMs),
         servers.coresByNode().isEmpty() ? other.servers : servers,
         crossSiteMbitS,
         generatorCores + other.generatorCores);

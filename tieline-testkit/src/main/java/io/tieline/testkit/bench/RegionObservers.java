@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
 /** The subscribers whose lag and staleness a benchmark reports. Each links every region. */
@@ -30,16 +32,22 @@ public final class RegionObservers implements AutoCloseable {
   /** By {@code region/R1 in site-a}. */
   private final Map<String, LagRecorder> recorders = new TreeMap<>();
 
-  private final List<ViewSubscription> regions = new CopyOnWriteArrayList<>();
+  private final Map<ViewSubscription, LagRecorder.Cursor> regions = new ConcurrentHashMap<>();
   private final List<ViewSubscription> localRegions = new CopyOnWriteArrayList<>();
   private final AtomicLong readCount = new AtomicLong();
   private final AtomicLong staleReadCount = new AtomicLong();
   private final ScheduledExecutorService sampler =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("staleness-sampler").daemon().factory());
+  private final AtomicLong maxUnflaggedLagNs = new AtomicLong();
+  private final Consumer<String> progress;
   private volatile boolean sitesConnected = true;
+  private volatile boolean windowOpen;
+  private String staleExtent = "no";
 
-  RegionObservers(List<String> regionIds, MarkerPlan markers, long startNs) {
+  RegionObservers(
+      List<String> regionIds, MarkerPlan markers, long startNs, Consumer<String> progress) {
+    this.progress = progress;
     this.regionIds = regionIds;
     this.markers = markers;
     this.startNs = startNs;
@@ -63,7 +71,12 @@ public final class RegionObservers implements AutoCloseable {
       }
       for (ViewSubscription subscription :
           group.addSubscriber(addresses, updated -> recordView(updated, cursors))) {
-        (cursors.containsKey(subscription.getAddress()) ? regions : localRegions).add(subscription);
+        LagRecorder.Cursor cursor = cursors.get(subscription.getAddress());
+        if (cursor == null) {
+          localRegions.add(subscription);
+        } else {
+          regions.put(subscription, cursor);
+        }
       }
     }
   }
@@ -88,13 +101,29 @@ public final class RegionObservers implements AutoCloseable {
   }
 
   private void sampleStaleness() {
-    for (List<ViewSubscription> sampled :
-        sitesConnected ? List.of(localRegions, regions) : List.of(localRegions)) {
-      for (ViewSubscription subscription : sampled) {
-        readCount.incrementAndGet();
-        staleReadCount.addAndGet(ViewChecker.isStale(subscription.getSnapshot()) ? 1 : 0);
+    int staleRegionCount = 0;
+    for (Map.Entry<ViewSubscription, LagRecorder.Cursor> region : regions.entrySet()) {
+      long nowNs = System.nanoTime();
+      ViewSnapshot view = region.getKey().getSnapshot();
+      if (ViewChecker.isStale(view)) {
+        staleRegionCount++;
+      } else if (view != null) {
+        maxUnflaggedLagNs.accumulateAndGet(
+            region.getValue().getLagNs(view.getField("min_voltage_mv"), nowNs), Math::max);
       }
     }
+    long staleLocalCount =
+        localRegions.stream().filter(view -> ViewChecker.isStale(view.getSnapshot())).count();
+    boolean countsRegions = sitesConnected;
+    readCount.addAndGet(localRegions.size() + (countsRegions ? regions.size() : 0));
+    staleReadCount.addAndGet(staleLocalCount + (countsRegions ? staleRegionCount : 0));
+    String newExtent =
+        staleRegionCount == 0 ? "no" : staleRegionCount == regions.size() ? "all" : "some";
+    if (!newExtent.equals(staleExtent) && windowOpen) {
+      progress.accept(
+          newExtent + " regions are stale at Unix time " + System.currentTimeMillis() + " ms");
+    }
+    staleExtent = newExtent;
   }
 
   /** While sites are cut off from each other, a stale region is right and is not counted. */
@@ -103,7 +132,7 @@ public final class RegionObservers implements AutoCloseable {
   }
 
   public boolean areAllRegionsStale() {
-    return regions.stream()
+    return regions.keySet().stream()
         .allMatch(subscription -> ViewChecker.isStale(subscription.getSnapshot()));
   }
 
@@ -113,10 +142,13 @@ public final class RegionObservers implements AutoCloseable {
   }
 
   void openWindow(long windowStartNs) {
+    windowOpen = true;
+    maxUnflaggedLagNs.set(0);
     recorders.values().forEach(recorder -> recorder.openWindow(windowStartNs));
   }
 
   void closeWindow(long windowEndNs) {
+    windowOpen = false;
     recorders.values().forEach(recorder -> recorder.closeWindow(windowEndNs));
   }
 
@@ -124,6 +156,11 @@ public final class RegionObservers implements AutoCloseable {
     Map<String, Histogram> lags = new TreeMap<>();
     recorders.forEach((name, recorder) -> lags.put(name, recorder.takeLags()));
     return lags;
+  }
+
+  /** Returns the highest lag in the window of a region that did not read as stale. */
+  double getMaxUnflaggedLagMs() {
+    return maxUnflaggedLagNs.get() / 1e6;
   }
 
   long getReadCount() {

@@ -41,6 +41,7 @@ public record ShardResult(
     byte[] ackLatenciesUs,
     long readCount,
     long staleReadCount,
+    double maxUnflaggedLagMs,
     ServerUsage servers,
     double generatorCores,
     int checkedViewCount,
@@ -72,6 +73,7 @@ public record ShardResult(
         encodeHistogram(measurement.ackLatenciesUs()),
         measurement.readCount(),
         measurement.staleReadCount(),
+        measurement.maxUnflaggedLagMs(),
         measurement.servers(),
         measurement.generatorCores(),
         outcome.checkedViewCount(),
@@ -156,6 +158,7 @@ public record ShardResult(
         decodeHistogram(ackLatenciesUs),
         readCount,
         staleReadCount,
+        maxUnflaggedLagMs,
         servers,
         Double.NaN,
         generatorCores);

@@ -82,6 +82,7 @@ public final class Window {
         driver.takeLatencies(),
         end.readCount() - start.readCount(),
         end.staleReadCount() - start.staleReadCount(),
+        observers.getMaxUnflaggedLagMs(),
         usage,
         (end.crossSiteBytes() - start.crossSiteBytes()) * 8 / 1e6 / seconds,
         (end.generatorCpuNs() - start.generatorCpuNs()) / 1e9 / seconds);

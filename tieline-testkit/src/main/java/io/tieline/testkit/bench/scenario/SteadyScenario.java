@@ -7,6 +7,7 @@ import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Harness;
 import io.tieline.testkit.bench.Report;
 import java.io.IOException;
+import java.time.Duration;
 
 /** A constant rate without faults. With {@code burst}, all meters report within the same 200 ms. */
 record SteadyScenario(boolean burst) implements Scenario {
@@ -23,7 +24,13 @@ record SteadyScenario(boolean burst) implements Scenario {
     }
     Topology topology = TopologyGenerator.generate(options.shape());
     try (Harness harness = Harness.start(options, topology, burst)) {
-      Report report = harness.finish(harness.measureWindow(options.duration()));
+      Duration duration = options.duration();
+      if (burst) {
+        // A window with part of a cycle would hold too many or too few readings.
+        long cycleNs = harness.getDriver().getOptions().getCycleNs();
+        duration = Duration.ofNanos(Math.ceilDiv(duration.toNanos(), cycleNs) * cycleNs);
+      }
+      Report report = harness.finish(harness.measureWindow(duration));
       if (options.getShard().count() == 1) {
         TopologySummary summary = TopologySummary.create(topology);
         report
