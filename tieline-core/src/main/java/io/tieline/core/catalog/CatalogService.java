@@ -139,12 +139,18 @@ public final class CatalogService implements SiteController.Catalog {
   private void handleCreateGroups(WireReader request, ControlCallback reply) {
     ClusterMap map = directory.getMap();
     SiteMap site = directory.getOwnSite();
-    if (map == null || site == null || map.getSettings().clusterId() != request.readLong()) {
-      reply.onFailure("node " + directory.getSelf().name() + " does not have this cluster's map");
+    if (map == null
+        || site == null
+        || map.getSettings().clusterId() != request.readLong()
+        || site.version() < request.readVarLong()) {
+      reply.onFailure(
+          "node "
+              + directory.getSelf().name()
+              + " does not have this cluster's map, or has an old version");
       return;
     }
-    // Once the site is loaded its groups exist, and an empty replica must get its state from them.
-    for (PartitionInfo group : site.isLoaded() ? List.<PartitionInfo>of() : site.listGroups()) {
+    // A loaded site's listed groups exist, and an empty replica must get its state from them.
+    for (PartitionInfo group : site.isLoaded() ? site.reservedPartitions() : site.listGroups()) {
       if (group.replicas().contains(directory.getSelf().name())) {
         replication.createGroup(group.id(), group.replicas());
       }

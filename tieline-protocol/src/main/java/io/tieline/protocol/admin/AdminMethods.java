@@ -5,7 +5,7 @@ public final class AdminMethods {
   /** Returns the node's {@link NodeStatus}. */
   public static final String GET_STATUS = "node.status";
 
-  /** Creates the node's replicas of the groups in a site that is not yet loaded. */
+  /** Creates the node's replicas of the reserved groups, or of all while the site is not loaded. */
   public static final String CREATE_GROUPS = "node.create-groups";
 
   /** Returns the current map of the site, from the leader of its catalog. */

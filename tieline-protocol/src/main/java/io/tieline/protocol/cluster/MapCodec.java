@@ -48,7 +48,8 @@ public final class MapCodec {
         .writeList(site.pinnedViews(), MapCodec::writePinnedView)
         .writeList(site.drainingNodes(), WireWriter::writeString)
         .writeVarLong(site.topologyVersion())
-        .writeBoolean(site.topologyStable());
+        .writeBoolean(site.topologyStable())
+        .writeList(site.reservedPartitions(), MapCodec::writePartition);
   }
 
   public static SiteMap readSite(WireReader input) {
@@ -61,7 +62,8 @@ public final class MapCodec {
         input.readList(MapCodec::readPinnedView),
         input.readList(WireReader::readString),
         input.readVarLong(),
-        input.readBoolean());
+        input.readBoolean(),
+        input.readList(MapCodec::readPartition));
   }
 
   public static WireWriter writeNode(WireWriter output, NodeInfo node) {

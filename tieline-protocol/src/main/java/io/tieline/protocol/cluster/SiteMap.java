@@ -14,6 +14,8 @@ import java.util.stream.Stream;
  *     {@code cluster init} has loaded the site
  * @param topologyStable false while actors are being added, removed or moved; the site then
  *     confirms the absence of no actor
+ * @param reservedPartitions groups whose creation has begun; they hold no actor, and their ids are
+ *     taken
  */
 public record SiteMap(
     String name,
@@ -24,7 +26,8 @@ public record SiteMap(
     List<PinnedView> pinnedViews,
     List<String> drainingNodes,
     long topologyVersion,
-    boolean topologyStable) {
+    boolean topologyStable,
+    List<PartitionInfo> reservedPartitions) {
   private static final Comparator<PinnedView> VIEW_ORDER =
       Comparator.comparing((PinnedView view) -> view.address().type())
           .thenComparing(view -> view.address().id());
@@ -33,6 +36,7 @@ public record SiteMap(
     nodes = nodes.stream().sorted(Comparator.comparing(NodeInfo::name)).toList();
     partitions = partitions.stream().sorted(Comparator.comparingInt(PartitionInfo::id)).toList();
     pinnedViews = pinnedViews.stream().sorted(VIEW_ORDER).toList();
+    reservedPartitions = List.copyOf(reservedPartitions);
     drainingNodes = drainingNodes.stream().sorted().distinct().toList();
   }
 
@@ -44,7 +48,7 @@ public record SiteMap(
       PartitionInfo catalog,
       List<PartitionInfo> partitions,
       List<PinnedView> pinnedViews) {
-    this(name, version, nodes, catalog, partitions, pinnedViews, List.of(), 1, true);
+    this(name, version, nodes, catalog, partitions, pinnedViews, List.of(), 1, true, List.of());
   }
 
   public int getIndex() {
@@ -76,7 +80,8 @@ public record SiteMap(
         pinnedViews,
         drainingNodes,
         topologyVersion,
-        topologyStable);
+        topologyStable,
+        reservedPartitions);
   }
 
   public SiteMap withNodes(List<NodeInfo> newNodes, List<String> newDrainingNodes) {
@@ -89,7 +94,8 @@ public record SiteMap(
         pinnedViews,
         newDrainingNodes,
         topologyVersion,
-        topologyStable);
+        topologyStable,
+        reservedPartitions);
   }
 
   /** Returns a copy in which {@code group} is added, or replaces the group with its id. */
@@ -104,7 +110,8 @@ public record SiteMap(
           pinnedViews,
           drainingNodes,
           topologyVersion,
-          topologyStable);
+          topologyStable,
+          reservedPartitions);
     }
     return withPartitions(
         Stream.concat(
@@ -123,7 +130,22 @@ public record SiteMap(
         newViews,
         drainingNodes,
         topologyVersion,
-        topologyStable);
+        topologyStable,
+        reservedPartitions);
+  }
+
+  public SiteMap withReservedPartitions(List<PartitionInfo> reserved) {
+    return new SiteMap(
+        name,
+        version,
+        nodes,
+        catalog,
+        partitions,
+        pinnedViews,
+        drainingNodes,
+        topologyVersion,
+        topologyStable,
+        reserved);
   }
 
   public SiteMap withTopology(long newTopologyVersion, boolean stable) {
@@ -136,6 +158,7 @@ public record SiteMap(
         pinnedViews,
         drainingNodes,
         newTopologyVersion,
-        stable);
+        stable,
+        reservedPartitions);
   }
 }

@@ -124,7 +124,8 @@ final class MapCopyTest {
             .toList(),
         random.nextBoolean() ? List.of() : List.of("n1"),
         random.nextInt(3),
-        random.nextBoolean());
+        random.nextBoolean(),
+        random.nextBoolean() ? List.of() : List.of(new PartitionInfo(size + 1, List.of("n1"))));
   }
 
   private List<Integer> selectNumbers(int size) {

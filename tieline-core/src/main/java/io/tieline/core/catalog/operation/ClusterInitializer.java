@@ -3,10 +3,8 @@ package io.tieline.core.catalog.operation;
 import io.tieline.api.ViewDefinition;
 import io.tieline.core.catalog.placement.Placement;
 import io.tieline.core.catalog.placement.PlacementPlanner;
-import io.tieline.core.partition.PartitionHost;
 import io.tieline.core.partition.TopologyCommands;
 import io.tieline.protocol.admin.AdminClient;
-import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
@@ -46,9 +44,6 @@ public final class ClusterInitializer {
 
   /** A site loads this many partitions at once, and one more for every four of its nodes. */
   private static final int MIN_PARALLEL_PARTITION_COUNT = 8;
-
-  /** After this many failed attempts at a command, its group is created again. */
-  private static final int RECREATION_INTERVAL = 15;
 
   /** A whole map must fit one catalog command, with room to grow. */
   private static final int MAX_MAP_BYTES = 3 << 19;
@@ -153,20 +148,21 @@ public final class ClusterInitializer {
       return CompletableFuture.completedFuture(true);
     }
     ArrayDeque<PartitionInfo> queue = new ArrayDeque<>(site.partitions());
+    GroupLoader loader = new GroupLoader(admin, map);
     NodeInfo firstNode = site.nodes().getFirst();
     return admin
         .retryStep(
             "send the map to node " + firstNode.name(),
             attempt -> admin.pushMap(firstNode.endpoint(), map))
         .thenCompose(ignored -> AdminClient.runForEach(site.nodes(), this::waitForMap))
-        .thenCompose(
-            ignored -> AdminClient.runForEach(site.nodes(), node -> createGroups(map, node.name())))
+        .thenCompose(ignored ->
+            AdminClient.runForEach(site.nodes(), node -> loader.createGroups(node.name())))
         .thenCompose(ignored ->
             AdminClient.runForEach(
                 Collections.nCopies(MIN_PARALLEL_PARTITION_COUNT + site.nodes().size() / 4, queue),
                 work -> loadPartitions(map, work)))
-        .thenCompose(ignored ->
-            AdminClient.runForEach(site.catalog().replicas(), name -> createGroups(map, name)))
+        .thenCompose(
+            ignored -> AdminClient.runForEach(site.catalog().replicas(), loader::createGroups))
         .thenCompose(ignored ->
             admin.updateSite(
                 site,
@@ -185,49 +181,22 @@ public final class ClusterInitializer {
         status -> status.mapVersions().clusterId() == 0 ? "its peers have not reached it" : "");
   }
 
-  private CompletableFuture<Boolean> createGroups(ClusterMap map, String nodeName) {
-    return admin.retryStep(
-        "create the replicas of node " + nodeName,
-        attempt ->
-            admin.call(
-                Objects.requireNonNull(map.findNode(nodeName)).endpoint(),
-                AdminMethods.CREATE_GROUPS,
-                new WireWriter().writeLong(map.getSettings().clusterId())));
-  }
-
   private CompletableFuture<Boolean> loadPartitions(
       ClusterMap map, ArrayDeque<PartitionInfo> queue) {
     PartitionInfo partition = queue.poll();
     if (partition == null) {
       return CompletableFuture.completedFuture(true);
     }
-    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
-    for (byte[] command : encodeDefinition(map.getSettings(), partition.id())) {
-      result = result.thenCompose(ignored -> submitCommand(map, partition, command));
-    }
-    return result.thenCompose(ignored -> {
-      progressListener.accept(
-          "loaded " + ++loadedCount + " of " + placement.viewsByPartition().size() + " partitions");
-      return loadPartitions(map, queue);
-    });
-  }
-
-  private CompletableFuture<Boolean> submitCommand(
-      ClusterMap map, PartitionInfo partition, byte[] command) {
-    WireWriter body =
-        new WireWriter(command.length + 16).writeVarLong(partition.id()).writeBytes(command);
-    return admin.retryStep(
-        "load partition " + partition.id() + " on " + partition.replicas(),
-        attempt -> {
-          // A node that lost its disk since the groups were created would block the first election.
-          List<String> recreated =
-              attempt % RECREATION_INTERVAL == RECREATION_INTERVAL - 1
-                  ? partition.replicas()
-                  : List.of();
-          return AdminClient.runForEach(recreated, name -> createGroups(map, name))
-              .thenCompose(ignored -> admin.findOwner(map, partition))
-              .thenCompose(
-                  owner -> admin.call(owner.endpoint(), PartitionHost.SUBMIT_METHOD, body));
+    return new GroupLoader(admin, map)
+        .loadPartition(partition, encodeDefinition(map.getSettings(), partition.id()))
+        .thenCompose(ignored -> {
+          progressListener.accept(
+              "loaded "
+                  + ++loadedCount
+                  + " of "
+                  + placement.viewsByPartition().size()
+                  + " partitions");
+          return loadPartitions(map, queue);
         });
   }
 

@@ -78,7 +78,8 @@ public final class PlacementPlanner {
     PartitionInfo catalog =
         new PartitionInfo(
             PartitionInfo.createId(siteIndex, 0), selectReplicas(nodeNames, nodes.size() - 1));
-    return new SiteMap(siteName, 1, nodes, catalog, partitions, pinnedViews, List.of(), 0, false);
+    return new SiteMap(
+        siteName, 1, nodes, catalog, partitions, pinnedViews, List.of(), 0, false, List.of());
   }
 
   private static List<String> selectReplicas(List<String> nodeNames, int ownerIndex) {

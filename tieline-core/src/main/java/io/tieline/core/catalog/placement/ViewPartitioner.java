@@ -61,7 +61,8 @@ final class ViewPartitioner {
     return countSources(partition) - largestCount > limits.maxSourceCount() * SIZE_TOLERANCE;
   }
 
-  private List<List<ViewDefinition>> cutViews(int count) {
+  /** Returns {@code count} partitions in path order; there must be at least that many views. */
+  List<List<ViewDefinition>> cutViews(int count) {
     List<List<ViewDefinition>> partitions = new ArrayList<>();
     int start = 0;
     for (int remaining = count; remaining > 0; remaining--) {

@@ -132,6 +132,43 @@ final class PlacementPlannerTest {
   }
 
   @Test
+  void splitsARunningPartitionBetweenItsNarrowestGroups() {
+    List<ViewDefinition> leaves = createLeaves(240);
+    List<ViewDefinition> views = new ArrayList<>(leaves);
+    for (int group = 0; group <= 40; group++) {
+      int remainder = group;
+      // The last view links every leaf, and each other one links six.
+      List<ActorAddress> inputs =
+          IntStream.range(0, 240)
+              .filter(index -> remainder == 40 || index % 40 == remainder)
+              .mapToObj(index -> leaves.get(index).address())
+              .toList();
+      views.add(
+          new ViewDefinition(
+              new ActorAddress("root", "G" + group),
+              "a",
+              List.of(),
+              List.of(),
+              "",
+              List.of(),
+              inputs,
+              Map.of()));
+    }
+    List<List<ActorAddress>> parts = SplitPlanner.splitViews(views, 3);
+
+    assertThat(parts).hasSize(3).allSatisfy(part -> assertThat(part).hasSizeBetween(70, 120));
+    assertThat(parts.stream().flatMap(List::stream))
+        .containsExactlyInAnyOrderElementsOf(views.stream().map(ViewDefinition::address).toList());
+    assertThat(parts.getFirst()).contains(views.getLast().address());
+    for (ViewDefinition group : views.subList(240, 280)) {
+      assertThat(parts)
+          .filteredOn(part -> part.contains(group.address()))
+          .singleElement()
+          .satisfies(part -> assertThat(part).containsAll(group.inputs()));
+    }
+  }
+
+  @Test
   void namesTheCauseOfInconsistentInput() {
     List<NodeInfo> nodes = createNodes("a", 1);
     ViewDefinition leaf = createLeaves(1).getFirst();

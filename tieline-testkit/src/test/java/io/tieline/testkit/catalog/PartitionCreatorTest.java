@@ -1,0 +1,72 @@
+package io.tieline.testkit.catalog;
+
+import static io.tieline.testkit.catalog.GridFixture.HOME;
+import static io.tieline.testkit.catalog.GridFixture.MS;
+import static io.tieline.testkit.catalog.GridFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.core.catalog.operation.PartitionCreator;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class PartitionCreatorTest {
+  @Test
+  void putsNewPartitionsOnTheEmptiestNodes() {
+    GridFixture grid = new GridFixture(1, 1, 3, 24).initialize();
+    for (SimulatedNode node : grid.cluster.addNodes(HOME, 3)) {
+      grid.cluster.waitForResult(grid.createEditor().addNode(node.getInfo()));
+    }
+    PartitionCreator.Result result = createPartitions(grid);
+
+    assertThat(result.partitionIds()).containsExactly(4, 5);
+    assertThat(result.site().partitions().subList(3, 5))
+        .containsExactly(
+            new PartitionInfo(4, List.of("site-a-4", "site-a-5", "site-a-6")),
+            new PartitionInfo(5, List.of("site-a-5", "site-a-4", "site-a-6")));
+    grid.world.runFor(SECOND);
+    assertThat(grid.collectStatus().healthy()).isTrue();
+    assertThat(
+            grid.locateMeters(grid.cluster.addClient(HOME).getDirectory(), List.of("absent"))
+                .locations())
+        .containsOnly(Directory.UNKNOWN);
+  }
+
+  @Test
+  void neverGivesOneIdToTwoGroupsAfterAnInterruption() {
+    for (int seed = 0; seed < 16; seed++) {
+      GridFixture grid = new GridFixture(seed, 1, 6, 48).initialize();
+      AdminClient interrupted = grid.cluster.createAdminClient(HOME);
+      new PartitionCreator(interrupted, grid.getMap()).createPartitions(grid.getHomeSite(), 2, 1);
+      grid.cluster.waitUntil(
+          "ids are reserved", SECOND, () -> !grid.getHomeSite().reservedPartitions().isEmpty());
+      grid.world.runFor(seed * 5 * MS);
+      ((SimulatedLoop) interrupted.getLoop()).crash(true);
+      SimulatedNode victim = grid.cluster.getNode("site-a-1");
+      victim.losePower();
+      if (seed % 2 == 0) {
+        victim.getDisk().erase();
+        victim.start();
+        grid.cluster.waitUntil("the node is ready", 5 * SECOND, victim::isReady);
+      }
+
+      for (int partitionId : createPartitions(grid).partitionIds()) {
+        grid.world.runFor(SECOND);
+        assertThat(grid.cluster.listNodes())
+            .filteredOn(node ->
+                node.isRunning()
+                    && node.getNode().getPartitionHost().findOwnedTable(partitionId) != null)
+            .hasSize(1);
+      }
+    }
+  }
+
+  private static PartitionCreator.Result createPartitions(GridFixture grid) {
+    return grid.cluster.waitForResult(
+        new PartitionCreator(grid.admin, grid.getMap()).createPartitions(grid.getHomeSite(), 2, 1));
+  }
+}
