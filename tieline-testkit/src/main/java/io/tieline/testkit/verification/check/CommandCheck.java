@@ -1,0 +1,108 @@
+package io.tieline.testkit.verification.check;
+
+import io.tieline.testkit.verification.history.Fault;
+import io.tieline.testkit.verification.history.History;
+import io.tieline.testkit.verification.history.History.Command;
+import io.tieline.testkit.verification.history.History.CommandBody;
+import io.tieline.testkit.verification.history.Value;
+import io.tieline.testkit.verification.history.Violation.Check;
+import io.tieline.testkit.verification.history.Workload;
+import io.tieline.testkit.verification.history.Workload.Meter;
+import io.tieline.testkit.verification.history.Workload.WatchedView;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that no command rests on a stale view, and that no decision has two ids. The value of a
+ * {@code shed} names the reading behind it, so its age is checked like that of a read.
+ */
+final class CommandCheck {
+  private static final int STALE_AFTER_MS = 1_000;
+
+  /** Decision times are on the owner's wall clock. */
+  private static final int CLOCK_ERROR_MS = 100;
+
+  final Histogram latenciesMs = new Histogram(3);
+
+  private final History history;
+  private final FaultModel model;
+  private final Findings findings;
+
+  CommandCheck(History history, FaultModel model, Findings findings) {
+    this.history = history;
+    this.model = model;
+    this.findings = findings;
+  }
+
+  void checkCommands(WatchedView view, Map<Long, Value> values) {
+    Meter trigger = view.meters().stream().filter(Meter::triggersRule).findFirst().orElseThrow();
+    int[] sentMs = Totals.computeReachedMs(history.sentMs().get(trigger.index()));
+    int[] acknowledgedMs = Totals.computeReachedMs(history.acknowledgedMs().get(trigger.index()));
+    List<Fault> faults = model.listAffectingFaults(view.sites());
+    Map<String, CommandBody> decisions = new HashMap<>();
+    for (Command command : history.commands()) {
+      CommandBody body = command.body();
+      if (!body.view().equals(view.address()) || !checkIdentity(command, decisions)) {
+        continue;
+      }
+      long decidedMs = body.decidedUnixMs() - history.startUnixMs() - CLOCK_ERROR_MS;
+      checkBasis(command, view, values.get(body.version()), decidedMs);
+      if (!body.action().equals("shed")) {
+        continue;
+      }
+      int highest = Totals.findSequence(sentMs, command.receivedMs());
+      long residue = body.value() - Workload.HIGH_VOLTAGE_MV;
+      int sequence = highest - Math.floorMod(highest - residue, Workload.VOLTAGE_MODULUS);
+      if (sequence < Math.max(1, Totals.findSequence(acknowledgedMs, decidedMs - body.ageMs()))
+          || trigger.computeVoltageMv(sequence) != body.value()) {
+        addViolation(Check.STALE_COMMAND, command, "rests on the outdated sequence " + sequence);
+        continue;
+      }
+      int firstSequence = sequence - sequence % Workload.READINGS_PER_VOLTAGE_PHASE;
+      CommandBody earlier = decisions.put("phase " + firstSequence, body);
+      if (earlier != null && body.decidedUnixMs() < earlier.expiresUnixMs()) {
+        addViolation(Check.DUPLICATE_COMMAND, command, "repeats " + earlier);
+      } else if (model.isHealthy(faults, sentMs[firstSequence], command.receivedMs())) {
+        latenciesMs.recordValue(command.receivedMs() - sentMs[firstSequence]);
+      }
+    }
+  }
+
+  /** Returns whether this is the first delivery of its id. */
+  private boolean checkIdentity(Command command, Map<String, CommandBody> decisions) {
+    CommandBody body = command.body();
+    boolean isFirst = !decisions.containsKey("id " + body.id());
+    for (String key : List.of("id " + body.id(), "sequence " + body.sequence())) {
+      CommandBody other = decisions.putIfAbsent(key, body);
+      if (other != null && !other.equals(body)) {
+        addViolation(Check.DUPLICATE_COMMAND, command, "shares its " + key + " with " + other);
+      }
+    }
+    return isFirst;
+  }
+
+  private void checkBasis(
+      Command command, WatchedView view, @Nullable Value value, long decidedMs) {
+    CommandBody body = command.body();
+    if (!body.status().equals("fresh") || body.ageMs() > STALE_AFTER_MS) {
+      addViolation(Check.STALE_COMMAND, command, "is not fresh");
+    }
+    if (value != null && value.maxVoltageMv() != body.value()) {
+      addViolation(Check.TWO_VALUES, command, "differs from " + value);
+    }
+    for (Fault fault : history.faults()) {
+      if (decidedMs > fault.activeMs() + FaultModel.FLAG_TIMEOUT_MS
+          && decidedMs + 2L * CLOCK_ERROR_MS < fault.undoMs()
+          && model.cutsInputs(fault, view)) {
+        addViolation(Check.STALE_COMMAND, command, "was decided in " + fault.formatSummary());
+      }
+    }
+  }
+
+  private void addViolation(Check check, Command command, String problem) {
+    findings.addViolation(check, command.receivedMs(), command + " " + problem);
+  }
+}

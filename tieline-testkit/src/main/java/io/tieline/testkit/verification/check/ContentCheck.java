@@ -1,0 +1,142 @@
+package io.tieline.testkit.verification.check;
+
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.verification.history.History;
+import io.tieline.testkit.verification.history.History.Copy;
+import io.tieline.testkit.verification.history.Read;
+import io.tieline.testkit.verification.history.Value;
+import io.tieline.testkit.verification.history.Violation.Check;
+import io.tieline.testkit.verification.history.Workload;
+import io.tieline.testkit.verification.history.Workload.Meter;
+import io.tieline.testkit.verification.history.Workload.WatchedView;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Checks every read of one view: it includes all that was acknowledged more than its age ago and
+ * nothing that was not sent yet (P1, P4, P5), one version has one value (P2), and versions and
+ * content never go back (P3). These hold at any speed and under any fault.
+ */
+final class ContentCheck {
+  private static final int STALE_AFTER_MS = 1_000;
+  private static final int DEGRADED_PERCENT = 10;
+
+  private record Marker(Meter meter, int[] acknowledgedMs, int[] sentMs) {}
+
+  private final History history;
+  private final WatchedView view;
+  private final Findings findings;
+  private final Totals acknowledged;
+  private final Totals sent;
+  private final List<Marker> markers;
+  private final Map<Long, Value> values = new TreeMap<>();
+
+  ContentCheck(History history, WatchedView view, Findings findings) {
+    this.history = history;
+    this.view = view;
+    this.findings = findings;
+    acknowledged = new Totals(view.meters(), history.acknowledgedMs(), history.endMs());
+    sent = new Totals(view.meters(), history.sentMs(), history.endMs());
+    markers =
+        view.meters().stream()
+            .filter(meter -> meter.digit() >= 0)
+            .map(meter ->
+                new Marker(
+                    meter,
+                    Totals.computeReachedMs(history.acknowledgedMs().get(meter.index())),
+                    Totals.computeReachedMs(history.sentMs().get(meter.index()))))
+            .toList();
+  }
+
+  /** Returns the value of each version that was read. */
+  Map<Long, Value> checkCopies(List<Copy> copies) {
+    copies.forEach(this::checkCopy);
+    Value previous = null;
+    for (Value value : values.values()) {
+      if (previous != null && value.readingCount() < previous.readingCount()) {
+        findings.addViolation(
+            Check.VERSION_REGRESSION, 0, view.address() + ": " + value + " follows " + previous);
+      }
+      previous = value;
+    }
+    return values;
+  }
+
+  private void checkCopy(Copy copy) {
+    Value latest = null;
+    for (Read read : copy.reads()) {
+      Value value = read.value();
+      if (value == null) {
+        continue;
+      }
+      if (latest != null && value.version() < latest.version()) {
+        addViolation(Check.VERSION_REGRESSION, copy, read, "follows " + latest);
+      }
+      latest = value;
+      Value other = values.putIfAbsent(value.version(), value);
+      if (other != null && !other.equals(value)) {
+        addViolation(Check.TWO_VALUES, copy, read, "differs from " + other);
+      }
+      checkBounds(copy, read, value);
+      checkStatus(copy, read, value);
+    }
+    long finalCount = sent.getReadingCount(history.endMs());
+    if (latest == null
+        || latest.readingCount() != finalCount
+        || latest.powerW() != sent.getPowerW(history.endMs())) {
+      findings.addViolation(
+          Check.NO_RECOVERY,
+          history.endMs(),
+          copy.formatName() + " ends at " + latest + ", expected " + finalCount + " readings");
+    }
+  }
+
+  private void checkBounds(Copy copy, Read read, Value value) {
+    int proofMs = read.computeProofMs();
+    if (value.readingCount() < acknowledged.getReadingCount(proofMs)
+        || value.powerW() < acknowledged.getPowerW(proofMs)) {
+      String expected = formatTotals(acknowledged, proofMs);
+      addViolation(Check.MISSING_READING, copy, read, "is below the acknowledged " + expected);
+    }
+    if (value.readingCount() > sent.getReadingCount(read.endMs())
+        || value.powerW() > sent.getPowerW(read.endMs())) {
+      String expected = formatTotals(sent, read.endMs());
+      addViolation(Check.EXTRA_READING, copy, read, "is above the sent " + expected);
+    }
+    for (Marker marker : markers) {
+      int lowest = Totals.findSequence(marker.acknowledgedMs(), proofMs);
+      int highest = Totals.findSequence(marker.sentMs(), read.endMs());
+      long digit = value.energyWh() >> (marker.meter().digit() * Workload.DIGIT_BITS);
+      if (lowest + Math.floorMod(digit - lowest, Workload.DIGIT_MODULUS) > highest) {
+        addViolation(
+            Check.MISSING_READING,
+            copy,
+            read,
+            "has none of the sequences " + lowest + " to " + highest + " of " + marker.meter());
+      }
+    }
+  }
+
+  private static String formatTotals(Totals totals, int timeMs) {
+    return totals.getReadingCount(timeMs) + " readings and " + totals.getPowerW(timeMs) + " W";
+  }
+
+  private void checkStatus(Copy copy, Read read, Value value) {
+    boolean isStale = read.ageMs() == Read.NO_PROOF || read.ageMs() > STALE_AFTER_MS;
+    boolean isDegraded = value.silentMeterCount() * 100 > value.meterCount() * DEGRADED_PERCENT;
+    // A meter's value does not say whether it is silent.
+    boolean hasWrongDegradation =
+        !isStale && !view.hasType("meter") && isDegraded != (read.status() == ViewStatus.DEGRADED);
+    if (isStale != (read.status() == ViewStatus.STALE) || hasWrongDegradation) {
+      addViolation(Check.WRONG_STATUS, copy, read, "contradicts its age or its silent meters");
+    }
+    if (value.meterCount() != view.meters().size() && !isStale) {
+      addViolation(Check.WRONG_REPLY, copy, read, "lacks meter_count " + view.meters().size());
+    }
+  }
+
+  private void addViolation(Check check, Copy copy, Read read, String problem) {
+    findings.addViolation(check, read.startMs(), copy.formatName() + ": " + read + " " + problem);
+  }
+}

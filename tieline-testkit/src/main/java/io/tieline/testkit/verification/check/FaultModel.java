@@ -1,0 +1,121 @@
+package io.tieline.testkit.verification.check;
+
+import io.tieline.testkit.verification.history.Fault;
+import io.tieline.testkit.verification.history.History;
+import io.tieline.testkit.verification.history.History.Reader;
+import io.tieline.testkit.verification.history.Workload.WatchedView;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Says what a fault must do and what it may do, from the documented architecture alone. A fault
+ * <em>cuts</em> a copy if no chain of running nodes can carry its inputs to it. It <em>affects</em>
+ * a set of sites if it hits one of their nodes or feeds, or a path between two of them.
+ */
+final class FaultModel {
+  /** The time after a fault within which P5 demands convergence. */
+  static final int HEAL_TIMEOUT_MS = 10_000;
+
+  /** The time within which P4 demands the stale flag; also the longest stall of a healthy site. */
+  static final int FLAG_TIMEOUT_MS = 2_000;
+
+  private final History history;
+
+  FaultModel(History history) {
+    this.history = history;
+  }
+
+  List<Fault> listAffectingFaults(Set<String> sites) {
+    return history.faults().stream().filter(fault -> affectsSites(fault, sites)).toList();
+  }
+
+  private boolean affectsSites(Fault fault, Set<String> sites) {
+    return (fault.slowNetwork() && sites.size() > 1)
+        || fault.stoppedNodes().stream().anyMatch(node -> sites.contains(findSite(node)))
+        || fault.gateways().stream()
+            .anyMatch(feed -> sites.stream().anyMatch(site -> feed.endsWith("@" + site)))
+        || fault.blocks().stream()
+            .anyMatch(block ->
+                sites.contains(findSite(block.from())) && sites.contains(findSite(block.to())));
+  }
+
+  /** Returns whether the interval is under load, and {@code faults} have had time to heal. */
+  boolean isHealthy(List<Fault> faults, int fromMs, int toMs) {
+    for (Fault fault : faults) {
+      if (fault.overlaps(fromMs - HEAL_TIMEOUT_MS, toMs)) {
+        return false;
+      }
+    }
+    return fromMs >= history.readyMs() && toMs <= history.loadEndMs();
+  }
+
+  boolean cutsCopy(Fault fault, WatchedView view, Reader reader) {
+    Set<String> readerNodes =
+        reader.node().isEmpty() ? listNodes(reader.site()) : Set.of(reader.node());
+    return cutsInputs(fault, view) || !reachesAny(fault, view.ownerSite(), readerNodes);
+  }
+
+  boolean cutsInputs(Fault fault, WatchedView view) {
+    Set<String> owners = listPossibleOwners(fault, view.ownerSite());
+    return view.sites().stream().anyMatch(site -> !reachesAny(fault, site, owners));
+  }
+
+  static boolean cutsFeed(Fault fault, WatchedView view) {
+    return !fault.gateways().isEmpty()
+        && view.meters().stream()
+            .anyMatch(meter -> fault.gateways().contains(meter.gateway().formatName(meter.site())));
+  }
+
+  /** Returns whether data can flow from an owner in {@code site} to one of {@code targets}. */
+  boolean reachesAny(Fault fault, String site, Set<String> targets) {
+    Set<String> reached = new HashSet<>(listPossibleOwners(fault, site));
+    Deque<String> frontier = new ArrayDeque<>(reached);
+    while (!frontier.isEmpty()) {
+      String node = frontier.remove();
+      for (String next : history.nodeSites().keySet()) {
+        if (canSend(fault, node, next) && reached.add(next)) {
+          frontier.add(next);
+        }
+      }
+    }
+    return targets.stream().anyMatch(reached::contains);
+  }
+
+  /** An owner needs a second replica of its site, in both directions. */
+  private Set<String> listPossibleOwners(Fault fault, String site) {
+    Set<String> nodes = listNodes(site);
+    return nodes.stream()
+        .filter(node ->
+            nodes.stream()
+                .anyMatch(peer ->
+                    (nodes.size() == 1 || !peer.equals(node))
+                        && canSend(fault, node, peer)
+                        && canSend(fault, peer, node)))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean canSend(Fault fault, String from, String to) {
+    return !fault.stoppedNodes().contains(from)
+        && !fault.stoppedNodes().contains(to)
+        && fault.blocks().stream()
+            .noneMatch(block -> matchesNode(block.from(), from) && matchesNode(block.to(), to));
+  }
+
+  private boolean matchesNode(String nodeOrSite, String node) {
+    return nodeOrSite.equals(node) || nodeOrSite.equals(findSite(node));
+  }
+
+  private Set<String> listNodes(String site) {
+    return history.nodeSites().keySet().stream()
+        .filter(node -> findSite(node).equals(site))
+        .collect(Collectors.toSet());
+  }
+
+  private String findSite(String nodeOrSite) {
+    return history.nodeSites().getOrDefault(nodeOrSite, nodeOrSite);
+  }
+}

@@ -1,0 +1,169 @@
+package io.tieline.testkit.verification.check;
+
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.verification.history.Fault;
+import io.tieline.testkit.verification.history.History;
+import io.tieline.testkit.verification.history.History.Copy;
+import io.tieline.testkit.verification.history.Read;
+import io.tieline.testkit.verification.history.Value;
+import io.tieline.testkit.verification.history.Violation.Check;
+import io.tieline.testkit.verification.history.Workload.WatchedView;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Checks each copy's status against the faults: a cut is flagged within 2 s (P4), a copy that no
+ * fault affects is fresh (P4, P6), and every copy is fresh again within 10 s of a heal (P5).
+ */
+final class FreshnessCheck {
+  private static final int STALE_AFTER_MS = 1_000;
+
+  /** P4 is stated for the 99th percentile. */
+  private static final double MAX_STALE_FRACTION = 0.01;
+
+  /** Counts time rather than reads, because updates add reads only while a copy is live. */
+  static final class StaleTime {
+    long totalMs;
+    long staleMs;
+
+    void addInterval(long durationMs, Read read) {
+      totalMs += durationMs;
+      staleMs += read.status() == ViewStatus.FRESH ? 0 : durationMs;
+    }
+
+    double computeFraction() {
+      return (double) staleMs / Math.max(1, totalMs);
+    }
+  }
+
+  final StaleTime healthyTime = new StaleTime();
+  final StaleTime lightLossTime = new StaleTime();
+  final Map<String, Long> healMaxMsByKind = new TreeMap<>();
+  long flagMaxMs;
+  long cutCopyCount;
+
+  private final History history;
+  private final FaultModel model;
+  private final Findings findings;
+
+  FreshnessCheck(History history, FaultModel model, Findings findings) {
+    this.history = history;
+    this.model = model;
+    this.findings = findings;
+  }
+
+  void checkCopy(WatchedView view, Copy copy) {
+    Set<String> sites = new HashSet<>(view.sites());
+    sites.add(copy.reader().site());
+    List<Fault> faults = model.listAffectingFaults(sites);
+    for (Fault fault : faults) {
+      boolean cutsFeed = FaultModel.cutsFeed(fault, view);
+      if (cutsFeed || model.cutsCopy(fault, view, copy.reader())) {
+        checkFlag(copy, fault, cutsFeed);
+      }
+    }
+    if (!copy.reader().slow()) {
+      checkHealthyReads(copy, faults);
+      faults.forEach(fault -> checkHeal(copy, fault, faults));
+    }
+  }
+
+  void checkStaleFraction() {
+    if (healthyTime.computeFraction() > MAX_STALE_FRACTION) {
+      findings.addViolation(
+          Check.FALSE_STALE,
+          history.endMs(),
+          "healthy copies were not fresh for a fraction of " + healthyTime.computeFraction());
+    }
+  }
+
+  /** A lost feed stops making a view stale once its meters are silent. */
+  private void checkFlag(Copy copy, Fault fault, boolean cutsFeed) {
+    cutCopyCount++;
+    for (Read read : listReadsFrom(copy, fault.activeMs())) {
+      Value value = read.value();
+      if (read.endMs() >= fault.undoMs()) {
+        return;
+      }
+      if (value == null
+          || read.status() == ViewStatus.STALE
+          || (cutsFeed && (value.silentMeterCount() > 0 || read.status() != ViewStatus.FRESH))) {
+        continue;
+      }
+      long elapsedMs = read.startMs() - fault.activeMs();
+      flagMaxMs = Math.max(flagMaxMs, elapsedMs + STALE_AFTER_MS - read.ageMs());
+      if (elapsedMs > FaultModel.FLAG_TIMEOUT_MS) {
+        addViolation(Check.UNFLAGGED_CUT, copy, read, "is not stale in " + fault.formatSummary());
+        return;
+      }
+    }
+  }
+
+  private void checkHealthyReads(Copy copy, List<Fault> faults) {
+    List<Fault> lightLoss =
+        faults.stream().filter(fault -> fault.kind().equals(Fault.LIGHT_LOSS)).toList();
+    int previousEndMs = 0;
+    int lastGoodMs = 0;
+    for (Read read : copy.reads()) {
+      int durationMs = read.endMs() - previousEndMs;
+      boolean isHealthy = model.isHealthy(faults, previousEndMs, read.endMs());
+      previousEndMs = read.endMs();
+      if (isHealthy) {
+        healthyTime.addInterval(durationMs, read);
+      } else if (lightLoss.stream()
+          .anyMatch(fault -> fault.activeMs() <= read.startMs() && read.endMs() < fault.undoMs())) {
+        lightLossTime.addInterval(durationMs, read);
+      }
+      if (!isHealthy || read.status() == ViewStatus.FRESH) {
+        lastGoodMs = read.endMs();
+      } else if (read.endMs() - lastGoodMs > FaultModel.FLAG_TIMEOUT_MS) {
+        addViolation(Check.FALSE_STALE, copy, read, "was last fresh at " + lastGoodMs + " ms");
+        lastGoodMs = read.endMs();
+      }
+    }
+  }
+
+  /** A copy has converged once it is fresh with a proof from after the fault. */
+  private void checkHeal(Copy copy, Fault fault, List<Fault> faults) {
+    long healedMs =
+        listReadsFrom(copy, fault.undoMs()).stream()
+            .filter(read ->
+                read.status() == ViewStatus.FRESH && read.computeProofMs() >= fault.undoMs())
+            .mapToLong(Read::endMs)
+            .findFirst()
+            .orElse(history.endMs());
+    long deadlineMs = fault.endMs() + FaultModel.HEAL_TIMEOUT_MS;
+    long checkedUntilMs = Math.min(healedMs, deadlineMs);
+    if (checkedUntilMs > history.loadEndMs()
+        || faults.stream()
+            .anyMatch(
+                other -> other.endMs() > fault.endMs() && other.startMs() <= checkedUntilMs)) {
+      return;
+    }
+    healMaxMsByKind.merge(fault.kind(), Math.max(0, healedMs - fault.endMs()), Math::max);
+    if (healedMs > deadlineMs) {
+      findings.addViolation(
+          Check.SLOW_HEAL,
+          deadlineMs,
+          copy.formatName() + " is not fresh until " + healedMs + " ms: " + fault.formatSummary());
+    }
+  }
+
+  private static List<Read> listReadsFrom(Copy copy, long timeMs) {
+    List<Read> reads = copy.reads();
+    int index =
+        Collections.binarySearch(
+            reads,
+            Read.createUnavailable((int) timeMs, (int) timeMs),
+            (read, key) -> read.startMs() < key.startMs() ? -1 : 1);
+    return reads.subList(-index - 1, reads.size());
+  }
+
+  private void addViolation(Check check, Copy copy, Read read, String problem) {
+    findings.addViolation(check, read.startMs(), copy.formatName() + ": " + read + " " + problem);
+  }
+}

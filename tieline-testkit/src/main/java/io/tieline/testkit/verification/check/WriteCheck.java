@@ -1,0 +1,77 @@
+package io.tieline.testkit.verification.check;
+
+import io.tieline.testkit.verification.history.Fault;
+import io.tieline.testkit.verification.history.History;
+import io.tieline.testkit.verification.history.History.Post;
+import io.tieline.testkit.verification.history.Violation.Check;
+import io.tieline.testkit.verification.history.Workload.Meter;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Checks the replies to writes: a running node answers within 1.5 s, and acknowledges nothing
+ * across a cut (P2); a site that no fault affects keeps saving its own meters (P6).
+ */
+final class WriteCheck {
+  private static final int REPLY_TIMEOUT_MS = 1_500;
+
+  long readingCount;
+  long replyMaxMs;
+  long refusedPostCount;
+
+  private final History history;
+  private final FaultModel model;
+  private final Findings findings;
+
+  WriteCheck(History history, FaultModel model, Findings findings) {
+    this.history = history;
+    this.model = model;
+    this.findings = findings;
+  }
+
+  void checkMeter(Meter meter) {
+    List<Fault> faults = model.listAffectingFaults(Set.of(meter.site()));
+    int[] sentMs = history.sentMs().get(meter.index());
+    int[] acknowledgedMs = history.acknowledgedMs().get(meter.index());
+    for (int sequence = 1; sequence < sentMs.length; sequence++) {
+      if (sentMs[sequence] == History.NEVER) {
+        continue;
+      }
+      readingCount++;
+      int deadlineMs = sentMs[sequence] + FaultModel.FLAG_TIMEOUT_MS;
+      if (acknowledgedMs[sequence] == History.NEVER) {
+        findings.addViolation(
+            Check.NO_RECOVERY, sentMs[sequence], meter + " never got a result for " + sequence);
+      } else if (acknowledgedMs[sequence] > deadlineMs
+          && model.isHealthy(faults, sentMs[sequence], deadlineMs)) {
+        findings.addViolation(
+            Check.SLOW_WRITE,
+            sentMs[sequence],
+            meter + " sequence " + sequence + " waited until " + acknowledgedMs[sequence] + " ms");
+      }
+    }
+  }
+
+  void checkPost(Post post) {
+    refusedPostCount += post.status() == 503 ? 1 : 0;
+    boolean wasStopped = false;
+    for (Fault fault : history.faults()) {
+      wasStopped |=
+          fault.overlaps(post.startMs(), post.endMs())
+              && fault.stoppedNodes().contains(post.node());
+      if (post.acknowledgedCount() > 0
+          && fault.activeMs() < post.startMs()
+          && post.endMs() < fault.undoMs()
+          && !model.reachesAny(fault, post.site(), Set.of(post.node()))) {
+        findings.addViolation(
+            Check.ACKNOWLEDGED_ACROSS_CUT, post.startMs(), post + " in " + fault.formatSummary());
+      }
+    }
+    if (!wasStopped && post.startMs() >= history.readyMs()) {
+      replyMaxMs = Math.max(replyMaxMs, post.endMs() - post.startMs());
+      if (post.endMs() - post.startMs() > REPLY_TIMEOUT_MS) {
+        findings.addViolation(Check.SLOW_REPLY, post.startMs(), post + " took over 1.5 s");
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The checks of a finished history. They do no I/O. */
+package io.tieline.testkit.verification.check;

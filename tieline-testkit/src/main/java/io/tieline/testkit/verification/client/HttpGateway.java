@@ -1,0 +1,141 @@
+package io.tieline.testkit.verification.client;
+
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.testkit.process.JsonFiles;
+import io.tieline.testkit.verification.history.History.Post;
+import io.tieline.testkit.verification.history.Recorder;
+import io.tieline.testkit.verification.history.Violation.Check;
+import io.tieline.testkit.verification.history.Workload.GatewayKind;
+import io.tieline.testkit.verification.history.Workload.Meter;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Posts CSV as docs/feeds.md prescribes: on schedule, each time with all unacknowledged readings. A
+ * gateway that is no feed sends every second request through a node of any site, so readings race
+ * with their own retries, and some requests meet a cut.
+ */
+final class HttpGateway extends Gateway {
+  private static final int MAX_READINGS_PER_REQUEST = 20_000;
+
+  private final NodeAccess nodes;
+  private final SplittableRandom random;
+  private final List<Reading> pendingCurrent = new ArrayList<>();
+  private final List<Reading> pendingBackfill = new ArrayList<>();
+  private volatile String feedToken = "";
+
+  HttpGateway(
+      Recorder recorder, String site, GatewayKind kind, NodeAccess nodes, SplittableRandom random) {
+    super(recorder, site, kind);
+    this.nodes = nodes;
+    this.random = random;
+  }
+
+  @Override
+  void sendReadings(int tick, List<Reading> current, List<Reading> backfill) {
+    pendingCurrent.addAll(current);
+    pendingBackfill.addAll(backfill);
+    boolean usesOwnSite = tick % 2 == 0;
+    if (isFeed && !usesOwnSite) {
+      return;
+    }
+    List<NodeInfo> candidates = usesOwnSite ? nodes.listNodes(site) : nodes.nodes();
+    NodeInfo node = candidates.get(random.nextInt(candidates.size()));
+    String feed = isFeed ? "feed=" + URLEncoder.encode(name, StandardCharsets.UTF_8) : "";
+    String token = feedToken;
+    removeAcknowledged(pendingCurrent);
+    removeAcknowledged(pendingBackfill);
+    boolean confirms = !token.isEmpty() && pendingCurrent.size() <= MAX_READINGS_PER_REQUEST;
+    postReadings(node, confirms ? feed + "&feed_token=" + token : feed, pendingCurrent);
+    if (!pendingBackfill.isEmpty()) {
+      postReadings(node, feed + "&backfill=true", pendingBackfill);
+    }
+  }
+
+  private void removeAcknowledged(List<Reading> readings) {
+    readings.removeIf(reading -> recorder.isAcknowledged(reading.meter(), reading.sequence()));
+  }
+
+  private void postReadings(NodeInfo node, String query, List<Reading> pending) {
+    List<Reading> readings = pending.stream().limit(MAX_READINGS_PER_REQUEST).toList();
+    StringBuilder body =
+        new StringBuilder("meter_id,sequence,timestamp_ms,power_w,voltage_mv,energy_wh\n");
+    for (Reading reading : readings) {
+      Meter meter = reading.meter();
+      int sequence = reading.sequence();
+      recorder.recordSent(meter, sequence);
+      body.append('"').append(meter.id().replace("\"", "\"\"")).append("\",");
+      body.append(sequence).append(',');
+      body.append(recorder.computeTimestampMs(meter, sequence)).append(',');
+      body.append(meter.computePowerW(sequence)).append(',');
+      body.append(meter.computeVoltageMv(sequence)).append(',');
+      body.append(meter.digit() < 0 ? "" : meter.computeEnergyWh(sequence)).append('\n');
+    }
+    HttpRequest request =
+        nodes
+            .createRequest(node, query.isEmpty() ? "/v1/readings" : "/v1/readings?" + query)
+            .header("Content-Type", "text/csv")
+            .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
+            .build();
+    int startMs = recorder.readClockMs();
+    var unused =
+        nodes
+            .http()
+            .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+            .whenComplete((response, failure) -> recordReply(node, startMs, readings, response));
+  }
+
+  private void recordReply(
+      NodeInfo node, int startMs, List<Reading> readings, @Nullable HttpResponse<String> response) {
+    int endMs = recorder.readClockMs();
+    int acknowledgedCount = 0;
+    try {
+      acknowledgedCount = response == null ? 0 : applyReply(readings, response);
+    } catch (RuntimeException exception) {
+      recorder.recordViolation(Check.WRONG_REPLY, name + " via " + node.name() + ": " + exception);
+    }
+    int status = response == null ? 0 : response.statusCode();
+    recorder.recordPost(new Post(node.name(), site, startMs, endMs, status, acknowledgedCount));
+  }
+
+  /** Returns the number of acknowledged readings; throws if the reply breaks docs/http-api.md. */
+  private int applyReply(List<Reading> readings, HttpResponse<String> response) {
+    JsonNode reply = JsonFiles.MAPPER.readTree(response.body());
+    boolean asksForRetry =
+        response.statusCode() == 503 && response.headers().firstValue("Retry-After").isPresent();
+    if (asksForRetry && !reply.has("saved_count")) {
+      return 0;
+    }
+    BitSet failed = new BitSet();
+    for (JsonNode error : reply.path("errors")) {
+      if (!error.path("result").asString().equals("retry")) {
+        throw new IllegalStateException("a valid reading got " + error);
+      }
+      failed.set(error.path("index").asInt());
+    }
+    int count = reply.path("saved_count").asInt(0) + reply.path("duplicate_count").asInt(0);
+    if (count + failed.cardinality() != readings.size()
+        || !(failed.isEmpty() ? response.statusCode() == 200 : asksForRetry)) {
+      throw new IllegalStateException(
+          "%d readings got status %d and %.300s"
+              .formatted(readings.size(), response.statusCode(), response.body()));
+    }
+    for (int index = 0; index < readings.size(); index++) {
+      if (!failed.get(index)) {
+        recorder.recordAcknowledged(readings.get(index).meter(), readings.get(index).sequence());
+      }
+    }
+    if (reply.hasNonNull("feed_token")) {
+      feedToken = reply.path("feed_token").asString();
+    }
+    return count;
+  }
+}

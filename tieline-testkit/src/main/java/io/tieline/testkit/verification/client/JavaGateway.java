@@ -1,0 +1,100 @@
+package io.tieline.testkit.verification.client;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.client.EventWriter;
+import io.tieline.client.TielineClient;
+import io.tieline.client.WriterOptions;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.testkit.verification.history.Recorder;
+import io.tieline.testkit.verification.history.Violation.Check;
+import io.tieline.testkit.verification.history.Workload.GatewayKind;
+import io.tieline.testkit.verification.history.Workload.Meter;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Writes through the Java client. Each tick also repeats one acknowledged reading. */
+final class JavaGateway extends Gateway {
+  private static final long REPEAT_FLAG = 1L << 62;
+
+  private final EventWriter writer;
+  private final EventWriter backfillWriter;
+  private final Queue<Reading> returnedReadings = new ConcurrentLinkedQueue<>();
+  private final SplittableRandom random;
+
+  JavaGateway(
+      Recorder recorder,
+      String site,
+      GatewayKind kind,
+      TielineClient client,
+      SplittableRandom random)
+      throws InterruptedException {
+    super(recorder, site, kind);
+    this.random = random;
+    WriterOptions options =
+        WriterOptions.forType("meter").withFeed(isFeed ? name : "").withListener(this::onResult);
+    writer = client.openWriter(options);
+    backfillWriter = client.openWriter(options.withBackfill(true));
+  }
+
+  @Override
+  void setOffline(boolean newOffline) {
+    super.setOffline(newOffline);
+    writer.setBehind(newOffline);
+  }
+
+  @Override
+  void sendReadings(int tick, List<Reading> current, List<Reading> backfill)
+      throws InterruptedException {
+    for (Reading reading : current) {
+      writeReading(writer, reading, 0);
+    }
+    for (Reading reading : backfill) {
+      writeReading(backfillWriter, reading, 0);
+    }
+    for (int count = returnedReadings.size(); count > 0; count--) {
+      writeReading(backfillWriter, returnedReadings.remove(), 0);
+    }
+    if (!current.isEmpty()) {
+      Reading latest = current.get(random.nextInt(current.size()));
+      int sequence = 1 + random.nextInt(latest.sequence());
+      if (recorder.isAcknowledged(latest.meter(), sequence)) {
+        writeReading(backfillWriter, new Reading(latest.meter(), sequence), REPEAT_FLAG);
+      }
+    }
+  }
+
+  private void writeReading(EventWriter target, Reading reading, long flags)
+      throws InterruptedException {
+    Meter meter = reading.meter();
+    int sequence = reading.sequence();
+    List<String> names = target.getFieldNames();
+    long[] fields = new long[names.size()];
+    fields[names.indexOf("power_w")] = meter.computePowerW(sequence);
+    fields[names.indexOf("voltage_mv")] = meter.computeVoltageMv(sequence);
+    fields[names.indexOf("energy_wh")] =
+        meter.digit() < 0 ? ActorSchema.NULL : meter.computeEnergyWh(sequence);
+    recorder.recordSent(meter, sequence);
+    long tag = flags | ((long) meter.index() << 32) | sequence;
+    target.write(
+        meter.id(), 0, sequence, recorder.computeTimestampMs(meter, sequence), fields, tag);
+  }
+
+  private void onResult(long tag, EventResult result) {
+    Meter meter = recorder.getWorkload().getMeters().get((int) ((tag & ~REPEAT_FLAG) >> 32));
+    int sequence = (int) tag;
+    if (result == EventResult.SAVED && (tag & REPEAT_FLAG) != 0) {
+      recorder.recordViolation(
+          Check.EXTRA_READING,
+          meter.id() + " sequence " + sequence + " was acknowledged, and later saved again");
+    } else if (result.isAcknowledged()) {
+      recorder.recordAcknowledged(meter, sequence);
+    } else if (result.isRetryable()) {
+      returnedReadings.add(new Reading(meter, sequence));
+    } else {
+      recorder.recordViolation(
+          Check.WRONG_REPLY, name + ": " + meter.id() + " sequence " + sequence + " got " + result);
+    }
+  }
+}

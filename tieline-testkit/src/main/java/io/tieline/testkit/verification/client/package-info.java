@@ -1,0 +1,2 @@
+/** The gateways, readers and webhook that write the history. */
+package io.tieline.testkit.verification.client;

@@ -1,0 +1,243 @@
+package io.tieline.testkit.verification.fault;
+
+import static io.tieline.testkit.verification.fault.NetworkFaults.createBlocks;
+
+import io.tieline.server.admin.AdminSession;
+import io.tieline.testkit.emulator.NetworkState.Block;
+import io.tieline.testkit.emulator.NetworkState.Conditions;
+import io.tieline.testkit.local.LocalCluster;
+import io.tieline.testkit.local.LocalNode;
+import io.tieline.testkit.process.JavaProcess;
+import io.tieline.testkit.process.Polling;
+import io.tieline.testkit.verification.client.Clients;
+import io.tieline.testkit.verification.fault.FaultScope.Step;
+import io.tieline.testkit.verification.fault.FaultScope.Target;
+import io.tieline.testkit.verification.history.Fault;
+import io.tieline.testkit.verification.history.Recorder;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * Injects seeded faults into a local cluster. A run begins without faults and then with 1% loss,
+ * for the figures of a healthy cluster. Each later round has every kind once, in random order, and
+ * a third of the faults inside a site happen during one between sites. The next fault waits until
+ * every replica has joined, which keeps disk regressions to one at a time.
+ */
+public final class FaultInjector implements AutoCloseable {
+  private static final Duration HEAL_TIMEOUT = Duration.ofSeconds(12);
+  private static final Step NO_STEP = () -> {};
+
+  private final LocalCluster cluster;
+  private final Recorder recorder;
+  private final Clients clients;
+  private final SplittableRandom random;
+  private final FaultScope scope;
+  private final NetworkFaults network;
+  private final NodeFaults nodes;
+
+  public FaultInjector(
+      LocalCluster cluster,
+      Recorder recorder,
+      Clients clients,
+      SplittableRandom random,
+      Consumer<String> log)
+      throws IOException {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    this.clients = clients;
+    this.random = random;
+    scope = new FaultScope(recorder, log);
+    network = new NetworkFaults(cluster.getNetwork(), scope);
+    HttpClient http = cluster.getCredentials().createHttpClient();
+    AdminSession admin = new AdminSession(cluster.getCredentials(), Duration.ofSeconds(60));
+    nodes = new NodeFaults(cluster, scope, admin, http);
+  }
+
+  /** Starts faults for {@code seconds}, and returns once the last has healed. */
+  public void runFaults(List<FaultKind> kinds, int seconds)
+      throws IOException, InterruptedException {
+    long endMs = recorder.readClockMs() + seconds * 1_000L;
+    long phaseMs = Math.min(60_000, seconds * 80L);
+    Thread.sleep(phaseMs);
+    network.runConditions(
+        Fault.LIGHT_LOSS,
+        conditions -> new Conditions(conditions.roundTripMs(), 1, 0),
+        () -> Thread.sleep(phaseMs));
+    List<FaultKind> round = new ArrayList<>();
+    while (recorder.readClockMs() < endMs) {
+      if (round.isEmpty()) {
+        round.addAll(shuffleList(kinds));
+      }
+      FaultKind kind = round.removeLast();
+      List<FaultKind> outerKinds = kinds.stream().filter(FaultKind::isBetweenSites).toList();
+      long durationMs = random.nextInt(8) == 0 ? random.nextInt(400) : random.nextInt(2_500, 8_000);
+      Step wait = () -> Thread.sleep(durationMs);
+      if (kind.isBetweenSites()) {
+        injectBetweenSites(kind, wait);
+      } else if (random.nextInt(3) == 0 && !outerKinds.isEmpty() && kind != FaultKind.DRAIN_NODE) {
+        injectBetweenSites(shuffleList(outerKinds).getFirst(), () -> injectInSite(kind, wait));
+      } else {
+        injectInSite(kind, wait);
+      }
+      int healMs = recorder.readClockMs();
+      Polling.waitUntil(() -> recorder.isFreshSince(healMs), HEAL_TIMEOUT);
+      nodes.restartCrashedNodes();
+      nodes.waitUntilHealthy();
+      Thread.sleep(random.nextInt(1_000));
+    }
+  }
+
+  private void injectBetweenSites(FaultKind kind, Step during)
+      throws IOException, InterruptedException {
+    String name = kind.formatName();
+    List<String> sites = shuffleList(cluster.getOptions().sites());
+    int sideSize = kind == FaultKind.SPLIT_SITES || kind == FaultKind.FLAP ? sites.size() / 2 : 1;
+    List<String> side = sites.subList(0, sideSize);
+    List<String> others =
+        sites.subList(sideSize, kind == FaultKind.CUT_SITE_PAIR ? 2 : sites.size());
+    double severity = random.nextDouble();
+    switch (kind) {
+      case LOSS ->
+          network.runConditions(
+              name, old -> new Conditions(old.roundTripMs(), 2 + 18 * severity, 0), during);
+      case BANDWIDTH_CAP ->
+          network.runConditions(
+              name, old -> new Conditions(old.roundTripMs(), 0, 0.05 + severity), during);
+      case DELAY ->
+          network.runConditions(name, old -> new Conditions(200 + 2_000 * severity, 0, 0), during);
+      case ONE_WAY_SITE -> network.runPartition(name, createOneWayBlocks(side, others), during);
+      default -> {
+        List<Block> blocks = createBlocks(side, others, true);
+        for (int count = kind == FaultKind.FLAP ? 8 : 0; count > 0; count--) {
+          network.runPartition(name, blocks, () -> Thread.sleep(random.nextInt(900)));
+          Thread.sleep(random.nextInt(400));
+        }
+        network.runPartition(name, blocks, during);
+      }
+    }
+  }
+
+  private void injectInSite(FaultKind kind, Step wait) throws IOException, InterruptedException {
+    String name = kind.formatName();
+    String site = shuffleList(cluster.getOptions().sites()).getFirst();
+    List<String> siteNodes =
+        shuffleList(
+            cluster.getNodes().stream()
+                .filter(node -> node.site().equals(site))
+                .map(LocalNode::name)
+                .toList());
+    String node = siteNodes.getFirst();
+    List<String> single = List.of(node);
+    switch (kind) {
+      case KILL -> nodes.runRestart(name, single, "KILL", wait, NO_STEP);
+      case TERMINATE -> nodes.runRestart(name, single, "TERM", wait, NO_STEP);
+      case KILL_TWO -> nodes.runRestart(name, siteNodes.subList(0, 2), "KILL", wait, NO_STEP);
+      case KILL_SITE -> nodes.runRestart(name, siteNodes, "KILL", wait, NO_STEP);
+      case PAUSE -> nodes.runPause(node, wait);
+      case EMPTY_DISK ->
+          nodes.runRestart(name, single, "KILL", () -> nodes.deleteData(node), NO_STEP);
+      case OLD_DISK -> {
+        nodes.runPause(node, () -> nodes.saveData(node));
+        wait.run();
+        nodes.runRestart(name, single, "KILL", () -> nodes.restoreData(node), NO_STEP);
+      }
+      case FLIPPED_BIT ->
+          nodes.runRestart(
+              name,
+              single,
+              "KILL",
+              () -> nodes.flipBit(node, random),
+              () -> nodes.replaceDiskIfRefused(node));
+      case OLD_DISK_WITH_LAGGING_PEER -> injectOldDiskWithLaggingPeer(siteNodes);
+      case ISOLATE_NODE -> network.runPartition(name, createIsolation(node), wait);
+      case ONE_WAY_NODE ->
+          network.runPartition(name, createOneWayBlocks(single, listOtherNodes(node)), wait);
+      case CUT_NODE_PAIR ->
+          network.runPartition(name, createBlocks(single, siteNodes.subList(1, 2), true), wait);
+      case DRAIN_NODE -> {
+        if (siteNodes.size() > 3) {
+          nodes.runDrain(node);
+        }
+      }
+      case GATEWAY_OUTAGE -> {
+        String feed = shuffleList(clients.listFeeds()).getFirst();
+        scope.runFault(
+            name,
+            Target.forGateway(feed),
+            () -> clients.setOffline(feed, true),
+            wait,
+            () -> clients.setOffline(feed, false));
+      }
+      default -> throw new IllegalArgumentException(kind + " is a fault between sites");
+    }
+  }
+
+  /**
+   * Two replicas acknowledge readings while the third is cut off. One of the two returns without
+   * them, and meets the third while the other is paused. If those two elect an owner, the readings
+   * are lost.
+   */
+  private void injectOldDiskWithLaggingPeer(List<String> siteNodes)
+      throws IOException, InterruptedException {
+    String name = FaultKind.OLD_DISK_WITH_LAGGING_PEER.formatName();
+    String regressed = siteNodes.get(0);
+    nodes.runPause(regressed, () -> nodes.saveData(regressed));
+    Thread.sleep(1_000);
+    JavaProcess complete = cluster.getNode(siteNodes.get(2)).toProcess();
+    Step regress =
+        () -> {
+          Thread.sleep(2_000);
+          complete.sendSignal("STOP");
+          cluster.getNode(regressed).toProcess().kill();
+          nodes.restoreData(regressed);
+        };
+    // The steps overlap in part, so one fault without an active period covers the stopped nodes.
+    scope.runFault(
+        name,
+        Target.forNodes(List.of(regressed, siteNodes.get(2))),
+        () -> {},
+        () -> {},
+        () -> {
+          network.runPartition(name, createIsolation(siteNodes.get(1)), regress);
+          cluster.startNode(regressed);
+          Thread.sleep(6_000);
+          complete.sendSignal("CONT");
+          nodes.waitUntilReady(regressed);
+        });
+  }
+
+  private List<Block> createIsolation(String node) throws IOException {
+    return createBlocks(List.of(node), listOtherNodes(node), true);
+  }
+
+  private List<Block> createOneWayBlocks(List<String> side, List<String> otherSide) {
+    return random.nextBoolean()
+        ? createBlocks(side, otherSide, false)
+        : createBlocks(otherSide, side, false);
+  }
+
+  private List<String> listOtherNodes(String name) throws IOException {
+    return cluster.getNodes().stream()
+        .map(LocalNode::name)
+        .filter(other -> !other.equals(name))
+        .toList();
+  }
+
+  private <T> List<T> shuffleList(List<T> list) {
+    List<T> shuffled = new ArrayList<>(list);
+    Collections.shuffle(shuffled, random);
+    return shuffled;
+  }
+
+  @Override
+  public void close() {
+    nodes.admin().close();
+    nodes.http().shutdownNow();
+  }
+}

@@ -1,0 +1,38 @@
+package io.tieline.testkit.verification.fault;
+
+import java.util.Locale;
+
+/** The faults of a local run. docs/verification.md describes them. */
+public enum FaultKind {
+  KILL,
+  TERMINATE,
+  PAUSE,
+  KILL_TWO,
+  KILL_SITE,
+  EMPTY_DISK,
+  OLD_DISK,
+  FLIPPED_BIT,
+  OLD_DISK_WITH_LAGGING_PEER,
+  ISOLATE_NODE,
+  ONE_WAY_NODE,
+  CUT_NODE_PAIR,
+  DRAIN_NODE,
+  GATEWAY_OUTAGE,
+  SPLIT_SITES,
+  ISOLATE_SITE,
+  ONE_WAY_SITE,
+  CUT_SITE_PAIR,
+  FLAP,
+  LOSS,
+  BANDWIDTH_CAP,
+  DELAY;
+
+  /** Returns whether it hits only the paths between sites. */
+  boolean isBetweenSites() {
+    return compareTo(SPLIT_SITES) >= 0;
+  }
+
+  String formatName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

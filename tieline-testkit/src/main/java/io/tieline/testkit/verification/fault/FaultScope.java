@@ -1,0 +1,59 @@
+package io.tieline.testkit.verification.fault;
+
+import io.tieline.testkit.emulator.NetworkState.Block;
+import io.tieline.testkit.verification.history.Fault;
+import io.tieline.testkit.verification.history.Recorder;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Applies a fault, runs other steps while it is in force, undoes it, and records its times. */
+record FaultScope(Recorder recorder, Consumer<String> log) {
+  /** A step that changes or waits for the cluster. */
+  @FunctionalInterface
+  interface Step {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** What a fault hits; see {@link Fault}. */
+  record Target(
+      List<Block> blocks, List<String> stoppedNodes, List<String> gateways, boolean slowNetwork) {
+    static final Target NONE = new Target(List.of(), List.of(), List.of(), false);
+    static final Target SLOW_NETWORK = new Target(List.of(), List.of(), List.of(), true);
+
+    static Target forBlocks(List<Block> blocks) {
+      return new Target(blocks, List.of(), List.of(), false);
+    }
+
+    static Target forNodes(List<String> nodes) {
+      return new Target(List.of(), nodes, List.of(), false);
+    }
+
+    static Target forGateway(String feed) {
+      return new Target(List.of(), List.of(), List.of(feed), false);
+    }
+  }
+
+  void runFault(String kind, Target target, Step apply, Step during, Step undo)
+      throws IOException, InterruptedException {
+    int startMs = recorder.readClockMs();
+    apply.run();
+    int activeMs = recorder.readClockMs() + 1;
+    during.run();
+    int undoMs = Math.max(activeMs, recorder.readClockMs());
+    undo.run();
+    Fault fault =
+        new Fault(
+            kind,
+            startMs,
+            activeMs,
+            undoMs,
+            Math.max(undoMs, recorder.readClockMs()),
+            target.blocks(),
+            target.stoppedNodes(),
+            target.gateways(),
+            target.slowNetwork());
+    recorder.recordFault(fault);
+    log.accept(fault.formatSummary() + ", undone at " + fault.endMs());
+  }
+}

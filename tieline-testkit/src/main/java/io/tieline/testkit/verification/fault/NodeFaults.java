@@ -1,0 +1,198 @@
+package io.tieline.testkit.verification.fault;
+
+import io.tieline.core.catalog.operation.MembershipEditor;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.server.admin.AdminSession;
+import io.tieline.testkit.local.LocalCluster;
+import io.tieline.testkit.local.LocalNode;
+import io.tieline.testkit.process.FileTrees;
+import io.tieline.testkit.process.JavaProcess;
+import io.tieline.testkit.process.Polling;
+import io.tieline.testkit.verification.fault.FaultScope.Step;
+import io.tieline.testkit.verification.fault.FaultScope.Target;
+import io.tieline.testkit.verification.history.Violation.Check;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Faults of processes and their data directories. Each ends once its nodes are ready again. */
+record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, HttpClient http) {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Sends {@code signal}, runs {@code whileDown}, starts the nodes and runs {@code afterStart}. */
+  void runRestart(String kind, List<String> names, String signal, Step whileDown, Step afterStart)
+      throws IOException, InterruptedException {
+    List<JavaProcess> processes = new ArrayList<>();
+    for (String name : names) {
+      processes.add(cluster.getNode(name).toProcess());
+    }
+    scope.runFault(
+        kind,
+        Target.forNodes(names),
+        () -> {
+          if (!signal.equals("KILL")) {
+            for (JavaProcess process : processes) {
+              process.sendSignal(signal);
+              process.waitForExit();
+            }
+          }
+          JavaProcess.killAll(processes);
+        },
+        whileDown,
+        () -> {
+          for (String name : names) {
+            cluster.startNode(name);
+          }
+          afterStart.run();
+          for (String name : names) {
+            waitUntilReady(name);
+          }
+        });
+  }
+
+  void runPause(String name, Step during) throws IOException, InterruptedException {
+    JavaProcess process = cluster.getNode(name).toProcess();
+    scope.runFault(
+        FaultKind.PAUSE.formatName(),
+        Target.forNodes(List.of(name)),
+        () -> {
+          process.sendSignal("STOP");
+          // Threads stop one by one after the signal.
+          Thread.sleep(20);
+        },
+        during,
+        () -> process.sendSignal("CONT"));
+  }
+
+  /** Drains a node and adds it again. No promise allows that to disturb a client. */
+  void runDrain(String name) throws IOException, InterruptedException {
+    LocalNode node = cluster.getNode(name);
+    List<String> urls = List.of(node.httpUrl());
+    scope.runFault(
+        FaultKind.DRAIN_NODE.formatName(),
+        Target.NONE,
+        () -> {},
+        () -> {
+          ClusterMap map = admin.fetchMap(urls);
+          admin.runOperation(
+              client -> new MembershipEditor(client, map, line -> {}).drainNode(name));
+        },
+        () -> {
+          ClusterMap map = admin.fetchMap(urls);
+          admin.runOperation(
+              client -> new MembershipEditor(client, map, line -> {}).addNode(node.toNodeInfo()));
+        });
+  }
+
+  /** Waits until every replica has joined, which ends a disk regression. */
+  void waitUntilHealthy() throws IOException, InterruptedException {
+    List<String> urls = cluster.getNodes().stream().map(LocalNode::httpUrl).toList();
+    Polling.Condition<IOException> isHealthy =
+        () -> {
+          ClusterMap map = admin.fetchMap(urls);
+          return admin.runOperation(client -> ClusterStatus.collect(client, map)).healthy();
+        };
+    if (!Polling.waitUntil(isHealthy, RECOVERY_TIMEOUT)) {
+      throw new IOException("the cluster is not healthy 60 s after the last fault");
+    }
+  }
+
+  /** Starts each node that exited although no fault stopped it, and reports it. */
+  void restartCrashedNodes() throws IOException, InterruptedException {
+    for (LocalNode node : cluster.getNodes()) {
+      if (!node.toProcess().isRunning()) {
+        String log = node.toProcess().readLogTail();
+        scope.recorder().recordViolation(Check.NO_RECOVERY, node.name() + " exited: " + log);
+        runRestart("crash", List.of(node.name()), "KILL", () -> {}, () -> {});
+      }
+    }
+  }
+
+  /** A node may refuse a corrupt directory; the documented repair is an empty one. */
+  void replaceDiskIfRefused(String name) throws IOException, InterruptedException {
+    LocalNode node = cluster.getNode(name);
+    Polling.waitUntil(() -> isReady(node) || !node.toProcess().isRunning(), RECOVERY_TIMEOUT);
+    if (!node.toProcess().isRunning()) {
+      String lastLine = node.toProcess().readLogTail().lines().toList().getLast();
+      scope.log().accept(name + " refused its directory: " + lastLine);
+      deleteData(name);
+      cluster.startNode(name);
+    }
+  }
+
+  void waitUntilReady(String name) throws IOException, InterruptedException {
+    LocalNode node = cluster.getNode(name);
+    if (!Polling.waitUntil(() -> isReady(node), RECOVERY_TIMEOUT)) {
+      throw new IOException(name + " is not ready after 60 s: " + node.toProcess().readLogTail());
+    }
+  }
+
+  private boolean isReady(LocalNode node) throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(node.httpUrl() + "/readyz"))
+            .timeout(Duration.ofSeconds(3))
+            .build();
+    try {
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
+  void deleteData(String name) throws IOException {
+    FileTrees.deleteTree(findDataDirectory(name));
+  }
+
+  /** Copies the data directory of a paused node. */
+  void saveData(String name) throws IOException {
+    Path source = findDataDirectory(name);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, source.resolveSibling("old-data").resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  void restoreData(String name) throws IOException {
+    deleteData(name);
+    Files.move(findDataDirectory(name).resolveSibling("old-data"), findDataDirectory(name));
+  }
+
+  /** Flips a bit of a random file, in a byte that is not zero, since logs may be preallocated. */
+  void flipBit(String name, SplittableRandom random) throws IOException {
+    List<Path> files;
+    try (Stream<Path> paths = Files.walk(findDataDirectory(name))) {
+      files =
+          paths.filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0).toList();
+    }
+    Path path = files.get(random.nextInt(files.size()));
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      for (int attempt = 0; attempt < 100_000; attempt++) {
+        long offset = random.nextLong(file.length());
+        file.seek(offset);
+        int original = file.read();
+        if (original != 0) {
+          file.seek(offset);
+          file.write(original ^ (1 << random.nextInt(8)));
+          scope.log().accept("flipped a bit at offset " + offset + " of " + path);
+          return;
+        }
+      }
+    }
+  }
+
+  private Path findDataDirectory(String name) throws IOException {
+    return Path.of(cluster.getNode(name).dataDirectory());
+  }
+}

@@ -1,0 +1,2 @@
+/** Random faults for a local cluster. */
+package io.tieline.testkit.verification.fault;

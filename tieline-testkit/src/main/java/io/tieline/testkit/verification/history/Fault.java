@@ -1,0 +1,64 @@
+package io.tieline.testkit.verification.history;
+
+import io.tieline.testkit.emulator.NetworkState.Block;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A fault that may have had an effect from {@code startMs} to {@code endMs}, and was certainly in
+ * force from {@code activeMs} to {@code undoMs}.
+ *
+ * @param blocks the dropped directions between sites or nodes
+ * @param stoppedNodes the nodes that were dead or paused
+ * @param gateways the feeds that were cut off
+ * @param slowNetwork whether paths between sites had extra loss or delay, or a bandwidth cap
+ */
+public record Fault(
+    String kind,
+    long startMs,
+    long activeMs,
+    long undoMs,
+    long endMs,
+    List<Block> blocks,
+    List<String> stoppedNodes,
+    List<String> gateways,
+    boolean slowNetwork) {
+  /** The kind of the period with 1% loss between sites, whose stale fraction is reported. */
+  public static final String LIGHT_LOSS = "light_loss";
+
+  public Fault {
+    blocks = Objects.requireNonNullElse(blocks, List.of());
+    stoppedNodes = Objects.requireNonNullElse(stoppedNodes, List.of());
+    gateways = Objects.requireNonNullElse(gateways, List.of());
+    if (startMs > activeMs || activeMs > undoMs || undoMs > endMs) {
+      throw new IllegalArgumentException(
+          "a fault needs start_ms <= active_ms <= undo_ms <= end_ms, got "
+              + List.of(startMs, activeMs, undoMs, endMs));
+    }
+  }
+
+  public Fault shiftTimes(long offsetMs) {
+    return new Fault(
+        kind,
+        startMs + offsetMs,
+        activeMs + offsetMs,
+        undoMs + offsetMs,
+        endMs + offsetMs,
+        blocks,
+        stoppedNodes,
+        gateways,
+        slowNetwork);
+  }
+
+  public boolean overlaps(long fromMs, long toMs) {
+    return startMs <= toMs && fromMs <= endMs;
+  }
+
+  public String formatSummary() {
+    List<String> directions =
+        blocks.stream().map(block -> block.from() + ":" + block.to()).toList();
+    return "%s %s%s%s from %d to %d ms"
+        .formatted(kind, directions, stoppedNodes, gateways, activeMs, undoMs)
+        .replace("[]", "");
+  }
+}

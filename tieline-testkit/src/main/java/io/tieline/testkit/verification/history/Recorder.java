@@ -1,0 +1,162 @@
+package io.tieline.testkit.verification.history;
+
+import io.tieline.grid.topology.Topology;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.verification.history.History.Command;
+import io.tieline.testkit.verification.history.History.CommandBody;
+import io.tieline.testkit.verification.history.History.Copy;
+import io.tieline.testkit.verification.history.History.Post;
+import io.tieline.testkit.verification.history.History.Reader;
+import io.tieline.testkit.verification.history.Workload.Meter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/** Collects a {@link History} of a bounded duration. Thread-safe. */
+public final class Recorder {
+  private static final int MAX_VIOLATION_COUNT = 10_000;
+
+  private final long startNs = System.nanoTime();
+  private final long startUnixMs = System.currentTimeMillis();
+  private final Topology topology;
+  private final Workload workload;
+  private final int maxTickCount;
+  private final List<int[]> sentMs = new ArrayList<>();
+  private final List<int[]> acknowledgedMs = new ArrayList<>();
+  private final List<Copy> copies = new ArrayList<>();
+  private final List<Post> posts = new ArrayList<>();
+  private final List<Command> commands = new ArrayList<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private final List<Violation> violations = new ArrayList<>();
+  private long pendingCount;
+  private int lastAcknowledgedMs;
+
+  public Recorder(Topology topology, int maxSeconds) {
+    this.topology = topology;
+    workload = new Workload(topology);
+    maxTickCount = maxSeconds * (1_000 / Workload.TICK_MS);
+    for (Meter meter : workload.getMeters()) {
+      int[] times = new int[maxTickCount / meter.getTicksPerReading() + 2];
+      Arrays.fill(times, History.NEVER);
+      sentMs.add(times);
+      acknowledgedMs.add(times.clone());
+    }
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public int getMaxTickCount() {
+    return maxTickCount;
+  }
+
+  public int readClockMs() {
+    return (int) readPreciseClockMs();
+  }
+
+  public double readPreciseClockMs() {
+    return (System.nanoTime() - startNs) / 1e6;
+  }
+
+  public long computeTimestampMs(Meter meter, int sequence) {
+    return startUnixMs + (long) sequence * meter.getTicksPerReading() * Workload.TICK_MS;
+  }
+
+  /** Must be called before each attempt to send the reading. */
+  public synchronized void recordSent(Meter meter, int sequence) {
+    int[] times = sentMs.get(meter.index());
+    if (times[sequence] == History.NEVER) {
+      times[sequence] = readClockMs();
+      pendingCount++;
+    }
+  }
+
+  public synchronized void recordAcknowledged(Meter meter, int sequence) {
+    if (!isAcknowledged(meter, sequence)) {
+      lastAcknowledgedMs = readClockMs();
+      acknowledgedMs.get(meter.index())[sequence] = lastAcknowledgedMs;
+      pendingCount--;
+    }
+  }
+
+  public synchronized boolean isAcknowledged(Meter meter, int sequence) {
+    return acknowledgedMs.get(meter.index())[sequence] != History.NEVER;
+  }
+
+  /** Returns one empty copy per watched view, in the workload's order. */
+  public synchronized List<Copy> addReader(Reader reader) {
+    List<Copy> added =
+        workload.getViews().stream()
+            .map(view -> new Copy(reader, view.address(), new ArrayList<>()))
+            .toList();
+    copies.addAll(added);
+    return added;
+  }
+
+  public synchronized void recordRead(Copy copy, Read read) {
+    copy.reads().add(read);
+  }
+
+  public synchronized void recordPost(Post post) {
+    posts.add(post);
+  }
+
+  public synchronized void recordCommand(CommandBody body) {
+    commands.add(new Command(readClockMs(), body));
+  }
+
+  public synchronized void recordFault(Fault fault) {
+    faults.add(fault);
+  }
+
+  public synchronized void recordViolation(Violation.Check check, String message) {
+    if (violations.size() < MAX_VIOLATION_COUNT) {
+      violations.add(new Violation(check, readClockMs(), message));
+    }
+  }
+
+  /**
+   * Returns whether each copy's latest read is fresh, with a proof from {@code timeMs} or later.
+   */
+  public boolean isFreshSince(int timeMs) {
+    return matchLatestReads((copy, read) ->
+        copy.reader().slow()
+            || (read.status() == ViewStatus.FRESH && read.computeProofMs() >= timeMs));
+  }
+
+  /** Returns whether all readings are acknowledged, and every copy claims to include them. */
+  public synchronized boolean isDrained() {
+    return pendingCount == 0
+        && matchLatestReads((copy, read) -> read.computeProofMs() >= lastAcknowledgedMs);
+  }
+
+  private synchronized boolean matchLatestReads(BiPredicate<Copy, Read> condition) {
+    return copies.stream()
+        .allMatch(copy -> !copy.reads().isEmpty() && condition.test(copy, copy.reads().getLast()));
+  }
+
+  /** Must be called after the clients have stopped. */
+  public synchronized History createHistory(
+      Map<String, String> nodeSites, int readyMs, int loadEndMs) {
+    return new History(
+        History.FORMAT_VERSION,
+        topology,
+        nodeSites,
+        startUnixMs,
+        readyMs,
+        loadEndMs,
+        readClockMs(),
+        sentMs,
+        acknowledgedMs,
+        copies.stream()
+            .map(copy -> new Copy(copy.reader(), copy.view(), List.copyOf(copy.reads())))
+            .toList(),
+        List.copyOf(posts),
+        List.copyOf(commands),
+        List.copyOf(faults),
+        List.copyOf(violations));
+  }
+}

@@ -1,0 +1,34 @@
+package io.tieline.testkit.verification.history;
+
+/** A broken promise. */
+public record Violation(Check check, long timeMs, String message) {
+  /** What was checked. docs/verification.md maps these to the promises. */
+  public enum Check {
+    MISSING_READING(false),
+    EXTRA_READING(false),
+    WRONG_REPLY(false),
+    TWO_VALUES(false),
+    VERSION_REGRESSION(false),
+    WRONG_STATUS(false),
+    UNFLAGGED_CUT(false),
+    ACKNOWLEDGED_ACROSS_CUT(false),
+    STALE_COMMAND(false),
+    DUPLICATE_COMMAND(false),
+    NO_RECOVERY(false),
+    SLOW_REPLY(true),
+    SLOW_WRITE(true),
+    SLOW_HEAL(true),
+    FALSE_STALE(true);
+
+    private final boolean dependsOnSpeed;
+
+    Check(boolean dependsOnSpeed) {
+      this.dependsOnSpeed = dependsOnSpeed;
+    }
+
+    /** Returns whether a correct cluster on an overloaded machine can fail this check. */
+    public boolean dependsOnSpeed() {
+      return dependsOnSpeed;
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.tieline.testkit.verification.history;
+
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.Transformer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The readings to send and the views to watch, derived from a topology.
+ *
+ * <p>A reading's fields are a function of its meter and sequence, chosen so that a view reveals
+ * what it includes. {@code power_w} grows with the sequence. A sum can hide a late site behind the
+ * others, so each region has one marker meter per site, whose sequence is one digit of {@code
+ * energy_wh}; other meters send no energy. One marker per region also switches its voltage each
+ * second, which triggers a rule.
+ */
+public final class Workload {
+  public static final int TICK_MS = 100;
+  public static final int DIGIT_BITS = 9;
+  public static final int DIGIT_MODULUS = 1 << DIGIT_BITS;
+  public static final int NORMAL_VOLTAGE_MV = 230_000;
+  public static final int HIGH_VOLTAGE_MV = 250_000;
+  public static final int VOLTAGE_MODULUS = 1_000;
+  public static final int READINGS_PER_VOLTAGE_PHASE = 10;
+
+  private static final int MAX_DIGIT_COUNT = 4;
+  private static final int TICKS_PER_READING = 5;
+  private static final int WATCHED_REGION_COUNT = 2;
+  private static final int WATCHED_SUBSTATION_COUNT = 3;
+
+  /** How a gateway writes. Each site has one gateway of each kind. */
+  public enum GatewayKind {
+    JAVA,
+    JAVA_FEED,
+    HTTP,
+    HTTP_FEED;
+
+    public boolean isFeed() {
+      return this == JAVA_FEED || this == HTTP_FEED;
+    }
+
+    public String formatName(String site) {
+      return name().toLowerCase(Locale.ROOT) + "@" + site;
+    }
+  }
+
+  /**
+   * A meter. Its sequences are consecutive from 1.
+   *
+   * @param digit a marker's position in {@code energy_wh}; -1 for other meters
+   */
+  public record Meter(
+      int index, String id, String site, GatewayKind gateway, int digit, boolean triggersRule) {
+    public int getTicksPerReading() {
+      return digit >= 0 ? 1 : TICKS_PER_READING;
+    }
+
+    public long computePowerW(int sequence) {
+      return (1L + index % 7) * sequence;
+    }
+
+    public long computeEnergyWh(int sequence) {
+      return (long) (sequence % DIGIT_MODULUS) << (digit * DIGIT_BITS);
+    }
+
+    public long computeVoltageMv(int sequence) {
+      return triggersRule && sequence / READINGS_PER_VOLTAGE_PHASE % 2 == 1
+          ? HIGH_VOLTAGE_MV + sequence % VOLTAGE_MODULUS
+          : NORMAL_VOLTAGE_MV;
+    }
+  }
+
+  /** A view that every reader watches. {@code sites} are those of its meters. */
+  public record WatchedView(
+      String address, List<Meter> meters, Set<String> sites, String ownerSite) {
+    public boolean hasType(String type) {
+      return address.startsWith(type + "/");
+    }
+  }
+
+  private final List<Meter> meters = new ArrayList<>();
+  private final List<WatchedView> views = new ArrayList<>();
+
+  public Workload(Topology topology) {
+    List<String> sites = topology.listSites();
+    List<String> regionIds = topology.listRegionIds().stream().limit(WATCHED_REGION_COUNT).toList();
+    Map<String, List<Meter>> members = new LinkedHashMap<>();
+    Map<String, List<Meter>> substations = new TreeMap<>();
+    Map<String, Integer> transformerCounts = new HashMap<>();
+    for (Transformer transformer : topology.transformers()) {
+      String site = transformer.site();
+      int position = transformerCounts.merge(site, 1, Integer::sum) - 1;
+      GatewayKind gateway = GatewayKind.values()[position % GatewayKind.values().length];
+      String region = "region/" + transformer.regionId();
+      String localRegion = "region_local/" + transformer.regionId() + "@" + site;
+      boolean watchesRegion = regionIds.contains(transformer.regionId());
+      for (String id : transformer.meterIds()) {
+        int siteIndex = sites.indexOf(site);
+        boolean isMarker =
+            watchesRegion && !members.containsKey(localRegion) && siteIndex < MAX_DIGIT_COUNT;
+        boolean triggersRule = isMarker && !members.containsKey(region);
+        Meter meter =
+            new Meter(meters.size(), id, site, gateway, isMarker ? siteIndex : -1, triggersRule);
+        meters.add(meter);
+        addMember(members, region, meter);
+        addMember(substations, "substation/" + transformer.substationId(), meter);
+        if (watchesRegion) {
+          addMember(members, localRegion, meter);
+        }
+        if (position < GatewayKind.values().length) {
+          addMember(members, "transformer/" + transformer.id(), meter);
+        }
+        if (isMarker) {
+          addMember(members, "meter/" + id, meter);
+        }
+      }
+    }
+    members.forEach((address, list) -> views.add(createView(address, list)));
+    substations.entrySet().stream()
+        .map(entry -> createView(entry.getKey(), entry.getValue()))
+        .sorted(Comparator.comparingInt(view -> -view.sites().size()))
+        .limit(WATCHED_SUBSTATION_COUNT)
+        .forEach(views::add);
+  }
+
+  private static void addMember(Map<String, List<Meter>> members, String address, Meter meter) {
+    members.computeIfAbsent(address, key -> new ArrayList<>()).add(meter);
+  }
+
+  private static WatchedView createView(String address, List<Meter> members) {
+    Map<String, Long> counts =
+        members.stream()
+            .collect(Collectors.groupingBy(Meter::site, TreeMap::new, Collectors.counting()));
+    String ownerSite = Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
+    return new WatchedView(address, members, new TreeSet<>(counts.keySet()), ownerSite);
+  }
+
+  public List<Meter> getMeters() {
+    return meters;
+  }
+
+  public List<WatchedView> getViews() {
+    return views;
+  }
+
+  /** Returns the regions that have a rule. */
+  public List<WatchedView> listRuleViews() {
+    return views.stream()
+        .filter(
+            view -> view.hasType("region") && view.meters().stream().anyMatch(Meter::triggersRule))
+        .toList();
+  }
+}
