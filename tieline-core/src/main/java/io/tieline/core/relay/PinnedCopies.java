@@ -7,7 +7,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.link.LinkCache;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RelayLayout;
-import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.Copy;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -20,7 +20,7 @@ final class PinnedCopies {
 
   private final LinkCache cache;
   private final String nodeName;
-  private final Map<Pin, Integer> slots = new LinkedHashMap<>();
+  private final Map<Pin, Copy> copies = new LinkedHashMap<>();
 
   PinnedCopies(LinkCache cache, String nodeName) {
     this.cache = cache;
@@ -29,12 +29,7 @@ final class PinnedCopies {
 
   /** Passes the proof and the partition id of each pinned view that this node holds. */
   void forEachProof(ObjIntConsumer<Proof> consumer) {
-    slots.forEach((pin, slot) -> {
-      RowTable table = cache.getTable(pin.partitionId());
-      boolean present = table.getState(slot) == RowTable.State.PRESENT;
-      consumer.accept(
-          present ? table.getProof(table.getProofGroup(slot)) : Proof.NONE, pin.partitionId());
-    });
+    copies.forEach((pin, copy) -> consumer.accept(copy.getProof(), pin.partitionId()));
   }
 
   /** Opens and closes links to match {@code map}. */
@@ -48,21 +43,21 @@ final class PinnedCopies {
         boolean cutOff = cache.getPath(partition.id()).isEmpty();
         for (ActorAddress address : cache.listPinnedViews(partition.id())) {
           Pin pin = new Pin(partition.id(), address);
-          if (holder || (cutOff && slots.containsKey(pin))) {
+          if (holder || (cutOff && copies.containsKey(pin))) {
             required.add(pin);
           }
         }
       }
     }
     for (Pin pin : required) {
-      slots.computeIfAbsent(pin, key -> cache.getTable(key.partitionId()).acquire(key.address()));
+      copies.computeIfAbsent(pin, key -> cache.pinCopy(key.partitionId(), key.address()));
     }
-    slots
+    copies
         .entrySet()
         .removeIf(entry -> {
           boolean obsolete = !required.contains(entry.getKey());
           if (obsolete) {
-            cache.getTable(entry.getKey().partitionId()).release(entry.getValue());
+            cache.unpinCopy(entry.getValue());
           }
           return obsolete;
         });

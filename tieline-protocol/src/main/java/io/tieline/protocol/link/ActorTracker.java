@@ -63,11 +63,11 @@ final class ActorTracker {
     if (copy != null) {
       copy.tracker = null;
       copy.table.snapshots.trackers.remove(this);
-      copy.table.releaseCopy(copy);
+      copy.table.releaseCopy(copy, false);
       copy = null;
     }
     if (table != null) {
-      copy = table.acquireCopy(address);
+      copy = table.acquireCopy(address, false);
       copy.tracker = this;
       table.snapshots.trackers.add(this);
       trackers.scheduleRefresh(this);

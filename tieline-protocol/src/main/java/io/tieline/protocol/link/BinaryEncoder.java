@@ -1,6 +1,5 @@
 package io.tieline.protocol.link;
 
-import io.tieline.api.LinkPriority;
 import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.List;
@@ -31,9 +30,9 @@ final class BinaryEncoder implements FrameEncoder {
   }
 
   @Override
-  public void selectStream(int channelId, LinkPriority priority) {
+  public void selectStream(int channelId, StreamKind kind) {
     LinkFormat.writeTag(output, LinkFormat.SELECT_STREAM, channelId)
-        .writeVarLong(priority.ordinal());
+        .writeVarLong(kind.ordinal());
   }
 
   @Override

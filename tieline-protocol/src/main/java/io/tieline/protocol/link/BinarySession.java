@@ -121,6 +121,7 @@ final class BinarySession implements ConnectionListener {
       ActorSchema schema = schemas.get(frame.readIndex(schemas.size()));
       String actorId = frame.readString();
       long heldVersion = frame.readVarLong() + Copy.NO_VERSION;
+ StreamKind kind = frame.readBoolean() ? StreamKind.BACKGROUND : StreamKind.forPriority(schema.priority());
       if (actorId.length() > LinkFormat.MAX_ID_LENGTH) {
         throw new MalformedDataException(
             "actor id has "
@@ -131,9 +132,10 @@ final class BinarySession implements ConnectionListener {
       if (linkId >= links.length) {
         growLinks(linkId);
       }
-      unsubscribe(linkId);
       ActorAddress address = new ActorAddress(schema.name(), actorId);
-      links[linkId] = channel.openLink(address, schema.priority(), linkId, serial, heldVersion);
+      PublishedLink link = channel.openLink(address, kind, linkId, serial, heldVersion);
+ unsubscribe(linkId);
+ links[linkId] = link;
     }
 
     private void growLinks(int linkId) {

@@ -20,6 +20,13 @@ public final class Copy {
   final int slot;
 
   int referenceCount;
+
+  /** The references that need every change at once; the others only keep the copy available. */
+  int foregroundCount;
+
+  /** Whether the upstream is asked for slow sweeps. It follows {@link #foregroundCount} lazily. */
+  boolean background;
+
   long releasedNs;
   RowTable.State state = RowTable.State.PENDING;
   long version = NO_VERSION;
@@ -61,6 +68,10 @@ public final class Copy {
   /** Returns the row in {@link RowLayout}. The array changes with the next version. */
   public long[] getRow() {
     return row;
+  }
+
+  public Proof getProof() {
+    return group == null ? Proof.NONE : group.proof;
   }
 
   /** Sets the version and returns the row, which the caller updates in place. */

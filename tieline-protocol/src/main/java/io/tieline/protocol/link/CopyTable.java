@@ -39,7 +39,7 @@ final class CopyTable implements RowTable {
   private final ArrayDeque<Integer> freeSlots = new ArrayDeque<>();
   private @Nullable Copy[] copies = new Copy[8];
   private int slotLimit;
-  private int lingeringCount;
+  private boolean maintenanceDue;
   private Listener[] listeners = {};
   private List<String> path = List.of();
   private boolean proofsChanged;
@@ -55,7 +55,7 @@ final class CopyTable implements RowTable {
     routeSelector = new RouteSelector(cache, this);
   }
 
-  Copy acquireCopy(ActorAddress address) {
+  Copy acquireCopy(ActorAddress address, boolean background) {
     Copy copy = copiesByAddress.get(address);
     if (copy == null) {
       if (slotLimit == copies.length) {
@@ -64,22 +64,29 @@ final class CopyTable implements RowTable {
       copy = new Copy(this, address, freeSlots.isEmpty() ? slotLimit++ : freeSlots.remove());
       copies[copy.slot] = copy;
       copiesByAddress.put(address, copy);
-      routeSelector.addCopy(copy);
-    } else if (copy.referenceCount == 0) {
-      lingeringCount--;
+      copy.background = background;
+ routeSelector.addCopy(copy);
     }
     copy.referenceCount++;
+    if (!background) {
+      copy.foregroundCount++;
+      setBackground(copy, false);
+    }
     return copy;
   }
 
-  void releaseCopy(Copy copy) {
-    if (--copy.referenceCount > 0) {
-      return;
+  private void setBackground(Copy copy, boolean background) {
+    if (copy.background != background) {
+      copy.background = background;
+      routeSelector.resubscribeCopy(copy);
     }
-    if (copy.state == State.PRESENT) {
-      copy.releasedNs = loop.getNowNs();
-      lingeringCount++;
-    } else {
+  }
+
+  void releaseCopy(Copy copy, boolean background) {
+    copy.releasedNs = loop.getNowNs();
+    copy.foregroundCount -= background ? 0 : 1;
+    maintenanceDue = true;
+    if (--copy.referenceCount == 0 && copy.state != State.PRESENT) {
       evictCopy(copy);
     }
   }
@@ -211,18 +218,26 @@ final class CopyTable implements RowTable {
     commitChanges();
   }
 
-  /** Evicts released copies, and merges groups whose retained proof is superseded. */
+  /** Evicts or slows down released copies, and merges groups whose retained proof is superseded. */
   void runMaintenance(long nowNs) {
-    if (nowNs < nextMaintenanceNs || (lingeringCount == 0 && !groups.hasRetainedProofs())) {
+    if (nowNs < nextMaintenanceNs || (!maintenanceDue && !groups.hasRetainedProofs())) {
       return;
     }
     nextMaintenanceNs = nowNs + MAINTENANCE_INTERVAL_NS;
+    maintenanceDue = false;
     for (Copy copy : listCopies()) {
-      if (copy.referenceCount == 0 && nowNs - copy.releasedNs >= LINGER_NS) {
-        lingeringCount--;
-        evictCopy(copy);
-      } else if (copy.group != null && copy.group.retainedProof != null) {
+      if (copy.group != null && copy.group.retainedProof != null) {
         joinSource(copy, copy.group.source);
+      }
+      if (copy.foregroundCount > 0 || (copy.background && copy.referenceCount > 0)) {
+        continue;
+      }
+      if (nowNs - copy.releasedNs < LINGER_NS) {
+        maintenanceDue = true;
+      } else if (copy.referenceCount == 0) {
+        evictCopy(copy);
+      } else {
+        setBackground(copy, true);
       }
     }
     commitChanges();
@@ -234,12 +249,12 @@ final class CopyTable implements RowTable {
 
   @Override
   public int acquire(ActorAddress address) {
-    return acquireCopy(address).slot;
+    return acquireCopy(address, false).slot;
   }
 
   @Override
   public void release(int slot) {
-    releaseCopy(getCopy(slot));
+    releaseCopy(getCopy(slot), false);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tieline.protocol.link;
 
-import io.tieline.api.LinkPriority;
 
 /** Builds the frames that one publisher sends. A subscriber applies each frame as a whole. */
 public interface FrameEncoder {
@@ -8,7 +7,7 @@ public interface FrameEncoder {
   int getLength();
 
   /** Sets the scope of the link ids and group numbers that follow. */
-  void selectStream(int channelId, LinkPriority priority);
+  void selectStream(int channelId, StreamKind kind);
 
   /** Sets a group's proof, whose time is on the subscriber's clock. */
   void writeProof(int group, Proof proof);

@@ -96,6 +96,18 @@ public abstract class LinkCache implements RowTables, ViewSource {
     return reads.findCached(address);
   }
 
+  /**
+   * Keeps a copy of the actor until {@link #unpinCopy}. While nobody reads the copy, it is
+   * updated only a few times a second.
+   */
+  public Copy pinCopy(int partitionId, ActorAddress address) {
+    return openTable(partitionId).acquireCopy(address, true);
+  }
+
+  public void unpinCopy(Copy copy) {
+    copy.table.releaseCopy(copy, true);
+  }
+
   /** Returns the nodes from this process to the partition's owner; empty if it is unreachable. */
   public List<String> getPath(int partitionId) {
     CopyTable table = tables.get(partitionId);

@@ -47,6 +47,6 @@ final class PublishedLink {
     previousOfCopy = null;
     nextOfCopy = null;
     stream.onLinkClosed(this);
-    copy.table.releaseCopy(copy);
+    copy.table.releaseCopy(copy, stream.kind == StreamKind.BACKGROUND);
   }
 }

@@ -99,7 +99,7 @@ final class Publisher {
   }
 
   void scheduleStream(PublisherStream stream) {
-    PriorityClass priorityClass = classes[stream.priority.ordinal()];
+    PriorityClass priorityClass = classes[stream.kind.priority.ordinal()];
     if (priorityClass.streams.isEmpty()) {
       priorityClass.virtualTime = Math.max(priorityClass.virtualTime, virtualTime);
     }
@@ -110,7 +110,7 @@ final class Publisher {
 
   void unscheduleStream(PublisherStream stream) {
     if (stream.scheduled) {
-      classes[stream.priority.ordinal()].streams.remove(stream);
+      classes[stream.kind.priority.ordinal()].streams.remove(stream);
     }
   }
 

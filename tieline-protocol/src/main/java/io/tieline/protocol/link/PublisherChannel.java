@@ -1,11 +1,10 @@
 package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.api.LinkPriority;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One partition on one publishing connection: a stream for each priority that has links. */
+/** One partition on one publishing connection: a stream for each kind that has links. */
 final class PublisherChannel {
   final int id;
   final CopyTable table;
@@ -28,22 +27,22 @@ final class PublisherChannel {
   }
 
   PublishedLink openLink(
-      ActorAddress address, LinkPriority priority, int linkId, int serial, long heldVersion) {
-    Copy copy = table.acquireCopy(address);
-    PublishedLink link = new PublishedLink(getStream(priority), copy, linkId, serial, heldVersion);
+      ActorAddress address, StreamKind kind, int linkId, int serial, long heldVersion) {
+    Copy copy = table.acquireCopy(address, kind == StreamKind.BACKGROUND);
+    PublishedLink link = new PublishedLink(getStream(kind), copy, linkId, serial, heldVersion);
     if (copy.state != RowTable.State.PENDING) {
       link.stream.markChanged(link);
     }
     return link;
   }
 
-  private PublisherStream getStream(LinkPriority priority) {
+  private PublisherStream getStream(StreamKind kind) {
     for (PublisherStream stream : streams) {
-      if (stream.priority == priority) {
+      if (stream.kind == kind) {
         return stream;
       }
     }
-    PublisherStream stream = new PublisherStream(publisher, this, priority);
+    PublisherStream stream = new PublisherStream(publisher, this, kind);
     streams.add(stream);
     return stream;
   }

@@ -1,13 +1,12 @@
 package io.tieline.protocol.link;
 
-import io.tieline.api.LinkPriority;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sweeps of one partition and priority on one connection. A sweep captures the proofs and the
+ * The sweeps of one partition and {@link StreamKind} on one connection. A sweep captures the proofs and the
  * changed links, sends each link's current row once, and then sends the captured proofs. A row that
  * changes again waits for the next sweep, so every sweep ends however hot some rows are.
  *
@@ -32,7 +31,7 @@ final class PublisherStream {
     }
   }
 
-  final LinkPriority priority;
+  final StreamKind kind;
 
   /** Whether the publisher has the stream in its queue. */
   boolean scheduled;
@@ -48,10 +47,10 @@ final class PublisherStream {
   private long nextCaptureNs;
   private long nextSweepNs;
 
-  PublisherStream(Publisher publisher, PublisherChannel channel, LinkPriority priority) {
+  PublisherStream(Publisher publisher, PublisherChannel channel, StreamKind kind) {
     this.publisher = publisher;
     this.channel = channel;
-    this.priority = priority;
+    this.kind = kind;
   }
 
   void markChanged(PublishedLink link) {
@@ -113,7 +112,7 @@ final class PublisherStream {
     if (!isSweeping()) {
       return;
     }
-    encoder.selectStream(channel.id, priority);
+    encoder.selectStream(channel.id, kind);
     do {
       if (sweepLinkCount > 0) {
         sweepLinkCount--;
@@ -129,7 +128,9 @@ final class PublisherStream {
 
   private void beginSweep() {
     sweepLinkCount = changedLinks.size();
-    nextSweepNs = publisher.loop.getNowNs() + publisher.sweepIntervalNs;
+    long intervalNs = kind == StreamKind.BACKGROUND ? StreamKind.BACKGROUND_INTERVAL_NS : publisher.sweepIntervalNs;
+    // Aligned sweeps send every subscriber the same versions, so they share the base of deltas.
+    nextSweepNs = intervalNs == 0 ? 0 : (publisher.loop.getNowNs() / intervalNs + 1) * intervalNs;
     // Proofs travel with every sweep that has at least as many rows as groups.
     if (isCaptureDue() || (proofsChanged && groups.size() <= sweepLinkCount)) {
       proofsChanged = false;

@@ -61,6 +61,12 @@ final class RouteSelector {
     }
   }
 
+  void resubscribeCopy(Copy copy) {
+    if (active != null) {
+      active.resubscribeCopy(copy);
+    }
+  }
+
   void removeCopy(Copy copy) {
     Upstream upstream = getUpstream();
     if (upstream != null) {

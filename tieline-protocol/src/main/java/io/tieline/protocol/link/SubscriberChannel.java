@@ -33,10 +33,10 @@ final class SubscriberChannel implements Upstream {
   private final List<ArrayDeque<Copy>> unsentCopiesByPriority = new ArrayList<>();
   private final ArrayDeque<Integer> unsentReleasedSlots = new ArrayDeque<>();
 
-  /** By the publisher's group number and the priority, since each priority sweeps by itself. */
+  /** By the publisher's group number and the stream, since each stream sweeps by itself. */
   private final Map<Long, ProofSource> sources = new HashMap<>();
 
-  private LinkPriority selectedPriority = LinkPriority.HIGH;
+  private StreamKind selectedKind = StreamKind.HIGH;
   private boolean active;
   private boolean statusKnown;
   private List<String> path = List.of();
@@ -97,6 +97,17 @@ final class SubscriberChannel implements Upstream {
   public void addCopy(Copy copy) {
     copy.upstreamId = NOT_SUBSCRIBED;
     copy.confirmed = false;
+    queueSubscription(copy);
+  }
+
+  /** Repeats a subscription, to change its pace. The present link works until that is sent. */
+  void resubscribeCopy(Copy copy) {
+    if (copy.upstreamId != NOT_SUBSCRIBED) {
+      queueSubscription(copy);
+    }
+  }
+
+  private void queueSubscription(Copy copy) {
     ClusterSettings settings = cache.getMap().getSettings();
     int typeIndex = settings.findTypeIndex(copy.address.type());
     if (typeIndex >= 0 && connection.dialer.isConnected()) {
@@ -132,18 +143,24 @@ final class SubscriberChannel implements Upstream {
     }
     ClusterSettings settings = cache.getMap().getSettings();
     ArrayDeque<Copy> copies = unsentCopiesByPriority.get(priority.ordinal());
-    while (!copies.isEmpty() && output.getLength() < limitBytes) {
+    boolean proofsDetached = false;
+ while (!copies.isEmpty() && output.getLength() < limitBytes) {
       Copy copy = copies.remove();
       if (table.findCopy(copy.slot) == copy) {
+        if (copy.confirmed && copy.group != null) {
+          // The rows of the replaced link are ignored from now on, so its proofs must be too.
+          table.joinSource(copy, new ProofSource(copy.group.selectProof()));
+          proofsDetached = true;
+        }
+        copy.confirmed = false;
         lastSerial = lastSerial % Integer.MAX_VALUE + 1;
         copy.upstreamId = lastSerial;
         LinkFormat.writeTag(output, LinkFormat.SUBSCRIBE, copy.slot)
             .writeVarLong(lastSerial)
             .writeVarLong(settings.findTypeIndex(copy.address.type()))
             .writeString(copy.address.id())
-            .writeVarLong(copy.version - Copy.NO_VERSION);
-      }
-    }
+            .writeVarLong(copy.version - Copy.NO_VERSION).writeBoolean(copy.background); } }
+    if (proofsDetached) { table.commitChanges(); }
   }
 
   void onStatus(List<String> newPath, int newPinnedCopyCount) {
@@ -153,12 +170,11 @@ final class SubscriberChannel implements Upstream {
     table.routeSelector.scheduleUpdate();
   }
 
-  void selectStream(LinkPriority priority) {
-    selectedPriority = priority;
+  void selectStream(StreamKind kind) { selectedKind = kind;
   }
 
   private long getSourceKey(int group) {
-    return (long) group << 2 | selectedPriority.ordinal();
+    return (long) group << 2 | selectedKind.ordinal();
   }
 
   void onProof(int group, Proof proof) {
@@ -174,7 +190,7 @@ final class SubscriberChannel implements Upstream {
     if (copy == null || copy.upstreamId != serial) {
       return;
     }
-    if (!copy.confirmed && selectedPriority != LinkPriority.HIGH) {
+    if (!copy.confirmed && selectedKind.priority != LinkPriority.HIGH) {
       table.resumeSlot = slot + 1;
     }
     copy.confirmed = true;

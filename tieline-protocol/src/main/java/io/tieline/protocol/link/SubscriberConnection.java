@@ -21,6 +21,7 @@ final class SubscriberConnection implements Dialer.Listener {
   private static final int MAX_UNREAD_BYTES = 32 << 10;
 
   private static final LinkPriority[] PRIORITIES = LinkPriority.values();
+ private static final StreamKind[] STREAM_KINDS = StreamKind.values();
 
   final String nodeName;
   final Dialer dialer;
@@ -165,7 +166,7 @@ final class SubscriberConnection implements Dialer.Listener {
       switch (LinkFormat.getKind(tag)) {
         case LinkFormat.DELTA_ROW -> readRow(frame, channel, id, true);
         case LinkFormat.FULL_ROW -> readRow(frame, channel, id, false);
-        case LinkFormat.SELECT_STREAM -> channel = selectStream(id, frame.readEnum(PRIORITIES));
+        case LinkFormat.SELECT_STREAM -> channel = selectStream(id, frame.readEnum(STREAM_KINDS));
         case LinkFormat.STATUS -> readStatus(frame, channels.get(id));
         case LinkFormat.END -> readEnd(frame);
         default -> readProofRecord(frame, channel, tag);
@@ -173,12 +174,12 @@ final class SubscriberConnection implements Dialer.Listener {
     }
   }
 
-  private @Nullable SubscriberChannel selectStream(int channelId, LinkPriority priority) {
+  private @Nullable SubscriberChannel selectStream(int channelId, StreamKind kind) {
     SubscriberChannel channel = channels.get(channelId);
     if (channel == null || !channel.isActive()) {
       return null;
     }
-    channel.selectStream(priority);
+    channel.selectStream(kind);
     if (!changedChannels.contains(channel)) {
       changedChannels.add(channel);
     }

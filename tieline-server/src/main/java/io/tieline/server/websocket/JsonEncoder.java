@@ -1,6 +1,6 @@
 package io.tieline.server.websocket;
 
-import io.tieline.api.LinkPriority;
+import io.tieline.protocol.link.StreamKind;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
@@ -16,7 +16,7 @@ final class JsonEncoder implements AddressSession.Transport {
   private final ClusterSettings settings;
   private StringBuilder text = new StringBuilder();
   private int channelId;
-  private LinkPriority priority = LinkPriority.HIGH;
+  private StreamKind kind = StreamKind.HIGH;
 
   JsonEncoder(LinkSocket socket, RowJsonCache rows, ClusterSettings settings) {
     this.socket = socket;
@@ -33,7 +33,7 @@ final class JsonEncoder implements AddressSession.Transport {
   }
 
   private StringBuilder appendGroup(int group) {
-    text.append(",\"group\":\"").append(channelId).append('.').append(priority.ordinal());
+    text.append(",\"group\":\"").append(channelId).append('.').append(kind.ordinal());
     return text.append('.').append(group).append('"');
   }
 
@@ -43,9 +43,9 @@ final class JsonEncoder implements AddressSession.Transport {
   }
 
   @Override
-  public void selectStream(int newChannelId, LinkPriority newPriority) {
+  public void selectStream(int newChannelId, StreamKind newKind) {
     channelId = newChannelId;
-    priority = newPriority;
+    kind = newKind;
   }
 
   @Override

@@ -4,7 +4,7 @@ import static io.tieline.testkit.link.LinkTestCluster.MS;
 import static io.tieline.testkit.link.LinkTestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.api.LinkPriority;
+import io.tieline.protocol.link.StreamKind;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.Proof;
@@ -77,7 +77,7 @@ class AddressSessionTest implements AddressSession.Transport {
   }
 
   @Override
-  public void selectStream(int newChannelId, LinkPriority priority) {
+  public void selectStream(int newChannelId, StreamKind kind) {
     channelId = newChannelId;
   }
 

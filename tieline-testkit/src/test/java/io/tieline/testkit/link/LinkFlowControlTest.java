@@ -170,6 +170,22 @@ class LinkFlowControlTest {
   }
 
   @Test
+  void pinnedViewIsSweptSlowlyExceptWhileItIsRead() {
+    ModelActor region = cluster.getRegion("a0");
+    LongSupplier rowCount = cluster.getNode("b0").links.getServer()::getSentRowCount;
+    cluster.startTraffic(List.of(region), 1, () -> true);
+    cluster.runFor(SECOND);
+    CheckedReader reader = cluster.subscribe("b1", region);
+    cluster.runFor(200 * MS);
+    assertThat(measureMaximum(() -> reader.getLagNs() / MS, SECOND)).isLessThan(60);
+    reader.subscription.close();
+    cluster.runFor(8 * SECOND);
+    long startCount = rowCount.getAsLong();
+    cluster.runFor(2 * SECOND);
+    assertThat(rowCount.getAsLong() - startCount).isBetween(9L, 11L);
+  }
+
+  @Test
   void rowCrossesToAnotherSiteOnce() {
     ModelActor transformer = cluster.addActors("transformer", "a0", 1).getFirst();
     for (String name : List.of("b0", "b1", "b2")) {

@@ -48,8 +48,7 @@ class LinkFrameFuzzTest implements ConnectionListener {
         .writeVarLong(linkId << 3 | 4)
         .writeByte(1)
         .writeByte(2)
-        .writeString("a0")
-        .writeByte(0);
+        .writeString("a0").writeByte(0).writeBoolean(false);
   }
 
   @Test
