@@ -123,7 +123,13 @@ public final class AddressSession {
             channelsByPartition.computeIfAbsent(
                 copy.table.partitionId,
                 id -> new PublisherChannel(publisher, id, copy.table, () -> {}));
-        link = channel.openLink(tracker.address, StreamKind.forPriority(tracker.schema.priority()), linkId, 0, heldVersion);
+        link =
+            channel.openLink(
+                tracker.address,
+                StreamKind.forPriority(tracker.schema.priority()),
+                linkId,
+                0,
+                heldVersion);
       }
     }
 

@@ -31,8 +31,7 @@ final class BinaryEncoder implements FrameEncoder {
 
   @Override
   public void selectStream(int channelId, StreamKind kind) {
-    LinkFormat.writeTag(output, LinkFormat.SELECT_STREAM, channelId)
-        .writeVarLong(kind.ordinal());
+    LinkFormat.writeTag(output, LinkFormat.SELECT_STREAM, channelId).writeVarLong(kind.ordinal());
   }
 
   @Override

@@ -121,7 +121,8 @@ final class BinarySession implements ConnectionListener {
       ActorSchema schema = schemas.get(frame.readIndex(schemas.size()));
       String actorId = frame.readString();
       long heldVersion = frame.readVarLong() + Copy.NO_VERSION;
- StreamKind kind = frame.readBoolean() ? StreamKind.BACKGROUND : StreamKind.forPriority(schema.priority());
+      StreamKind kind =
+          frame.readBoolean() ? StreamKind.BACKGROUND : StreamKind.forPriority(schema.priority());
       if (actorId.length() > LinkFormat.MAX_ID_LENGTH) {
         throw new MalformedDataException(
             "actor id has "
@@ -134,8 +135,8 @@ final class BinarySession implements ConnectionListener {
       }
       ActorAddress address = new ActorAddress(schema.name(), actorId);
       PublishedLink link = channel.openLink(address, kind, linkId, serial, heldVersion);
- unsubscribe(linkId);
- links[linkId] = link;
+      unsubscribe(linkId);
+      links[linkId] = link;
     }
 
     private void growLinks(int linkId) {

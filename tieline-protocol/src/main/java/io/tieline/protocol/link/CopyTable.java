@@ -65,7 +65,7 @@ final class CopyTable implements RowTable {
       copies[copy.slot] = copy;
       copiesByAddress.put(address, copy);
       copy.background = background;
- routeSelector.addCopy(copy);
+      routeSelector.addCopy(copy);
     }
     copy.referenceCount++;
     if (!background) {

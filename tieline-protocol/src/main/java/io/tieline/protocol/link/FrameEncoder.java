@@ -1,6 +1,5 @@
 package io.tieline.protocol.link;
 
-
 /** Builds the frames that one publisher sends. A subscriber applies each frame as a whole. */
 public interface FrameEncoder {
   /** Returns the bytes written since the last frame. */

@@ -97,8 +97,8 @@ public abstract class LinkCache implements RowTables, ViewSource {
   }
 
   /**
-   * Keeps a copy of the actor until {@link #unpinCopy}. While nobody reads the copy, it is
-   * updated only a few times a second.
+   * Keeps a copy of the actor until {@link #unpinCopy}. While nobody reads the copy, it is updated
+   * only a few times a second.
    */
   public Copy pinCopy(int partitionId, ActorAddress address) {
     return openTable(partitionId).acquireCopy(address, true);

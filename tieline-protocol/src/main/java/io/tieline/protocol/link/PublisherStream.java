@@ -6,9 +6,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sweeps of one partition and {@link StreamKind} on one connection. A sweep captures the proofs and the
- * changed links, sends each link's current row once, and then sends the captured proofs. A row that
- * changes again waits for the next sweep, so every sweep ends however hot some rows are.
+ * The sweeps of one partition and {@link StreamKind} on one connection. A sweep captures the proofs
+ * and the changed links, sends each link's current row once, and then sends the captured proofs. A
+ * row that changes again waits for the next sweep, so every sweep ends however hot some rows are.
  *
  * <p>A row is sent with the present proof of its group in mind: if that is older than what was sent
  * or captured for the group, those are lowered first. So a link may join a group at any point of a
@@ -128,7 +128,10 @@ final class PublisherStream {
 
   private void beginSweep() {
     sweepLinkCount = changedLinks.size();
-    long intervalNs = kind == StreamKind.BACKGROUND ? StreamKind.BACKGROUND_INTERVAL_NS : publisher.sweepIntervalNs;
+    long intervalNs =
+        kind == StreamKind.BACKGROUND
+            ? StreamKind.BACKGROUND_INTERVAL_NS
+            : publisher.sweepIntervalNs;
     // Aligned sweeps send every subscriber the same versions, so they share the base of deltas.
     nextSweepNs = intervalNs == 0 ? 0 : (publisher.loop.getNowNs() / intervalNs + 1) * intervalNs;
     // Proofs travel with every sweep that has at least as many rows as groups.

@@ -144,7 +144,7 @@ final class SubscriberChannel implements Upstream {
     ClusterSettings settings = cache.getMap().getSettings();
     ArrayDeque<Copy> copies = unsentCopiesByPriority.get(priority.ordinal());
     boolean proofsDetached = false;
- while (!copies.isEmpty() && output.getLength() < limitBytes) {
+    while (!copies.isEmpty() && output.getLength() < limitBytes) {
       Copy copy = copies.remove();
       if (table.findCopy(copy.slot) == copy) {
         if (copy.confirmed && copy.group != null) {
@@ -159,8 +159,13 @@ final class SubscriberChannel implements Upstream {
             .writeVarLong(lastSerial)
             .writeVarLong(settings.findTypeIndex(copy.address.type()))
             .writeString(copy.address.id())
-            .writeVarLong(copy.version - Copy.NO_VERSION).writeBoolean(copy.background); } }
-    if (proofsDetached) { table.commitChanges(); }
+            .writeVarLong(copy.version - Copy.NO_VERSION)
+            .writeBoolean(copy.background);
+      }
+    }
+    if (proofsDetached) {
+      table.commitChanges();
+    }
   }
 
   void onStatus(List<String> newPath, int newPinnedCopyCount) {
@@ -170,7 +175,8 @@ final class SubscriberChannel implements Upstream {
     table.routeSelector.scheduleUpdate();
   }
 
-  void selectStream(StreamKind kind) { selectedKind = kind;
+  void selectStream(StreamKind kind) {
+    selectedKind = kind;
   }
 
   private long getSourceKey(int group) {

@@ -21,7 +21,7 @@ final class SubscriberConnection implements Dialer.Listener {
   private static final int MAX_UNREAD_BYTES = 32 << 10;
 
   private static final LinkPriority[] PRIORITIES = LinkPriority.values();
- private static final StreamKind[] STREAM_KINDS = StreamKind.values();
+  private static final StreamKind[] STREAM_KINDS = StreamKind.values();
 
   final String nodeName;
   final Dialer dialer;

@@ -4,10 +4,10 @@ import static io.tieline.testkit.link.LinkTestCluster.MS;
 import static io.tieline.testkit.link.LinkTestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.protocol.link.StreamKind;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.StreamKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -48,7 +48,9 @@ class LinkFrameFuzzTest implements ConnectionListener {
         .writeVarLong(linkId << 3 | 4)
         .writeByte(1)
         .writeByte(2)
-        .writeString("a0").writeByte(0).writeBoolean(false);
+        .writeString("a0")
+        .writeByte(0)
+        .writeBoolean(false);
   }
 
   @Test
