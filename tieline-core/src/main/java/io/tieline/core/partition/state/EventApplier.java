@@ -117,7 +117,7 @@ public final class EventApplier {
               ? SourceTable.extractView(sources.getMetadata((int) handles[index]))
               : loadedView;
       if (view != loadedView) {
-        graph.getViews().loadWorkingRow(view);
+        graph.getViews().loadRow(view); graph.getViews().loadParameters(view);
         loadedView = view;
       }
     }
@@ -158,7 +158,7 @@ public final class EventApplier {
     }
     long metadata = rows[offset + SourceTable.METADATA];
     int view = SourceTable.extractView(metadata);
-    graph.evaluator.startSourceChange(view, source.moveTo(handle));
+    graph.evaluator.startSourceChange(view, source.moveTo(handle), version);
     if (outcome == SequenceOutcome.NEWEST) {
       rows[offset + SourceTable.ACTIVITY_MS] = graph.getTimeMs();
       if ((metadata & STATUS_MASK) != status) {
@@ -169,7 +169,7 @@ public final class EventApplier {
       type.applyLateEvent(event, source);
     }
     rows[offset + SourceTable.VERSION] = version;
-    graph.evaluator.finishSourceChange(view, source, version);
+    graph.evaluator.finishSourceChange(source);
     graph.observer.onSourceChanged(handle);
     return EventResult.SAVED;
   }

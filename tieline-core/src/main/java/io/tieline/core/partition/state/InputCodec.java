@@ -52,7 +52,7 @@ public final class InputCodec {
       int view = header >>> KIND_BITS;
       int kind = header & ((1 << KIND_BITS) - 1);
       int offset = views.getOffset(view);
-      if (kind == KIND_ROW) {
+      evaluator.markDirty(view, version); if (kind == KIND_ROW) {
         views.remoteVersions[view] += input.readVarLong();
         for (long mask = input.readVarLong(); mask != 0; mask &= mask - 1) {
           rows[offset + ROW + Long.numberOfTrailingZeros(mask)] += input.readSignedVarLong();
@@ -61,7 +61,7 @@ public final class InputCodec {
         rows[offset + ViewTable.STALE_COUNT] = kind == KIND_STALE ? 1 : 0;
         views.proofWallClocksMs[view] = kind == KIND_STALE ? input.readVarLong() : 0;
       }
-      evaluator.markDirty(view, version);
+      
     }
   }
 }

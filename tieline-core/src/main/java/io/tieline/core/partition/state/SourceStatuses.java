@@ -116,10 +116,10 @@ final class SourceStatuses {
   private void toggleFlag(int handle, long flag, long version) {
     long metadata = source.moveTo(handle).getMetadata();
     int view = SourceTable.extractView(metadata);
-    graph.evaluator.startSourceChange(view, source);
+    graph.evaluator.startSourceChange(view, source, version);
     setStatus(handle, (metadata ^ flag) & STATUS_MASK);
     sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
-    graph.evaluator.finishSourceChange(view, source, version);
+    graph.evaluator.finishSourceChange(source);
     graph.observer.onSourceChanged(handle);
   }
 }

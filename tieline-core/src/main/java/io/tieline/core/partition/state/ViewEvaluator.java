@@ -93,74 +93,60 @@ final class ViewEvaluator {
       for (int index = 0; index < node.sources().size(); index++) {
         version = Math.max(version, sources.getVersion(node.sources().getInt(index)));
       }
-      cursor.moveTo(view);
-      cursor.clearSums();
-      cursor.clearExtremes();
-      accumulateAllInputs(view, ADD);
-      markDirty(view, version);
+      markDirty(view, version); cursor.moveTo(view); cursor.clearSums(); cursor.clearExtremes(); accumulateAllInputs(view, ADD);
     }
     publishViews(GraphObserver.NONE);
     suspended = false;
   }
 
   /** Retracts a source from its view. Change the source, then call {@link #finishSourceChange}. */
-  void startSourceChange(int view, SourceCursor source) {
-    if (!suspended) {
+  void startSourceChange(int view, SourceCursor source, long version) { if (!suspended) { markDirty(view, version);
       accumulateSource(cursor.moveTo(view).type(), source, RETRACT);
     }
   }
 
-  void finishSourceChange(int view, SourceCursor source, long version) {
+  void finishSourceChange(SourceCursor source) {
     if (!suspended) {
       accumulateSource(cursor.getLayout().type(), source, ADD);
       deriveFields();
-      markDirty(view, version);
     }
   }
 
   /** Accumulates every input of a view that has none accumulated yet. */
-  void initializeView(int view, long version) {
+  void initializeView(int view, long version) { markDirty(view, version);
     if (!views.getNode(view).isRemote()) {
       accumulateAllInputs(view, ADD);
       if (views.getNode(view).inputs().isEmpty()) {
-        deriveFields();
-      }
-    }
-    markDirty(view, version);
+        deriveFields(); } }
   }
 
-  /** Records that the working row of {@code view} changed at {@code version}. */
+  /** Call this <b>before</b> changing the working row of {@code view} at {@code version}. */
   void markDirty(int view, long version) {
     long[] rows = views.working;
     int offset = views.getOffset(view);
-    rows[offset + ViewTable.VERSION] = Math.max(rows[offset + ViewTable.VERSION], version);
-    if (rows[offset + ViewTable.DIRTY] == 0) {
-      rows[offset + ViewTable.DIRTY] = 1;
+    if (!views.isDirty(view)) {
+      views.copyRow(view);
       dirtyViews[(int) rows[offset + ViewTable.TYPE_INDEX]].addInt(view);
     }
+    rows[offset + ViewTable.VERSION] = Math.max(rows[offset + ViewTable.VERSION], version);
   }
 
   /** Makes every published row equal to its working row, inputs before their parents. */
   void publishViews(GraphObserver observer) {
     for (IntArrayList dirty : dirtyViews) {
-      for (int start = 0; start < dirty.size(); start += STAGE_ROW_COUNT) {
-        int end = Math.min(dirty.size(), start + STAGE_ROW_COUNT);
-        for (int index = start; index < end; index++) {
-          views.loadBothRows(dirty.getInt(index));
-        }
-        for (int index = start; index < end; index++) {
-          publishView(dirty.getInt(index));
-          observer.onViewPublished(dirty.getInt(index));
-        }
+      for (int index = 0; index < dirty.size(); index++) {
+        publishView(dirty.getInt(index));
+        observer.onViewPublished(dirty.getInt(index));
       }
       dirty.clear();
     }
+    views.clearCopies();
   }
 
   private void publishView(int view) {
     long[] rows = views.working;
     int offset = views.getOffset(view);
-    newInput.moveTo(rows, view);
+    newInput.moveToWorkingRow(view);
     if (!links.isRemote(view)) {
       repairExtremes(view);
       if (links.hasViewInputs(view) && !suspended) {
@@ -169,16 +155,15 @@ final class ViewEvaluator {
       rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
           cursor.getLayout().type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
     }
-    oldInput.moveTo(views.published, view);
+    oldInput.moveToPublishedRow(view);
     for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
       int parent = links.getParent(link);
-      ViewType parentType = cursor.moveTo(parent).type();
+      markDirty(parent, rows[offset + ViewTable.VERSION]); ViewType parentType = cursor.moveTo(parent).type();
       accumulateView(parentType, oldInput, RETRACT);
       accumulateView(parentType, newInput, ADD);
-      markDirty(parent, rows[offset + ViewTable.VERSION]);
+      
     }
-    rows[offset + ViewTable.DIRTY] = 0;
-    views.copyToPublished(view);
+    views.markClean(view);
   }
 
   private void repairExtremes(int view) {
@@ -203,7 +188,7 @@ final class ViewEvaluator {
       accumulateSource(type, scannedSource.moveTo(node.sources().getInt(index)), sign);
     }
     for (int index = 0; index < node.inputs().size(); index++) {
-      accumulateView(type, scannedInput.moveTo(views.published, node.inputs().getInt(index)), sign);
+      accumulateView(type, scannedInput.moveToPublishedRow( node.inputs().getInt(index)), sign);
     }
   }
 

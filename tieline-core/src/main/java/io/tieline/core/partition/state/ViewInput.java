@@ -17,12 +17,17 @@ final class ViewInput implements Input {
     fieldCapacity = views.stride - views.getOffset(0) - ViewTable.FIRST_FIELD;
   }
 
-  /** Moves to the row of {@code view} in {@code rows}, which is one of the table's two arrays. */
-  ViewInput moveTo(long[] rows, int view) {
-    this.rows = rows;
-    this.view = view;
+  ViewInput moveToWorkingRow(int view) {
+    rows = views.working;
     offset = views.getOffset(view);
+    this.view = view;
+    return this;
+  }
 
+  ViewInput moveToPublishedRow(int view) {
+    rows = views.getPublishedRows(view);
+    offset = views.getPublishedOffset(view);
+    this.view = view;
     return this;
   }
 

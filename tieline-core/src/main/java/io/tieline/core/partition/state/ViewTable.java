@@ -16,17 +16,14 @@ import java.util.Map;
 /**
  * The views and remote inputs of a partition, by view index.
  *
- * <p>Each has two rows. The working row follows every log entry. The published row is what the
- * view's parents have accumulated and what readers see; {@link ViewEvaluator#publishViews} brings
- * it up to date. The constants are offsets from {@link #getOffset}. Below that offset lie the
- * multiplicities of the extremes; see {@link ViewCursor}.
+ * <p>The working row follows every log entry. The published row is what the view's parents have accumulated and what readers see. The two differ only while the view is dirty, so the published row is then a copy in a small array that stays in the cache; {@link ViewEvaluator#publishViews} drops the copies. The constants are offsets from {@link #getOffset}. Below that offset lie the multiplicities of the extremes; see {@link ViewCursor}.
  */
 public final class ViewTable {
   static final int TYPE_INDEX = 0;
   static final int VERSION = 1;
 
-  /** 1 while the view waits to be published. */
-  static final int DIRTY = 2;
+  /** While the view is dirty, one more than the offset of its copy; otherwise 0. */
+ private static final int COPY = 2;
 
   /** The number of stale direct inputs; for a remote input, 1 if it is stale itself. */
   static final int STALE_COUNT = 3;
@@ -40,7 +37,7 @@ public final class ViewTable {
 
   final int stride;
   long[] working = new long[0];
-  long[] published = new long[0];
+  
 
   /** A lower bound on the owner time at which one of the view's sources becomes silent. */
   long[] silenceDeadlinesMs = new long[0];
@@ -59,6 +56,9 @@ public final class ViewTable {
 
   /** By parameter index, then by view index. */
   private long[][] parameters = new long[0][];
+
+ private long[] copies = new long[0];
+ private int copiesLength;
 
   ViewTable(ActorTypes types) {
     this.types = types;
@@ -81,13 +81,13 @@ public final class ViewTable {
   }
 
   public long getPublishedVersion(int view) {
-    return published[getOffset(view) + VERSION];
+    return getPublishedRows(view)[getPublishedOffset(view) + VERSION];
   }
 
   /** Copies the published row in {@link RowLayout} and returns its length. */
   public int readPublishedRow(int view, long[] destination) {
     int length = getRowLength(view);
-    System.arraycopy(published, getOffset(view) + ROW, destination, 0, length);
+    System.arraycopy(getPublishedRows(view), getPublishedOffset(view) + ROW, destination, 0, length);
     return length;
   }
 
@@ -97,7 +97,7 @@ public final class ViewTable {
   }
 
   public boolean isDegraded(int view) {
-    return (published[getOffset(view) + ROW + RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
+    return (getPublishedRows(view)[getPublishedOffset(view) + ROW + RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
   }
 
   public long getRemoteVersion(int view) {
@@ -124,20 +124,49 @@ public final class ViewTable {
     return parameter < parameters.length ? parameters[parameter][view] : NULL;
   }
 
-  void loadWorkingRow(int view) {
+  /** Brings a view's row into the cache; see {@link RowLoader}. */
+  public void loadRow(int view) {
     loader.loadRow(working, view * stride, stride);
+  }
+
+  void loadParameters(int view) {
     for (long[] column : parameters) {
       loader.loadRow(column, view, 1);
     }
   }
 
-  void loadBothRows(int view) {
-    loader.loadRow(working, view * stride, stride);
-    loader.loadRow(published, view * stride, stride);
+  boolean isDirty(int view) {
+    return working[getOffset(view) + COPY] != 0;
   }
 
-  void copyToPublished(int view) {
-    System.arraycopy(working, view * stride, published, view * stride, stride);
+  /** Returns the array that holds the published row, at {@link #getPublishedOffset}. */
+  long[] getPublishedRows(int view) {
+    return isDirty(view) ? copies : working;
+  }
+
+  int getPublishedOffset(int view) {
+    return isDirty(view) ? (int) working[getOffset(view) + COPY] - 1 : getOffset(view);
+  }
+
+  /** Makes a clean view dirty: its present row stays the published one. */
+  void copyRow(int view) {
+    int length = stride - extremeCapacity;
+    if (copiesLength + length > copies.length) {
+      copies = Arrays.copyOf(copies, 2 * copiesLength + length);
+    }
+    System.arraycopy(working, getOffset(view), copies, copiesLength, length);
+    working[getOffset(view) + COPY] = copiesLength + 1;
+    copiesLength += length;
+  }
+
+  /** Makes the working row the published one. */
+  void markClean(int view) {
+    working[getOffset(view) + COPY] = 0;
+  }
+
+  /** Call this when no view is dirty. */
+  void clearCopies() {
+    copiesLength = 0;
   }
 
   /**
@@ -187,7 +216,7 @@ public final class ViewTable {
       working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = NULL;
     }
     silenceDeadlinesMs[view] = Long.MAX_VALUE;
-    copyToPublished(view);
+    
   }
 
   private void readParameters(int view, WireReader input) {
@@ -227,7 +256,7 @@ public final class ViewTable {
     }
     int capacity = Math.max(viewCount, remoteVersions.length + remoteVersions.length / 8);
     working = Arrays.copyOf(working, Math.multiplyExact(capacity, stride));
-    published = Arrays.copyOf(published, working.length);
+    
     silenceDeadlinesMs = Arrays.copyOf(silenceDeadlinesMs, capacity);
     remoteVersions = Arrays.copyOf(remoteVersions, capacity);
     proofWallClocksMs = Arrays.copyOf(proofWallClocksMs, capacity);
@@ -279,7 +308,7 @@ public final class ViewTable {
       addView(input);
     }
     input.readLongs(working, 0, count * stride);
-    System.arraycopy(working, 0, published, 0, count * stride);
+    
     input.readLongs(silenceDeadlinesMs, 0, count);
     input.readLongs(remoteVersions, 0, count);
     input.readLongs(proofWallClocksMs, 0, count);
