@@ -44,7 +44,9 @@ final class RemoteInputs {
   private final List<InputProof> proofs = new ArrayList<>();
   private final BitSet remoteViews = new BitSet();
   private final BitSet changedViews = new BitSet();
-  private final WireWriter records = new WireWriter();
+  private final InputCodec codec;
+ private final int[] blockViews = new int[InputCodec.BLOCK_VIEW_COUNT];
+ private final WireWriter records = new WireWriter();
   private final long[] row = new long[RowLayout.MAX_LENGTH];
 
   // By view index.
@@ -74,7 +76,8 @@ final class RemoteInputs {
     this.views = views;
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     this.progressListener = progressListener;
-    sweepTimer = loop.createTimer(this::sweep);
+    codec = new InputCodec(views);
+ sweepTimer = loop.createTimer(this::sweep);
     slots = new int[views.getCount()];
     groups = new Group[views.getCount()];
     proofsByView = new InputProof[views.getCount()];
@@ -201,10 +204,17 @@ final class RemoteInputs {
   /** Returns false if the replica refused an entry, as it does during a leadership transfer. */
   private boolean proposeChanges() {
     records.reset();
-    for (int view = changedViews.nextSetBit(0);
-        view >= 0;
-        view = changedViews.nextSetBit(view + 1)) {
-      writeRecords(view);
+    int view = changedViews.nextSetBit(0);
+    while (view >= 0) {
+      int count = 0;
+      for (; view >= 0 && count < blockViews.length; view = changedViews.nextSetBit(view + 1)) {
+        blockViews[count++] = view;
+        views.loadInput(view);
+      }
+      for (int index = 0; index < count; index++) {
+        addRecords(blockViews[index]);
+      }
+      codec.writeBlock(records);
       if (records.getLength() >= MAX_ENTRY_BYTES && !proposeRecords()) {
         return false;
       }
@@ -219,23 +229,23 @@ final class RemoteInputs {
     return index >= 0;
   }
 
-  private void writeRecords(int view) {
+  private void addRecords(int view) {
     Group group = groups[view];
     RowTable table = group.table.rows;
     // After a failover the table may be behind the log. Its proof then holds for the logged row
     // too.
     if (group.number >= 0 && table.getVersion(slots[view]) > views.getRemoteVersion(view)) {
       table.readRow(slots[view], row);
-      InputCodec.writeRow(records, views, view, table.getVersion(slots[view]), row);
+      codec.addRow(view, table.getVersion(slots[view]), row);
     }
     if (group.status == Status.FRESH && views.isStale(view)) {
-      InputCodec.writeFresh(records, view);
+      codec.addFresh(view);
     } else if (group.status == Status.STALE && !views.isStale(view)) {
       long proofWallClockMs =
           group.proof.hasTime()
               ? log.convertToWallClockMs(group.proof.timeNs())
               : inheritedProofWallClockMs;
-      InputCodec.writeStale(records, view, proofWallClockMs);
+      codec.addStale(view, proofWallClockMs);
     }
   }
 

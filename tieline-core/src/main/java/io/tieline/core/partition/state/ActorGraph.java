@@ -32,7 +32,8 @@ public final class ActorGraph {
   private final ViewTable views;
   private final FeedTable feeds = new FeedTable();
   private final EventApplier eventApplier;
-  private final EntryQueue entries;
+  private final InputCodec inputCodec;
+ private final EntryQueue entries;
   private long topologyVersion;
   private long versionOffset;
   private long timeMs;
@@ -47,7 +48,8 @@ public final class ActorGraph {
     DerivedChanges derivedChanges = new DerivedChanges(views);
     evaluator = new ViewEvaluator(types, sources, views, derivedChanges);
     entries = new EntryQueue(this, derivedChanges, index);
-    statuses = new SourceStatuses(this);
+    inputCodec = new InputCodec(views);
+ statuses = new SourceStatuses(this);
     eventApplier = new EventApplier(this, scratch);
   }
 
@@ -167,7 +169,7 @@ public final class ActorGraph {
     wallClockMs = input.readVarLong();
     switch (type) {
       case EVENTS -> eventApplier.applyBatch(input, version);
-      case INPUTS -> InputCodec.applyRecords(input, views, evaluator, version);
+      case INPUTS -> inputCodec.applyBlocks(input, evaluator, version);
       default -> applyFeedStatuses(input, version);
     }
     if (timeMs / SILENCE_RESOLUTION_MS != previousTimeMs / SILENCE_RESOLUTION_MS) {

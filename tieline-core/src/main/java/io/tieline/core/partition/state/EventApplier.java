@@ -117,7 +117,7 @@ public final class EventApplier {
               ? SourceTable.extractView(sources.getMetadata((int) handles[index]))
               : loadedView;
       if (view != loadedView) {
-        graph.getViews().loadRow(view); graph.getViews().loadParameters(view);
+        graph.getViews().loadView(view);
         loadedView = view;
       }
     }

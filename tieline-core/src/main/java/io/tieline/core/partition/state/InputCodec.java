@@ -6,62 +6,106 @@ import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 
 /**
- * The records of an {@link EntryType#INPUTS} entry. A row is coded as differences from the logged
- * row, so the owner writes an input's next record only after the previous one is applied.
+ * The body of an {@link EntryType#INPUTS} entry: blocks of records. A block lists its views first,
+ * so that a reader can load all their rows before it changes one. A row is coded as differences
+ * from the logged row, so the owner writes an input's next record only after the previous one is
+ * applied.
  */
 public final class InputCodec {
+  /** The limit on the number of views in a block; each may have two records. */
+  public static final int BLOCK_VIEW_COUNT = 32;
+
   private static final int KIND_ROW = 0;
   private static final int KIND_FRESH = 1;
   private static final int KIND_STALE = 2;
   private static final int KIND_BITS = 2;
 
-  private InputCodec() {}
+  private final ViewTable views;
 
-  /** Writes a row in {@code RowLayout}, whose {@code version} is above the logged one. */
-  public static void writeRow(
-      WireWriter output, ViewTable views, int view, long version, long[] row) {
+  /** The view and the kind of each record of the present block. */
+  private final int[] headers = new int[2 * BLOCK_VIEW_COUNT];
+
+  private final WireWriter payloads = new WireWriter();
+  private int recordCount;
+
+  public InputCodec(ViewTable views) {
+    this.views = views;
+  }
+
+  /** Adds a row in {@code RowLayout}, whose {@code version} is above the logged one. */
+  public void addRow(int view, long version, long[] row) {
     long[] rows = views.working;
     int offset = views.getOffset(view) + ROW;
     long changedMask = 0;
     for (int index = views.getRowLength(view) - 1; index >= 0; index--) {
-      changedMask = changedMask << 1 | (row[index] == rows[offset + index] ? 0 : 1);
+      long difference = row[index] - rows[offset + index];
+      changedMask = changedMask << 1 | (difference | -difference) >>> (Long.SIZE - 1);
     }
-    output.writeVarLong((long) view << KIND_BITS | KIND_ROW);
-    output.writeVarLong(version - views.remoteVersions[view]).writeVarLong(changedMask);
+    addHeader(view, KIND_ROW);
+    payloads.writeVarLong(version - views.remoteVersions[view]).writeVarLong(changedMask);
     for (long mask = changedMask; mask != 0; mask &= mask - 1) {
       int index = Long.numberOfTrailingZeros(mask);
-      output.writeSignedVarLong(row[index] - rows[offset + index]);
+      payloads.writeSignedVarLong(row[index] - rows[offset + index]);
     }
   }
 
-  public static void writeFresh(WireWriter output, int view) {
-    output.writeVarLong((long) view << KIND_BITS | KIND_FRESH);
+  public void addFresh(int view) {
+    addHeader(view, KIND_FRESH);
   }
 
   /** {@code proofWallClockMs} is the wall-clock time of the input's last proof; 0 if unknown. */
-  public static void writeStale(WireWriter output, int view, long proofWallClockMs) {
-    output.writeVarLong((long) view << KIND_BITS | KIND_STALE).writeVarLong(proofWallClockMs);
+  public void addStale(int view, long proofWallClockMs) {
+    addHeader(view, KIND_STALE);
+    payloads.writeVarLong(proofWallClockMs);
   }
 
-  /** Applies every record that remains in {@code input}. */
-  static void applyRecords(
-      WireReader input, ViewTable views, ViewEvaluator evaluator, long version) {
-    long[] rows = views.working;
-    while (input.hasRemaining()) {
-      int header = input.readIndex((long) views.getCount() << KIND_BITS);
-      int view = header >>> KIND_BITS;
-      int kind = header & ((1 << KIND_BITS) - 1);
-      int offset = views.getOffset(view);
-      evaluator.markDirty(view, version); if (kind == KIND_ROW) {
-        views.remoteVersions[view] += input.readVarLong();
-        for (long mask = input.readVarLong(); mask != 0; mask &= mask - 1) {
-          rows[offset + ROW + Long.numberOfTrailingZeros(mask)] += input.readSignedVarLong();
-        }
-      } else {
-        rows[offset + ViewTable.STALE_COUNT] = kind == KIND_STALE ? 1 : 0;
-        views.proofWallClocksMs[view] = kind == KIND_STALE ? input.readVarLong() : 0;
+  private void addHeader(int view, int kind) {
+    headers[recordCount++] = view << KIND_BITS | kind;
+  }
+
+  /** Writes the added records, if there are any, as one block. */
+  public void writeBlock(WireWriter output) {
+    if (recordCount > 0) {
+      output.writeVarLong(recordCount);
+      for (int index = 0; index < recordCount; index++) {
+        output.writeSignedVarLong(headers[index] - (index == 0 ? 0 : headers[index - 1]));
       }
-      
+      output.writeRaw(payloads.getArray(), 0, payloads.getLength());
+    }
+    recordCount = 0;
+    payloads.reset();
+  }
+
+  /** Applies every block that remains in {@code input}. */
+  void applyBlocks(WireReader input, ViewEvaluator evaluator, long version) {
+    while (input.hasRemaining()) {
+      int count = input.readIndex(headers.length + 1);
+      for (int index = 0, header = 0; index < count; index++) {
+        header += (int) input.readSignedVarLong();
+        headers[index] = header;
+      }
+      for (int index = 0; index < count; index++) {
+        views.loadInput(headers[index] >>> KIND_BITS);
+      }
+      for (int index = 0; index < count; index++) {
+        int view = headers[index] >>> KIND_BITS;
+        evaluator.markDirty(view, version);
+        applyRecord(input, view, headers[index] & ((1 << KIND_BITS) - 1));
+      }
+    }
+  }
+
+  private void applyRecord(WireReader input, int view, int kind) {
+    long[] rows = views.working;
+    int offset = views.getOffset(view);
+    if (kind == KIND_ROW) {
+      views.remoteVersions[view] += input.readVarLong();
+      for (long mask = input.readVarLong(); mask != 0; mask &= mask - 1) {
+        rows[offset + ROW + Long.numberOfTrailingZeros(mask)] += input.readSignedVarLong();
+      }
+    } else {
+      rows[offset + ViewTable.STALE_COUNT] = kind == KIND_STALE ? 1 : 0;
+      views.proofWallClocksMs[view] = kind == KIND_STALE ? input.readVarLong() : 0;
     }
   }
 }

@@ -124,12 +124,15 @@ public final class ViewTable {
     return parameter < parameters.length ? parameters[parameter][view] : NULL;
   }
 
-  /** Brings a view's row into the cache; see {@link RowLoader}. */
-  public void loadRow(int view) {
+  /** Brings what a record of a remote input touches into the cache; see {@link RowLoader}. */
+  public void loadInput(int view) {
     loader.loadRow(working, view * stride, stride);
+    loader.loadRow(remoteVersions, view, 1);
   }
 
-  void loadParameters(int view) {
+  /** Brings what an event touches of its source's view into the cache. */
+  void loadView(int view) {
+    loader.loadRow(working, view * stride, stride);
     for (long[] column : parameters) {
       loader.loadRow(column, view, 1);
     }
