@@ -5,7 +5,7 @@ import io.tieline.protocol.link.RowTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntArrayList;
 
 /** The links from one owner to the views of one other partition. */
 final class InputTable implements RowTable.Listener {
@@ -42,7 +42,10 @@ final class InputTable implements RowTable.Listener {
   /** When the remote table last reported progress. */
   long lastUpdateNs;
 
-  private final Int2IntHashMap viewsBySlot = new Int2IntHashMap(-1);
+  
+  /** The table is shared, so slots that others acquired have -1. */
+  private final IntArrayList viewsBySlot = new IntArrayList();
+
   private final List<Group> groups = new ArrayList<>();
   private final OwnerLog log;
   private final BitSet changedViews;
@@ -58,7 +61,7 @@ final class InputTable implements RowTable.Listener {
   }
 
   void addInput(int slot, int view) {
-    viewsBySlot.put(slot, view);
+    while (viewsBySlot.size() <= slot) { viewsBySlot.addInt(-1); } viewsBySlot.setInt(slot, view);
   }
 
   /** Returns the present group of an acquired slot. */
@@ -93,10 +96,7 @@ final class InputTable implements RowTable.Listener {
 
   @Override
   public void onSlotChanged(int slot) {
-    int view = viewsBySlot.get(slot);
-    if (view >= 0) {
-      changedViews.set(view);
-    }
+    if (slot < viewsBySlot.size() && viewsBySlot.getInt(slot) >= 0) { changedViews.set(viewsBySlot.getInt(slot)); }
   }
 
   @Override
@@ -107,6 +107,6 @@ final class InputTable implements RowTable.Listener {
 
   void close() {
     rows.removeListener(this);
-    viewsBySlot.forEachInt((slot, view) -> rows.release(slot));
+    for (int slot = 0; slot < viewsBySlot.size(); slot++) { if (viewsBySlot.getInt(slot) >= 0) { rows.release(slot); } }
   }
 }

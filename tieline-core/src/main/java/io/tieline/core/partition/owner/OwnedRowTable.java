@@ -47,6 +47,9 @@ final class OwnedRowTable implements RowTable, GraphObserver {
   private final Int2IntHashMap slotsBySource = new Int2IntHashMap(NONE);
   private final int[] slotsByView;
 
+  /** The view of each slot, or {@link #NONE}; spares a sweep a cache miss on each {@link Slot}. */
+  private final IntArrayList viewsBySlot = new IntArrayList();
+
   /** Copied on write, so that a listener may remove itself during a call. */
   private Listener[] listeners = new Listener[0];
 
@@ -69,11 +72,11 @@ final class OwnedRowTable implements RowTable, GraphObserver {
     int handle = graph.findHandle(typeIndex, address.id());
     if (freeNumbers.isEmpty()) {
       freeNumbers.addInt(slots.size());
-      slots.add(null);
+      slots.add(null); viewsBySlot.addInt(NONE);
     }
     int number = freeNumbers.removeAt(freeNumbers.size() - 1);
     Slot slot = new Slot(address, number, handle != NONE && graph.isSourceType(typeIndex), handle);
-    slots.set(number, slot);
+    slots.set(number, slot); viewsBySlot.setInt(number, slot.source ? NONE : handle);
     if (slot.source) {
       slotsBySource.put(handle, number);
     } else if (handle != NONE) {
@@ -103,34 +106,33 @@ final class OwnedRowTable implements RowTable, GraphObserver {
 
   @Override
   public State getState(int number) {
-    return getSlot(number).handle == NONE ? State.GONE : State.PRESENT;
+    return viewsBySlot.getInt(number) != NONE || getSlot(number).source ? State.PRESENT : State.GONE;
   }
 
   @Override
   public long getVersion(int number) {
-    Slot slot = getSlot(number);
-    if (slot.handle == NONE) {
-      return 0;
+    int view = viewsBySlot.getInt(number);
+    if (view != NONE) {
+      return graph.getViews().getPublishedVersion(view);
     }
-    return slot.source
-        ? graph.getSources().getVersion(slot.handle)
-        : graph.getViews().getPublishedVersion(slot.handle);
+    return getSlot(number).source ? graph.getSources().getVersion(getSlot(number).handle) : 0;
   }
 
   @Override
   public int readRow(int number, long[] destination) {
-    Slot slot = getSlot(number);
-    return slot.source
-        ? graph.readSourceRow(slot.handle, destination)
-        : graph.getViews().readPublishedRow(slot.handle, destination);
+    int view = viewsBySlot.getInt(number);
+    return view != NONE
+        ? graph.getViews().readPublishedRow(view, destination)
+        : graph.readSourceRow(getSlot(number).handle, destination);
   }
 
   @Override
   public int getProofGroup(int number) {
-    Slot slot = getSlot(number);
-    if (!slot.source) {
-      return groups.getViewGroup(slot.handle).getNumber();
+    int view = viewsBySlot.getInt(number);
+    if (view != NONE) {
+      return groups.getViewGroup(view).getNumber();
     }
+    Slot slot = getSlot(number);
     int feedId = graph.getSources().getProofFeedId(slot.handle);
     ProofGroups.Group oldGroup = slot.sourceGroup;
     if (oldGroup != null && feedId == slot.feedId) {
