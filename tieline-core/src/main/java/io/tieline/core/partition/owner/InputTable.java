@@ -42,7 +42,6 @@ final class InputTable implements RowTable.Listener {
   /** When the remote table last reported progress. */
   long lastUpdateNs;
 
-  
   /** The table is shared, so slots that others acquired have -1. */
   private final IntArrayList viewsBySlot = new IntArrayList();
 
@@ -61,7 +60,10 @@ final class InputTable implements RowTable.Listener {
   }
 
   void addInput(int slot, int view) {
-    while (viewsBySlot.size() <= slot) { viewsBySlot.addInt(-1); } viewsBySlot.setInt(slot, view);
+    while (viewsBySlot.size() <= slot) {
+      viewsBySlot.addInt(-1);
+    }
+    viewsBySlot.setInt(slot, view);
   }
 
   /** Returns the present group of an acquired slot. */
@@ -96,7 +98,9 @@ final class InputTable implements RowTable.Listener {
 
   @Override
   public void onSlotChanged(int slot) {
-    if (slot < viewsBySlot.size() && viewsBySlot.getInt(slot) >= 0) { changedViews.set(viewsBySlot.getInt(slot)); }
+    if (slot < viewsBySlot.size() && viewsBySlot.getInt(slot) >= 0) {
+      changedViews.set(viewsBySlot.getInt(slot));
+    }
   }
 
   @Override
@@ -107,6 +111,10 @@ final class InputTable implements RowTable.Listener {
 
   void close() {
     rows.removeListener(this);
-    for (int slot = 0; slot < viewsBySlot.size(); slot++) { if (viewsBySlot.getInt(slot) >= 0) { rows.release(slot); } }
+    for (int slot = 0; slot < viewsBySlot.size(); slot++) {
+      if (viewsBySlot.getInt(slot) >= 0) {
+        rows.release(slot);
+      }
+    }
   }
 }

@@ -72,11 +72,13 @@ final class OwnedRowTable implements RowTable, GraphObserver {
     int handle = graph.findHandle(typeIndex, address.id());
     if (freeNumbers.isEmpty()) {
       freeNumbers.addInt(slots.size());
-      slots.add(null); viewsBySlot.addInt(NONE);
+      slots.add(null);
+      viewsBySlot.addInt(NONE);
     }
     int number = freeNumbers.removeAt(freeNumbers.size() - 1);
     Slot slot = new Slot(address, number, handle != NONE && graph.isSourceType(typeIndex), handle);
-    slots.set(number, slot); viewsBySlot.setInt(number, slot.source ? NONE : handle);
+    slots.set(number, slot);
+    viewsBySlot.setInt(number, slot.source ? NONE : handle);
     if (slot.source) {
       slotsBySource.put(handle, number);
     } else if (handle != NONE) {
@@ -106,7 +108,9 @@ final class OwnedRowTable implements RowTable, GraphObserver {
 
   @Override
   public State getState(int number) {
-    return viewsBySlot.getInt(number) != NONE || getSlot(number).source ? State.PRESENT : State.GONE;
+    return viewsBySlot.getInt(number) != NONE || getSlot(number).source
+        ? State.PRESENT
+        : State.GONE;
   }
 
   @Override

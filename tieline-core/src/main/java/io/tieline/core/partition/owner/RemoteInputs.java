@@ -45,8 +45,8 @@ final class RemoteInputs {
   private final BitSet remoteViews = new BitSet();
   private final BitSet changedViews = new BitSet();
   private final InputCodec codec;
- private final int[] blockViews = new int[InputCodec.BLOCK_VIEW_COUNT];
- private final WireWriter records = new WireWriter();
+  private final int[] blockViews = new int[InputCodec.BLOCK_VIEW_COUNT];
+  private final WireWriter records = new WireWriter();
   private final long[] row = new long[RowLayout.MAX_LENGTH];
 
   // By view index.
@@ -77,7 +77,7 @@ final class RemoteInputs {
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     this.progressListener = progressListener;
     codec = new InputCodec(views);
- sweepTimer = loop.createTimer(this::sweep);
+    sweepTimer = loop.createTimer(this::sweep);
     slots = new int[views.getCount()];
     groups = new Group[views.getCount()];
     proofsByView = new InputProof[views.getCount()];

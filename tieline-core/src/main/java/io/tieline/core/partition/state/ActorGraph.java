@@ -33,7 +33,7 @@ public final class ActorGraph {
   private final FeedTable feeds = new FeedTable();
   private final EventApplier eventApplier;
   private final InputCodec inputCodec;
- private final EntryQueue entries;
+  private final EntryQueue entries;
   private long topologyVersion;
   private long versionOffset;
   private long timeMs;
@@ -49,7 +49,7 @@ public final class ActorGraph {
     evaluator = new ViewEvaluator(types, sources, views, derivedChanges);
     entries = new EntryQueue(this, derivedChanges, index);
     inputCodec = new InputCodec(views);
- statuses = new SourceStatuses(this);
+    statuses = new SourceStatuses(this);
     eventApplier = new EventApplier(this, scratch);
   }
 

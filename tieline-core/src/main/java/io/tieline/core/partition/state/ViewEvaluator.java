@@ -93,14 +93,20 @@ final class ViewEvaluator {
       for (int index = 0; index < node.sources().size(); index++) {
         version = Math.max(version, sources.getVersion(node.sources().getInt(index)));
       }
-      markDirty(view, version); cursor.moveTo(view); cursor.clearSums(); cursor.clearExtremes(); accumulateAllInputs(view, ADD);
+      markDirty(view, version);
+      cursor.moveTo(view);
+      cursor.clearSums();
+      cursor.clearExtremes();
+      accumulateAllInputs(view, ADD);
     }
     publishViews(GraphObserver.NONE);
     suspended = false;
   }
 
   /** Retracts a source from its view. Change the source, then call {@link #finishSourceChange}. */
-  void startSourceChange(int view, SourceCursor source, long version) { if (!suspended) { markDirty(view, version);
+  void startSourceChange(int view, SourceCursor source, long version) {
+    if (!suspended) {
+      markDirty(view, version);
       accumulateSource(cursor.moveTo(view).type(), source, RETRACT);
     }
   }
@@ -113,11 +119,14 @@ final class ViewEvaluator {
   }
 
   /** Accumulates every input of a view that has none accumulated yet. */
-  void initializeView(int view, long version) { markDirty(view, version);
+  void initializeView(int view, long version) {
+    markDirty(view, version);
     if (!views.getNode(view).isRemote()) {
       accumulateAllInputs(view, ADD);
       if (views.getNode(view).inputs().isEmpty()) {
-        deriveFields(); } }
+        deriveFields();
+      }
+    }
   }
 
   /** Call this <b>before</b> changing the working row of {@code view} at {@code version}. */
@@ -158,10 +167,10 @@ final class ViewEvaluator {
     oldInput.moveToPublishedRow(view);
     for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
       int parent = links.getParent(link);
-      markDirty(parent, rows[offset + ViewTable.VERSION]); ViewType parentType = cursor.moveTo(parent).type();
+      markDirty(parent, rows[offset + ViewTable.VERSION]);
+      ViewType parentType = cursor.moveTo(parent).type();
       accumulateView(parentType, oldInput, RETRACT);
       accumulateView(parentType, newInput, ADD);
-      
     }
     views.markClean(view);
   }
@@ -188,7 +197,7 @@ final class ViewEvaluator {
       accumulateSource(type, scannedSource.moveTo(node.sources().getInt(index)), sign);
     }
     for (int index = 0; index < node.inputs().size(); index++) {
-      accumulateView(type, scannedInput.moveToPublishedRow( node.inputs().getInt(index)), sign);
+      accumulateView(type, scannedInput.moveToPublishedRow(node.inputs().getInt(index)), sign);
     }
   }
 

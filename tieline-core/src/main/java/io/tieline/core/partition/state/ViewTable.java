@@ -16,14 +16,18 @@ import java.util.Map;
 /**
  * The views and remote inputs of a partition, by view index.
  *
- * <p>The working row follows every log entry. The published row is what the view's parents have accumulated and what readers see. The two differ only while the view is dirty, so the published row is then a copy in a small array that stays in the cache; {@link ViewEvaluator#publishViews} drops the copies. The constants are offsets from {@link #getOffset}. Below that offset lie the multiplicities of the extremes; see {@link ViewCursor}.
+ * <p>The working row follows every log entry. The published row is what the view's parents have
+ * accumulated and what readers see. The two differ only while the view is dirty, so the published
+ * row is then a copy in a small array that stays in the cache; {@link ViewEvaluator#publishViews}
+ * drops the copies. The constants are offsets from {@link #getOffset}. Below that offset lie the
+ * multiplicities of the extremes; see {@link ViewCursor}.
  */
 public final class ViewTable {
   static final int TYPE_INDEX = 0;
   static final int VERSION = 1;
 
   /** While the view is dirty, one more than the offset of its copy; otherwise 0. */
- private static final int COPY = 2;
+  private static final int COPY = 2;
 
   /** The number of stale direct inputs; for a remote input, 1 if it is stale itself. */
   static final int STALE_COUNT = 3;
@@ -37,7 +41,6 @@ public final class ViewTable {
 
   final int stride;
   long[] working = new long[0];
-  
 
   /** A lower bound on the owner time at which one of the view's sources becomes silent. */
   long[] silenceDeadlinesMs = new long[0];
@@ -57,8 +60,8 @@ public final class ViewTable {
   /** By parameter index, then by view index. */
   private long[][] parameters = new long[0][];
 
- private long[] copies = new long[0];
- private int copiesLength;
+  private long[] copies = new long[0];
+  private int copiesLength;
 
   ViewTable(ActorTypes types) {
     this.types = types;
@@ -87,7 +90,8 @@ public final class ViewTable {
   /** Copies the published row in {@link RowLayout} and returns its length. */
   public int readPublishedRow(int view, long[] destination) {
     int length = getRowLength(view);
-    System.arraycopy(getPublishedRows(view), getPublishedOffset(view) + ROW, destination, 0, length);
+    System.arraycopy(
+        getPublishedRows(view), getPublishedOffset(view) + ROW, destination, 0, length);
     return length;
   }
 
@@ -97,7 +101,9 @@ public final class ViewTable {
   }
 
   public boolean isDegraded(int view) {
-    return (getPublishedRows(view)[getPublishedOffset(view) + ROW + RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
+    return (getPublishedRows(view)[getPublishedOffset(view) + ROW + RowLayout.FLAGS]
+            & RowLayout.FLAG_DEGRADED)
+        != 0;
   }
 
   public long getRemoteVersion(int view) {
@@ -219,7 +225,6 @@ public final class ViewTable {
       working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = NULL;
     }
     silenceDeadlinesMs[view] = Long.MAX_VALUE;
-    
   }
 
   private void readParameters(int view, WireReader input) {
@@ -259,7 +264,7 @@ public final class ViewTable {
     }
     int capacity = Math.max(viewCount, remoteVersions.length + remoteVersions.length / 8);
     working = Arrays.copyOf(working, Math.multiplyExact(capacity, stride));
-    
+
     silenceDeadlinesMs = Arrays.copyOf(silenceDeadlinesMs, capacity);
     remoteVersions = Arrays.copyOf(remoteVersions, capacity);
     proofWallClocksMs = Arrays.copyOf(proofWallClocksMs, capacity);
@@ -311,7 +316,7 @@ public final class ViewTable {
       addView(input);
     }
     input.readLongs(working, 0, count * stride);
-    
+
     input.readLongs(silenceDeadlinesMs, 0, count);
     input.readLongs(remoteVersions, 0, count);
     input.readLongs(proofWallClocksMs, 0, count);
