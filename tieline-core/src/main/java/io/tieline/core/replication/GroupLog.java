@@ -40,6 +40,7 @@ final class GroupLog {
   private long commitIndex;
   private long truncationCount;
   private boolean syncNeeded;
+  private long firstUnsyncedIndex;
 
   GroupLog(int groupId, LogStore store, Configuration initial) {
     this.groupId = groupId;
@@ -79,7 +80,13 @@ final class GroupLog {
     }
     addEntry(entry);
     store.append(groupId, entry);
+    firstUnsyncedIndex = syncNeeded ? Math.min(firstUnsyncedIndex, entry.index()) : entry.index();
     syncNeeded = true;
+  }
+
+  /** Returns the index up to which a sync has been started. */
+  long getSyncRequestIndex() {
+    return syncNeeded ? firstUnsyncedIndex - 1 : lastIndex;
   }
 
   /** Starts to make new entries durable, if there are any; {@code callback} runs afterwards. */

@@ -21,6 +21,7 @@ final class HostContext {
   final ReplicationLimits limits;
   final TimeoutClock clock;
   final PeerNetwork network;
+  final RoundPacer pacer;
 
   private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
@@ -39,6 +40,7 @@ final class HostContext {
     this.store = store;
     this.limits = limits;
     clock = new TimeoutClock(loop);
+    pacer = new RoundPacer(loop);
     cycleTimer = loop.createTimer(this::runCycle);
     network = new PeerNetwork(loop, clock, nodeName, resolver, listener, this::scheduleCycle);
   }

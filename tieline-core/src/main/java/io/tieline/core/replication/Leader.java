@@ -34,6 +34,7 @@ final class Leader {
   private final List<MemberProgress> stayingVoters = new ArrayList<>();
   private List<Replicator> replicators = List.of();
   private boolean serving;
+  private long releasedIndex;
   private long proofNs = Replica.NO_TIME;
 
   /** A confirmed time that becomes the proof once {@link #pendingProofIndex} is applied. */
@@ -121,7 +122,17 @@ final class Leader {
     log.append(
         new LogEntry(
             position.index(), position.term(), GroupLog.CONFIGURATION, payload.toByteArray()));
+    releaseEntries();
+  }
+
+  /** Lets the entries appended so far be sent and synced. */
+  void releaseEntries() {
+    releasedIndex = log.getLastIndex();
     group.requestCycle();
+  }
+
+  long getReleasedIndex() {
+    return releasedIndex;
   }
 
   void onResponse(PeerChannel peer, Header header, Message response) {
@@ -176,7 +187,7 @@ final class Leader {
     }
     long replicatedIndex = getReplicatedIndex();
     for (Replicator replicator : replicators) {
-      replicator.sendMessages(replicatedIndex);
+      replicator.sendMessages(releasedIndex, replicatedIndex);
     }
   }
 

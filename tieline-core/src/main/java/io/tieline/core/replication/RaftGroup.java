@@ -152,7 +152,9 @@ final class RaftGroup implements Replica {
     } else {
       follower.sendAcknowledgement();
     }
-    log.syncNewEntries(syncListener);
+    if (leader == null || leader.getReleasedIndex() > log.getSyncRequestIndex()) {
+      log.syncNewEntries(syncListener);
+    }
     boolean applied = applier.applyCommittedEntries();
     if (leader != null) {
       leader.finishCycle(applied);
@@ -304,7 +306,7 @@ final class RaftGroup implements Replica {
       return -1;
     }
     log.append(new LogEntry(log.getLastIndex() + 1, getTerm(), GroupLog.COMMAND, command));
-    requestCycle();
+    context.pacer.requestRound(leader, command.length);
     return log.getLastIndex();
   }
 

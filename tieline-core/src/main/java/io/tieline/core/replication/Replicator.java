@@ -101,7 +101,7 @@ final class Replicator extends MemberProgress {
   }
 
   /** Sends what the window allows, or a heartbeat if one is due. */
-  void sendMessages(long replicatedIndex) {
+  void sendMessages(long releasedIndex, long replicatedIndex) {
     if (snapshotSender != null && snapshotSender.getPosition().index() < log.getBaseIndex()) {
       stopSnapshotTransfer();
     }
@@ -112,7 +112,7 @@ final class Replicator extends MemberProgress {
       snapshotSender.sendChunks();
     } else {
       // A learner cannot campaign, so it must never have the longest log.
-      long lastIndex = voter ? log.getLastIndex() : log.getCommitIndex();
+      long lastIndex = voter ? releasedIndex : log.getCommitIndex();
       while (sentIndex < lastIndex && hasWindow()) {
         sendAppend(collectEntries(lastIndex), replicatedIndex);
       }
