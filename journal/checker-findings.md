@@ -9,6 +9,7 @@ Seeds refer to the commit before each fix.
 | `WriteAheadLogTest`, seed 28 | Synced entries were lost in a clean restart, some restarts after a damaged file | Records that one recovery had skipped stayed on disk. Once a snapshot was above them, the next recovery took them for a truncation | Records at or below the snapshot are ignored |
 | `verify simulation`, seed 70 of the first 600 | A replica crashed while applying a late reading, after it had installed a snapshot | A source whose gaps were all filled got a block of length 0. The snapshot wrote its used length, the reader did not expect one, and every later source's deduplication state was misread | Blocks have a minimum size |
 | The same run, 6 seeds | One power loss made every meter of a partition silent, and for a moment took its feed out of the proof | The owner was back within 300 ms and won the election before the others suspected it. A restarted replica does not know the owner time | For 720 ms, joined voters refuse the pre-vote of a replica that has not joined, and campaign themselves |
+| Seed 107160 and about 1 in 3,000 | A site's own views were stale for a moment, with no fault in that site | After a change of the map, an HTTP feed's reply waited up to 400 ms for tokens from another site that was cut off, while its own tokens aged. A leadership transfer then added the rest | Partitions that are not known to have the feed's sources get 100 ms |
 
 ### Limits of the design that it showed
 

@@ -83,7 +83,7 @@ final class PendingRequest {
         deadlineNs = Math.min(deadlineNs, nowNs + TOKEN_TIMEOUT_NS);
         feed.requestTokens();
       }
-      complete &= feed.hasTokens();
+      complete &= feed.hasTokens(nowNs - tokenRequestNs);
       timer.scheduleBy(nowNs + FEED_STEP_NS);
     }
     if (!complete && nowNs < deadlineNs) {

@@ -2,6 +2,7 @@ package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -14,10 +15,16 @@ import java.util.TreeMap;
  * acknowledged, and collects new tokens just before the reply, so that they are young.
  */
 final class RequestFeed implements PartitionQueue.TokenListener {
+  private static final long DISCOVERY_WAIT_NS = 100_000_000L;
+
   private final IngestStream stream;
   private final Runnable completionTask;
   private final Map<PartitionQueue, Long> unconfirmedTokens = new LinkedHashMap<>();
   private final Set<PartitionQueue> queues = new LinkedHashSet<>();
+
+  /** The partitions that had sources of the feed, or that this request writes to. */
+  private final Set<PartitionQueue> knownQueues = new HashSet<>();
+
   private final Set<PartitionQueue> unansweredQueues = new LinkedHashSet<>();
   private final SortedMap<Integer, Long> newTokens = new TreeMap<>();
   private long mapVersion;
@@ -48,6 +55,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     queues.add(queue);
     if (token != FeedToken.NO_TOKEN) {
       unconfirmedTokens.put(queue, token);
+      knownQueues.add(queue);
     }
   }
 
@@ -67,6 +75,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
 
   void requestTokens() {
     stream.getLanes().forEach(lane -> queues.add(lane.queue));
+    stream.getLanes().forEach(lane -> knownQueues.add(lane.queue));
     for (PartitionQueue queue : queues) {
       newTokens.putIfAbsent(queue.partitionId, FeedToken.NO_TOKEN);
       unansweredQueues.add(queue);
@@ -74,9 +83,16 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     }
   }
 
-  /** Returns whether every owner has answered, except those that are known to be unreachable. */
-  boolean hasTokens() {
-    return unansweredQueues.stream().allMatch(queue -> queue.route.isStalled());
+  /**
+   * Returns whether every owner has answered, except those that are known to be unreachable. The
+   * tokens age while the reply waits, so a partition that may have no source of the feed, in a site
+   * that may be cut off, gets only a short time. The next request asks it again.
+   */
+  boolean hasTokens(long waitedNs) {
+    boolean waitsForAll = waitedNs < DISCOVERY_WAIT_NS || knownQueues.isEmpty();
+    return unansweredQueues.stream()
+        .allMatch(
+            queue -> queue.route.isStalled() || !(waitsForAll || knownQueues.contains(queue)));
   }
 
   @Override

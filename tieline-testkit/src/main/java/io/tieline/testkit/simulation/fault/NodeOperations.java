@@ -7,6 +7,7 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.oracle.Disruptions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,7 @@ final class NodeOperations {
   private final FaultContext context;
   private final SimulatedCluster cluster;
   private final Map<String, Integer> operationCounts = new HashMap<>();
+  private final Map<String, Long> transferTimesNs = new HashMap<>();
 
   NodeOperations(FaultContext context) {
     this.context = context;
@@ -85,6 +87,12 @@ final class NodeOperations {
 
   /** Moves each group that the node leads to a random voter, which exposes diverged replicas. */
   void transferLeadership(SimulatedNode node) {
+    // Each new owner needs new proofs from its feeds, so only a single transfer must be invisible.
+    long nowNs = context.world.getTimeNs();
+    Long previousNs = transferTimesNs.put(node.getSite(), nowNs);
+    if (previousNs != null && nowNs - previousNs < Disruptions.CLIENT_START_NS) {
+      context.disruptions.excuseSite(node.getSite(), nowNs + Disruptions.CLIENT_START_NS);
+    }
     context.beginFault(node, () -> {});
     node.getLoop()
         .execute(() -> {
