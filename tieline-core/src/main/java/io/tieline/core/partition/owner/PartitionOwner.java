@@ -78,7 +78,8 @@ public final class PartitionOwner implements IngestTarget {
             loop, replica, graph.getEntries(), graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
-    inputs = new RemoteInputs(loop, log, graph, rowTables, inheritedMs, this::onProgress);
+    inputs =
+        new RemoteInputs(loop, log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
     table = new OwnedRowTable(graph, groups);
     graph.setObserver(table);

@@ -2,7 +2,7 @@ package io.tieline.core.partition.owner;
 
 import io.tieline.core.partition.owner.InputTable.Group;
 import io.tieline.core.partition.owner.InputTable.Status;
-import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.InputCodec;
 import io.tieline.core.partition.state.ViewNode;
 import io.tieline.core.partition.state.ViewTable;
@@ -12,7 +12,6 @@ import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.RowTables;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
-import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,7 +36,6 @@ final class RemoteInputs {
   private static final int MAX_ENTRY_BYTES = 256 << 10;
 
   private final OwnerLog log;
-  private final ActorGraph graph;
   private final ViewTable views;
   private final Runnable progressListener;
   private final long inheritedProofWallClockMs;
@@ -70,13 +68,12 @@ final class RemoteInputs {
   RemoteInputs(
       EventLoop loop,
       OwnerLog log,
-      ActorGraph graph,
+      ViewTable views,
       RowTables rowTables,
       long inheritedProofWallClockMs,
       Runnable progressListener) {
     this.log = log;
-    this.graph = graph;
-    views = graph.getViews();
+    this.views = views;
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     this.progressListener = progressListener;
     codec = new InputCodec(views);
@@ -226,9 +223,10 @@ final class RemoteInputs {
   }
 
   private boolean proposeRecords() {
-    graph.applyUnloggedInputs(new WireReader(records.getArray(), 0, records.getLength()));
+    long index = log.proposeEntry(EntryType.INPUTS, records);
     records.reset();
-    return true;
+    sweepIndex = Math.max(sweepIndex, index);
+    return index >= 0;
   }
 
   private void addRecords(int view) {

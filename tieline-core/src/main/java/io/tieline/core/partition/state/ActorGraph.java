@@ -22,9 +22,6 @@ public final class ActorGraph {
   /** Silence is evaluated whenever the owner time enters a new interval of this length. */
   private static final long SILENCE_RESOLUTION_MS = 100;
 
-  /** The versions between two log entries, which unlogged changes of remote inputs use. */
-  private static final int UNLOGGED_VERSION_BITS = 12;
-
   final ActorTypes types;
   final ViewEvaluator evaluator;
   final SourceStatuses statuses;
@@ -39,7 +36,6 @@ public final class ActorGraph {
   private final EntryQueue entries;
   private long topologyVersion;
   private long versionOffset;
-  private long lastVersion;
   private long timeMs;
   private long wallClockMs;
 
@@ -167,8 +163,7 @@ public final class ActorGraph {
 
   /** Applies an entry of the owner, from the time in its header on. */
   void applyEntry(EntryType type, long index, WireReader input) {
-    long version = (index + versionOffset) << UNLOGGED_VERSION_BITS;
-    lastVersion = version;
+    long version = index + versionOffset;
     long previousTimeMs = timeMs;
     timeMs = Math.max(timeMs, input.readVarLong());
     wallClockMs = input.readVarLong();
@@ -183,11 +178,6 @@ public final class ActorGraph {
     if (evaluator.publishesEachEntry()) {
       publishViews();
     }
-  }
-
-  /** Applies changes of remote inputs at the owner alone. A new owner starts without the rows. */
-  public void applyUnloggedInputs(WireReader input) {
-    inputCodec.applyBlocks(input, evaluator, ++lastVersion);
   }
 
   /** Writes one record of a {@link EntryType#TICK} entry. */
