@@ -195,7 +195,7 @@ public final class LocalCluster implements AutoCloseable {
       JavaProcess process =
           JavaProcess.start(
               Path.of(node.logFile()),
-              cluster.options().jvmOptions(),
+              cluster.options().listProcessOptions(),
               "io.tieline.server.ServerMain",
               List.of("--config", node.resolveConfigurationFile().toString()));
       List<LocalNode> nodes = new ArrayList<>(cluster.nodes());

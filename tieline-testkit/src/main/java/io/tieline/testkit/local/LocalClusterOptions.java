@@ -2,6 +2,7 @@ package io.tieline.testkit.local;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The shape of a local cluster.
@@ -29,6 +30,19 @@ public record LocalClusterOptions(
   /** Returns the options of a cluster with three nodes per site. */
   public static LocalClusterOptions create(String application, List<String> sites) {
     return new LocalClusterOptions(application, Map.of(), sites, 3, true, List.of(), false);
+  }
+
+  /**
+   * Returns the JVM options of each process. With over two nodes per core, the optimizing compilers
+   * would take half of the machine for minutes.
+   */
+  List<String> listProcessOptions() {
+    boolean oversubscribed =
+        sites.size() * nodesPerSite > 2 * Runtime.getRuntime().availableProcessors();
+    return Stream.concat(
+            oversubscribed ? Stream.of("-XX:TieredStopAtLevel=1") : Stream.empty(),
+            jvmOptions.stream())
+        .toList();
   }
 
   public LocalClusterOptions withApplicationSettings(Map<String, String> settings) {

@@ -123,7 +123,10 @@ public final class LocalNetwork {
 
   JavaProcess startProcess() throws IOException {
     return JavaProcess.start(
-        getLogFile(), List.of(), NetworkEmulator.class.getName(), List.of(directory.toString()));
+        getLogFile(),
+        ClusterFile.read(directory).options().listProcessOptions(),
+        NetworkEmulator.class.getName(),
+        List.of(directory.toString()));
   }
 
   private Path getLogFile() {

@@ -1,0 +1,45 @@
+# Replication rounds and JVM options
+
+**Problem.** The first full-size profile had 18% of its samples in the kernel and 1.2 cores in the log threads.
+Each loop cycle with a proposal started a round: two frames, three fsyncs and two acknowledgements, for a few
+hundred readings.
+
+## Rounds
+
+`RoundPacer` starts one round per period for all groups that a node leads, at once after an idle period, and
+at once for 512 KiB.
+
+`bench steady --sites 1 --meters 500000 --seconds 12`, on five 8-core virtual machines. Each machine ran each
+period once, in rotated order. All runs were correct.
+
+| Period | Server cores, five runs | Median | Lag p99 ms, median | Ack p99 ms, median |
+|---|---|---|---|---|
+| none | 2.45 1.62 1.93 1.73 1.86 | 1.86 | 13 | 9 |
+| 5 ms | 2.10 1.40 1.68 1.53 1.42 | 1.53 | 23 | 14 |
+| **10 ms** | 1.78 1.19 1.40 1.28 1.31 | 1.31 | 38 | 20 |
+| 20 ms | 1.28 0.97 1.00 1.00 0.99 | 1.00 | 55 | 31 |
+
+A region's lag has two commits, so it grows by about twice the period. 20 ms misses the 30 ms acknowledgement
+target; 10 ms is the longest period inside it.
+
+## Collector
+
+The same benchmark and machines, before pacing, 20 s windows.
+
+| Options | Cores, median (range) | Largest RSS MiB, median | Lag p99 ms, median |
+|---|---|---|---|
+| **Serial** | 2.12 (2.07-2.37) | 352 | 16 |
+| Serial, transparent huge pages | 2.17 (1.64-2.44) | 348 | 17 |
+| The same, `CompileThresholdScaling=0.2` | 1.96 (1.90-2.43) | 364 | 14 |
+| G1, huge pages, 10 ms pause goal | 2.09 (1.77-2.52) | 496 | 17 |
+| Shenandoah, compact, huge pages | 2.63 (2.37-2.99) | 442 | 71 |
+
+The guess was that huge pages would matter, since the profile is mostly cache misses, and that a concurrent
+collector would keep RSS lower. Neither showed. Serial stays.
+
+## Twelve nodes on two cores
+
+`demo` on two cores spent 0.72 of 1.44 busy cores in the optimizing compilers, a minute after the start. In one
+of two runs, with other jobs on the same cores, views were still stale 10 s after a heal; the emulator process
+also took 3 s to apply each change in that run, and the cause was not established. Local clusters with more than
+two nodes per core now use only the first compiler tier.
