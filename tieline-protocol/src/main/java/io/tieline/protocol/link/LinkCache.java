@@ -38,6 +38,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
   final String nodeName;
   final long silenceTimeoutNs;
   final ActorTrackers trackers;
+  final RowDecoder rowDecoder = new RowDecoder();
 
   private final CachedReads reads;
   private final Timer tickTimer;

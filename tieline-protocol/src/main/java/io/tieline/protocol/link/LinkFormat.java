@@ -101,17 +101,4 @@ final class LinkFormat {
       output.writeSignedVarLong(row[index] - base[index]);
     }
   }
-
-  /**
-   * Adds what {@link #writeDifferences} wrote to the first {@code length} fields of {@code row}.
-   */
-  static void addDifferences(WireReader input, long[] row, int length) {
-    long mask = input.readVarLong();
-    if (mask >>> length != 0) {
-      throw new MalformedDataException("field mask " + mask + " exceeds row length " + length);
-    }
-    for (; mask != 0; mask &= mask - 1) {
-      row[Long.numberOfTrailingZeros(mask)] += input.readSignedVarLong();
-    }
-  }
 }

@@ -32,6 +32,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   final RowTable ownedTable;
   private final CopyTable table;
   private final Timer sweepTimer;
+  private final CopyBatch batch = new CopyBatch();
   private final BitSet changedSlots = new BitSet();
   private final Map<Integer, OwnerGroup> groups = new HashMap<>();
   private final long[] row = new long[RowLayout.MAX_LENGTH];
@@ -93,11 +94,11 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     for (int slot = changedSlots.nextSetBit(0);
         slot >= 0 && slot < copies.length;
         slot = changedSlots.nextSetBit(slot + 1)) {
-      Copy copy = copies[slot];
-      if (copy != null) {
-        updateCopy(slot, copy);
+      if (batch.addCopy(copies[slot])) {
+        updateBatch();
       }
     }
+    updateBatch();
     changedSlots.clear();
     for (Iterator<OwnerGroup> iterator = groups.values().iterator(); iterator.hasNext(); ) {
       OwnerGroup group = iterator.next();
@@ -108,6 +109,17 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
       }
     }
     table.commitChanges();
+  }
+
+  private void updateBatch() {
+    batch.prefetchCopies();
+    for (int index = 0; index < batch.getSize(); index++) {
+      Copy copy = batch.getCopy(index);
+      if (copy != null) {
+        updateCopy(copy.upstreamId, copy);
+      }
+    }
+    batch.clear();
   }
 
   private void updateCopy(int slot, Copy copy) {

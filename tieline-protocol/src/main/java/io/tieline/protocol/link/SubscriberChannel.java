@@ -3,11 +3,9 @@ package io.tieline.protocol.link;
 import io.tieline.api.LinkPriority;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -209,21 +207,5 @@ final class SubscriberChannel implements Upstream {
       throw new MalformedDataException("link " + slot + " joins undefined proof group " + group);
     }
     table.joinSource(copy, source);
-  }
-
-  /** Reads a row's fields, as differences from the copy's row or from zero. */
-  static void applyRow(WireReader frame, Copy copy, long version, int length, boolean delta) {
-    if (version <= copy.version || length < RowLayout.FIRST_FIELD) {
-      throw new MalformedDataException(
-          String.format(
-              "row of %s has version %d and %d fields, but version %d is held",
-              copy.address, version, length, copy.version));
-    }
-    long[] row = copy.beginUpdate(version, length);
-    if (!delta) {
-      Arrays.fill(row, 0);
-    }
-    LinkFormat.addDifferences(frame, row, length);
-    copy.table.markChanged(copy);
   }
 }

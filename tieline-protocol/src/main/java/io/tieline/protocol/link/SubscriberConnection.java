@@ -31,9 +31,6 @@ final class SubscriberConnection implements Dialer.Listener {
   private final List<SubscriberChannel> changedChannels = new ArrayList<>();
   private final WireWriter output = new WireWriter();
 
-  /** Stands in for closed channels, whose records are still in flight. */
-  private final long[] discardedRow = new long[RowLayout.MAX_LENGTH];
-
   private int nextChannelId;
   private long idleSinceNs;
   private long sentBytes;
@@ -153,6 +150,7 @@ final class SubscriberConnection implements Dialer.Listener {
     try {
       readRecords(frame);
     } finally {
+      cache.rowDecoder.applyDeltas();
       changedChannels.forEach(channel -> channel.table.commitChanges());
       changedChannels.clear();
     }
@@ -163,15 +161,23 @@ final class SubscriberConnection implements Dialer.Listener {
     while (frame.hasRemaining()) {
       long tag = LinkFormat.readTag(frame);
       int id = LinkFormat.getId(tag);
+      if (LinkFormat.getKind(tag) == LinkFormat.DELTA_ROW) {
+        cache.rowDecoder.readDeltaRow(frame, findCopy(channel, id));
+        continue;
+      }
+      cache.rowDecoder.applyDeltas();
       switch (LinkFormat.getKind(tag)) {
-        case LinkFormat.DELTA_ROW -> readRow(frame, channel, id, true);
-        case LinkFormat.FULL_ROW -> readRow(frame, channel, id, false);
+        case LinkFormat.FULL_ROW -> cache.rowDecoder.readFullRow(frame, findCopy(channel, id));
         case LinkFormat.SELECT_STREAM -> channel = selectStream(id, frame.readEnum(STREAM_KINDS));
         case LinkFormat.STATUS -> readStatus(frame, channels.get(id));
         case LinkFormat.END -> readEnd(frame);
         default -> readProofRecord(frame, channel, tag);
       }
     }
+  }
+
+  private static @Nullable Copy findCopy(@Nullable SubscriberChannel channel, int slot) {
+    return channel == null ? null : channel.table.findCopy(slot);
   }
 
   private @Nullable SubscriberChannel selectStream(int channelId, StreamKind kind) {
@@ -184,20 +190,6 @@ final class SubscriberConnection implements Dialer.Listener {
       changedChannels.add(channel);
     }
     return channel;
-  }
-
-  private void readRow(
-      WireReader frame, @Nullable SubscriberChannel channel, int slot, boolean delta) {
-    long versionField = frame.readVarLong();
-    int length = delta ? 0 : frame.readIndex(RowLayout.MAX_LENGTH + 1);
-    Copy copy = channel == null ? null : channel.table.findCopy(slot);
-    if (copy == null || !copy.confirmed) {
-      LinkFormat.addDifferences(frame, discardedRow, discardedRow.length);
-    } else if (delta) {
-      SubscriberChannel.applyRow(frame, copy, copy.version + versionField, copy.row.length, true);
-    } else {
-      SubscriberChannel.applyRow(frame, copy, versionField, length, false);
-    }
   }
 
   private void readProofRecord(WireReader frame, @Nullable SubscriberChannel channel, long tag) {
