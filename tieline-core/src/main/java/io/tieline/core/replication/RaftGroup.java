@@ -311,7 +311,9 @@ final class RaftGroup implements Replica {
   }
 
   @Override
-  public long getPendingBytes() {
+ public void runBeforeNextRound(Runnable task) { context.pacer.runBeforeNextRound(task); }
+
+ @Override public long getPendingBytes() {
     return log.getBytesBetween(applier.getAppliedIndex(), log.getLastIndex());
   }
 

@@ -34,6 +34,12 @@ public interface Replica {
    */
   long propose(byte[] command);
 
+  /**
+   * Runs {@code task} once, later, at the last moment at which a proposal joins the next round of
+   * replication. It runs even if this replica no longer leads.
+   */
+  void runBeforeNextRound(Runnable task);
+
   /** Returns the bytes that are proposed and not yet applied. */
   long getPendingBytes();
 

@@ -1,5 +1,6 @@
 package io.tieline.core.replication;
 
+import java.util.ArrayDeque;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
 import java.util.ArrayList;
@@ -20,8 +21,10 @@ final class RoundPacer {
   private final EventLoop loop;
   private final Timer timer;
   private final List<Leader> waitingLeaders = new ArrayList<>();
-  private long waitingBytes;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+ private long waitingBytes;
   private long lastRoundNs = Long.MIN_VALUE / 2;
+ private long lastTaskNs = Long.MIN_VALUE / 2;
 
   RoundPacer(EventLoop loop) {
     this.loop = loop;
@@ -34,13 +37,37 @@ final class RoundPacer {
       waitingLeaders.add(leader);
     }
     waitingBytes += byteCount;
+    scheduleRound(waitingBytes >= FULL_ROUND_BYTES || isIdleSince(lastRoundNs));
+  }
+
+  /** See {@link Replica#runBeforeNextRound}. Tasks that propose nothing are paced as well. */
+  void runBeforeNextRound(Runnable task) {
+    tasks.add(task);
+    scheduleRound(isIdleSince(lastRoundNs) && isIdleSince(lastTaskNs));
+  }
+
+  private boolean isIdleSince(long timeNs) {
+    return loop.getNowNs() - timeNs >= 2 * PERIOD_NS;
+  }
+
+  private void scheduleRound(boolean immediate) {
     long nowNs = loop.getNowNs();
-    boolean immediate = waitingBytes >= FULL_ROUND_BYTES || nowNs - lastRoundNs >= 2 * PERIOD_NS;
     timer.scheduleBy(immediate ? nowNs : (nowNs / PERIOD_NS + 1) * PERIOD_NS);
   }
 
   private void startRound() {
-    lastRoundNs = loop.getNowNs();
+    for (int remaining = tasks.size(); remaining > 0; remaining--) {
+      lastTaskNs = loop.getNowNs();
+      tasks.remove().run();
+    }
+    // The tasks' proposals join this round, so only new tasks need another.
+    timer.cancel();
+    if (!tasks.isEmpty()) {
+      scheduleRound(false);
+    }
+    if (!waitingLeaders.isEmpty()) {
+      lastRoundNs = loop.getNowNs();
+    }
     waitingBytes = 0;
     waitingLeaders.forEach(Leader::releaseEntries);
     waitingLeaders.clear();

@@ -137,6 +137,9 @@ final class ScriptedPartition {
 
   private void runRound() {
     roundTimer.scheduleBy(loop.getNowNs() + ROUND_PERIOD_NS);
+    List<Runnable> tasks = List.copyOf(leader.replica().roundTasks);
+    leader.replica().roundTasks.clear();
+    tasks.forEach(Runnable::run);
     if (leader.replica().leading && !stalled) {
       commitProposals();
     }

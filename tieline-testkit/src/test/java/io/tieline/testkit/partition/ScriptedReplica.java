@@ -8,7 +8,8 @@ import java.util.List;
 /** A replica whose leadership a test sets, and whose proposals a test commits. */
 final class ScriptedReplica implements Replica {
   final List<byte[]> proposals = new ArrayList<>();
-  boolean leading;
+  final List<Runnable> roundTasks = new ArrayList<>();
+ boolean leading;
   boolean transferring;
   long proofNs = NO_TIME;
   long previousLeaderContactNs = NO_TIME;
@@ -58,7 +59,9 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
-  public long getPendingBytes() {
+ public void runBeforeNextRound(Runnable task) { roundTasks.add(task); }
+
+ @Override public long getPendingBytes() {
     return proposals.stream().mapToLong(command -> command.length).sum();
   }
 

@@ -58,7 +58,9 @@ final class InputProof {
             keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
   }
 
-  /** Call this once the rows that were read with the captured proofs are applied and published. */
+  boolean hasChanged() { return !captured.equals(applied); }
+
+ /** Call this once the rows that were read with the captured proofs are applied and published. */
   void commit() {
     applied = captured;
   }

@@ -81,7 +81,9 @@ final class OwnerLog {
     return proposeEntry(body.getArray(), 0, body.getLength());
   }
 
-  void onApplied(long index) {
+  void runBeforeNextRound(Runnable task) { replica.runBeforeNextRound(task); }
+
+ void onApplied(long index) {
     appliedIndex = index;
   }
 

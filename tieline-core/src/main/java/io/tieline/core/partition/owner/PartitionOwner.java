@@ -79,7 +79,7 @@ public final class PartitionOwner implements IngestTarget {
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
     inputs =
-        new RemoteInputs(loop, log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
+        new RemoteInputs( log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
     table = new OwnedRowTable(graph, groups);
     graph.setObserver(table);

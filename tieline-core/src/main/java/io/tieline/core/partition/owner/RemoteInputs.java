@@ -27,11 +27,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A sweep captures the tables' proofs, and proposes every changed row and every change between
  * fresh and stale. The captured proofs count once those entries are applied. One sweep is in flight
  * at a time, so changes coalesce while a commit is slow, and the rows can be coded against the
- * applied state.
+ * applied state. A sweep starts just before a round of replication, so that no row waits for two.
  */
 final class RemoteInputs {
-  /** Bounds the rate of entries while rows arrive from many partitions at different times. */
-  private static final long MIN_SWEEP_INTERVAL_NS = 4_000_000;
+  
 
   private static final int MAX_ENTRY_BYTES = 256 << 10;
 
@@ -39,7 +38,7 @@ final class RemoteInputs {
   private final ViewTable views;
   private final Runnable progressListener;
   private final long inheritedProofWallClockMs;
-  private final Timer sweepTimer;
+  
   private final Map<Integer, InputTable> tables = new TreeMap<>();
   private final List<InputProof> proofs = new ArrayList<>();
   private final BitSet remoteViews = new BitSet();
@@ -57,7 +56,8 @@ final class RemoteInputs {
   private boolean sweepInFlight;
   private boolean sweepRequested;
   private long sweepIndex;
-  private long nextSweepNs;
+  private boolean sweepScheduled;
+ private boolean closed;
 
   /**
    * Opens the links.
@@ -66,7 +66,6 @@ final class RemoteInputs {
    * @param progressListener called when a sweep needs no entry, and so is complete at once
    */
   RemoteInputs(
-      EventLoop loop,
       OwnerLog log,
       ViewTable views,
       RowTables rowTables,
@@ -77,7 +76,7 @@ final class RemoteInputs {
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     this.progressListener = progressListener;
     codec = new InputCodec(views);
-    sweepTimer = loop.createTimer(this::sweep);
+    
     slots = new int[views.getCount()];
     groups = new Group[views.getCount()];
     proofsByView = new InputProof[views.getCount()];
@@ -135,9 +134,7 @@ final class RemoteInputs {
 
   void requestSweep() {
     sweepRequested = !tables.isEmpty();
-    if (sweepRequested && !sweepInFlight) {
-      sweepTimer.scheduleBy(nextSweepNs);
-    }
+    if (sweepRequested && !sweepInFlight && !sweepScheduled) { sweepScheduled = true; log.runBeforeNextRound(this::sweep); }
   }
 
   /** Completes the sweep in flight if it is applied. Call it after the views are published. */
@@ -151,10 +148,9 @@ final class RemoteInputs {
     }
   }
 
-  private void sweep() {
+  private void sweep() { if (closed) { return; } sweepScheduled = false;
     sweepRequested = false;
-    sweepInFlight = true;
-    nextSweepNs = log.getNowNs() + MIN_SWEEP_INTERVAL_NS;
+    
     for (int view = changedViews.nextSetBit(0);
         view >= 0;
         view = changedViews.nextSetBit(view + 1)) {
@@ -167,13 +163,10 @@ final class RemoteInputs {
     }
     if (proposeChanges()) {
       changedViews.clear();
-      proofs.forEach(proof -> proof.capture(log.getNowNs()));
-    } else {
-      sweepRequested = true;
-    }
-    if (log.isApplied(sweepIndex)) {
-      progressListener.run();
-    }
+      proofs.forEach(proof -> proof.capture(log.getNowNs())); }
+    // Progress that renews nothing would only make linked partitions wake each other for ever.
+    sweepInFlight = !log.isApplied(sweepIndex) || proofs.stream().anyMatch(InputProof::hasChanged);
+    if (sweepInFlight && log.isApplied(sweepIndex)) { progressListener.run(); }
   }
 
   private void updateGroup(int view) {
@@ -201,7 +194,9 @@ final class RemoteInputs {
     }
   }
 
-  /** Returns false if the replica refused an entry, as it does during a leadership transfer. */
+  /**
+ * Returns false if the replica refused an entry, as it does during a leadership transfer. The changes then wait for the next sweep, which the owner requests periodically.
+ */
   private boolean proposeChanges() {
     records.reset();
     int view = changedViews.nextSetBit(0);
@@ -254,7 +249,7 @@ final class RemoteInputs {
   }
 
   void close() {
-    sweepTimer.cancel();
+    closed = true;
     tables.values().forEach(InputTable::close);
   }
 }
