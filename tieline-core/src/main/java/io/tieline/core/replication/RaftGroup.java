@@ -311,9 +311,12 @@ final class RaftGroup implements Replica {
   }
 
   @Override
- public void runBeforeNextRound(Runnable task) { context.pacer.runBeforeNextRound(task); }
+  public void runBeforeNextRound(Runnable task) {
+    context.pacer.runBeforeNextRound(task);
+  }
 
- @Override public long getPendingBytes() {
+  @Override
+  public long getPendingBytes() {
     return log.getBytesBetween(applier.getAppliedIndex(), log.getLastIndex());
   }
 

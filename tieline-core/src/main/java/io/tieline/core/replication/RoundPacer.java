@@ -1,8 +1,8 @@
 package io.tieline.core.replication;
 
-import java.util.ArrayDeque;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,9 +22,9 @@ final class RoundPacer {
   private final Timer timer;
   private final List<Leader> waitingLeaders = new ArrayList<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
- private long waitingBytes;
+  private long waitingBytes;
   private long lastRoundNs = Long.MIN_VALUE / 2;
- private long lastTaskNs = Long.MIN_VALUE / 2;
+  private long lastTaskNs = Long.MIN_VALUE / 2;
 
   RoundPacer(EventLoop loop) {
     this.loop = loop;

@@ -9,7 +9,7 @@ import java.util.List;
 final class ScriptedReplica implements Replica {
   final List<byte[]> proposals = new ArrayList<>();
   final List<Runnable> roundTasks = new ArrayList<>();
- boolean leading;
+  boolean leading;
   boolean transferring;
   long proofNs = NO_TIME;
   long previousLeaderContactNs = NO_TIME;
@@ -59,9 +59,12 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
- public void runBeforeNextRound(Runnable task) { roundTasks.add(task); }
+  public void runBeforeNextRound(Runnable task) {
+    roundTasks.add(task);
+  }
 
- @Override public long getPendingBytes() {
+  @Override
+  public long getPendingBytes() {
     return proposals.stream().mapToLong(command -> command.length).sum();
   }
 

@@ -58,9 +58,11 @@ final class InputProof {
             keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
   }
 
-  boolean hasChanged() { return !captured.equals(applied); }
+  boolean hasChanged() {
+    return !captured.equals(applied);
+  }
 
- /** Call this once the rows that were read with the captured proofs are applied and published. */
+  /** Call this once the rows that were read with the captured proofs are applied and published. */
   void commit() {
     applied = captured;
   }

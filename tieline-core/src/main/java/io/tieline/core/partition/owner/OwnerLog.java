@@ -81,9 +81,11 @@ final class OwnerLog {
     return proposeEntry(body.getArray(), 0, body.getLength());
   }
 
-  void runBeforeNextRound(Runnable task) { replica.runBeforeNextRound(task); }
+  void runBeforeNextRound(Runnable task) {
+    replica.runBeforeNextRound(task);
+  }
 
- void onApplied(long index) {
+  void onApplied(long index) {
     appliedIndex = index;
   }
 

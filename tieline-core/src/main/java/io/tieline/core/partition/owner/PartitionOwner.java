@@ -78,8 +78,7 @@ public final class PartitionOwner implements IngestTarget {
             loop, replica, graph.getEntries(), graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
-    inputs =
-        new RemoteInputs( log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
+    inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
     table = new OwnedRowTable(graph, groups);
     graph.setObserver(table);

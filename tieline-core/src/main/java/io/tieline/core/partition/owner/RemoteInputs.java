@@ -10,8 +10,6 @@ import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.RowTables;
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.Timer;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * applied state. A sweep starts just before a round of replication, so that no row waits for two.
  */
 final class RemoteInputs {
-  
 
   private static final int MAX_ENTRY_BYTES = 256 << 10;
 
@@ -38,7 +35,7 @@ final class RemoteInputs {
   private final ViewTable views;
   private final Runnable progressListener;
   private final long inheritedProofWallClockMs;
-  
+
   private final Map<Integer, InputTable> tables = new TreeMap<>();
   private final List<InputProof> proofs = new ArrayList<>();
   private final BitSet remoteViews = new BitSet();
@@ -57,7 +54,7 @@ final class RemoteInputs {
   private boolean sweepRequested;
   private long sweepIndex;
   private boolean sweepScheduled;
- private boolean closed;
+  private boolean closed;
 
   /**
    * Opens the links.
@@ -76,7 +73,7 @@ final class RemoteInputs {
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     this.progressListener = progressListener;
     codec = new InputCodec(views);
-    
+
     slots = new int[views.getCount()];
     groups = new Group[views.getCount()];
     proofsByView = new InputProof[views.getCount()];
@@ -134,7 +131,10 @@ final class RemoteInputs {
 
   void requestSweep() {
     sweepRequested = !tables.isEmpty();
-    if (sweepRequested && !sweepInFlight && !sweepScheduled) { sweepScheduled = true; log.runBeforeNextRound(this::sweep); }
+    if (sweepRequested && !sweepInFlight && !sweepScheduled) {
+      sweepScheduled = true;
+      log.runBeforeNextRound(this::sweep);
+    }
   }
 
   /** Completes the sweep in flight if it is applied. Call it after the views are published. */
@@ -148,9 +148,13 @@ final class RemoteInputs {
     }
   }
 
-  private void sweep() { if (closed) { return; } sweepScheduled = false;
+  private void sweep() {
+    if (closed) {
+      return;
+    }
+    sweepScheduled = false;
     sweepRequested = false;
-    
+
     for (int view = changedViews.nextSetBit(0);
         view >= 0;
         view = changedViews.nextSetBit(view + 1)) {
@@ -163,10 +167,13 @@ final class RemoteInputs {
     }
     if (proposeChanges()) {
       changedViews.clear();
-      proofs.forEach(proof -> proof.capture(log.getNowNs())); }
+      proofs.forEach(proof -> proof.capture(log.getNowNs()));
+    }
     // Progress that renews nothing would only make linked partitions wake each other for ever.
     sweepInFlight = !log.isApplied(sweepIndex) || proofs.stream().anyMatch(InputProof::hasChanged);
-    if (sweepInFlight && log.isApplied(sweepIndex)) { progressListener.run(); }
+    if (sweepInFlight && log.isApplied(sweepIndex)) {
+      progressListener.run();
+    }
   }
 
   private void updateGroup(int view) {
@@ -195,8 +202,9 @@ final class RemoteInputs {
   }
 
   /**
- * Returns false if the replica refused an entry, as it does during a leadership transfer. The changes then wait for the next sweep, which the owner requests periodically.
- */
+   * Returns false if the replica refused an entry, as it does during a leadership transfer. The
+   * changes then wait for the next sweep, which the owner requests periodically.
+   */
   private boolean proposeChanges() {
     records.reset();
     int view = changedViews.nextSetBit(0);
