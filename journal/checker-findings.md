@@ -10,6 +10,10 @@ Seeds refer to the commit before each fix.
 | `verify simulation`, seed 70 of the first 600 | A replica crashed while applying a late reading, after it had installed a snapshot | A source whose gaps were all filled got a block of length 0. The snapshot wrote its used length, the reader did not expect one, and every later source's deduplication state was misread | Blocks have a minimum size |
 | The same run, 6 seeds | One power loss made every meter of a partition silent, and for a moment took its feed out of the proof | The owner was back within 300 ms and won the election before the others suspected it. A restarted replica does not know the owner time | For 720 ms, joined voters refuse the pre-vote of a replica that has not joined, and campaign themselves |
 | Seed 107160 and about 1 in 3,000 | A site's own views were stale for a moment, with no fault in that site | After a change of the map, an HTTP feed's reply waited up to 400 ms for tokens from another site that was cut off, while its own tokens aged. A leadership transfer then added the rest | Partitions that are not known to have the feed's sources get 100 ms |
+| Seeds 114978 and 128651 | Replacing one disk made a partition's meters silent | The catalog returned ownership to the node just after it had installed a snapshot. It had seen no command, so it did not know the owner time | The transfer request says whether the leader has written a command, and then counts as contact |
+| Seed 124480 | **An understated age**: 595 ms for a copy that was 5 s old | A client woke from sleep, and a route change published its proofs again with a new wall-clock reading before the next tick had detected the sleep | A proof is anchored at the wall-clock time less any sleep that is not yet accounted for |
+| Seed 131827 | A `region_local` view read 4.8 s old for one frame during a partition | Its proof group's number was reused at once by the stale region, which lowered the proof of links that had not yet left | A number is reused only after eight others. Doing so in the caches alone, the first guess, was not enough: the owner reused it too |
+| Seed 131339 | Links lost a partition for a second during a drain | The draining node became the owner after the map had dropped it, and links dialled only the map's replicas. With the catalog down, this would have lasted | A replica also dials the leader that its group knows, and forwards for the others |
 
 ### Limits of the design that it showed
 

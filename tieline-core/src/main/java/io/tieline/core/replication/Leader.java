@@ -24,6 +24,7 @@ final class Leader {
 
   final LeadershipTransfer transfer;
   final MembershipChange membership;
+  boolean wroteCommand;
 
   private final RaftGroup group;
   private final HostContext context;

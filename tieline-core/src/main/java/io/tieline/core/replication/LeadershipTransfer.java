@@ -72,7 +72,7 @@ final class LeadershipTransfer {
         && target.matchIndex == lastIndex
         && group.applier.getAppliedIndex() == lastIndex) {
       targetNotified = true;
-      group.send(target.peer, new Message.TimeoutNow());
+      group.send(target.peer, new Message.TimeoutNow(leader.wroteCommand));
     }
   }
 }

@@ -59,7 +59,7 @@ sealed interface Message {
       implements Response {}
 
   /** The leader tells an up-to-date voter to start an election without a pre-vote. */
-  record TimeoutNow() implements Message {}
+  record TimeoutNow(boolean leaderWroteCommand) implements Message {}
 
   /** The leader has stepped down, so its followers need not wait for a timeout. */
   record Resignation() implements Message {}

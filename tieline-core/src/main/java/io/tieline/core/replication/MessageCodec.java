@@ -68,7 +68,7 @@ final class MessageCodec {
           startResponse(output, SNAPSHOT_PROGRESS, response)
               .writeVarLong(response.attempt())
               .writeVarLong(response.receivedBytes());
-      case TimeoutNow _ -> output.writeByte(TIMEOUT_NOW);
+      case TimeoutNow request -> output.writeByte(TIMEOUT_NOW).writeBoolean(request.leaderWroteCommand());
       case Resignation _ -> output.writeByte(RESIGNATION);
       case MembershipQuery _ -> output.writeByte(MEMBERSHIP_QUERY);
       case Superseded response ->
@@ -100,7 +100,7 @@ final class MessageCodec {
       case SNAPSHOT_CHUNK -> readSnapshotChunk(input);
       case SNAPSHOT_PROGRESS ->
           new SnapshotProgress(input.readLong(), input.readVarLong(), input.readVarInt());
-      case TIMEOUT_NOW -> new TimeoutNow();
+      case TIMEOUT_NOW -> new TimeoutNow(input.readBoolean());
       case RESIGNATION -> new Resignation();
       case MEMBERSHIP_QUERY -> new MembershipQuery();
       case SUPERSEDED -> new Superseded(input.readLong(), Configuration.read(input));

@@ -108,7 +108,13 @@ final class RaftGroup implements Replica {
       case Message.VoteResponse response -> election.onVoteResponse(peer, header, response);
       case Message.Append append -> follower.onAppend(peer, header, append);
       case Message.SnapshotChunk chunk -> follower.onSnapshotChunk(peer, header, chunk);
-      case Message.TimeoutNow _ -> election.onTimeoutNow();
+      case Message.TimeoutNow request -> {
+        // A replica that has just installed a snapshot has seen none of the leader's commands.
+        if (request.leaderWroteCommand()) {
+          follower.setLeaderContactNs(context.loop.getNowNs());
+        }
+        election.onTimeoutNow();
+      }
       case Message.Resignation _ -> election.onLeaderFailure(peer);
       default -> {
         if (leader != null) {
@@ -306,7 +312,8 @@ final class RaftGroup implements Replica {
       return -1;
     }
     log.append(new LogEntry(log.getLastIndex() + 1, getTerm(), GroupLog.COMMAND, command));
-    context.pacer.requestRound(leader, command.length);
+    leader.wroteCommand = true;
+context.pacer.requestRound(leader, command.length);
     return log.getLastIndex();
   }
 

@@ -174,6 +174,15 @@ public abstract class LinkCache implements RowTables, ViewSource {
     return sleptNs;
   }
 
+  /** Returns the wall-clock time without any sleep that the proofs have not yet been aged for. */
+  long getWallClockMsBeforeSleep() {
+    long wallClockMs = loop.getWallClockMs();
+    long offsetNs = wallClockMs * 1_000_000 - loop.getNowNs();
+    return nodeName.isEmpty() && offsetNs > wallClockOffsetNs
+        ? wallClockMs - (offsetNs - wallClockOffsetNs) / 1_000_000
+        : wallClockMs;
+  }
+
   /**
    * On a client, treats a gain of the wall clock over the monotonic clock as sleep. Publishers
    * extrapolate tokens, so a frame that was buffered during sleep would otherwise look new.

@@ -61,8 +61,8 @@ final class ProofGroups {
   }
 
   private ProofGroup createGroup(ProofSource source, @Nullable Proof retainedProof) {
-    if (freeNumbers.isEmpty()) {
-      freeNumbers.add(groups.size());
+    if (freeNumbers.size() <= RowTable.GROUP_REUSE_DISTANCE) {
+      freeNumbers.addFirst(groups.size());
       groups.add(null);
     }
     ProofGroup group = new ProofGroup(freeNumbers.remove(), source, retainedProof);

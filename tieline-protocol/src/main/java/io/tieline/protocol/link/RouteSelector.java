@@ -150,6 +150,11 @@ final class RouteSelector {
             .forEach(route -> routes.put(route.nodeName(), route));
       }
     }
+    // During a move, a voter that the map no longer lists can still be elected.
+    String leaderName = cache.ownedTables.getOwnerHint(table.partitionId);
+    if (!routes.isEmpty() && !leaderName.isEmpty() && !leaderName.equals(cache.nodeName)) {
+      routes.computeIfAbsent(leaderName, name -> new Route(name, 0, UNLISTED_RANK));
+    }
   }
 
   private String selectFirstNode() {

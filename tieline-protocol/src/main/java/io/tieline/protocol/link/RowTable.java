@@ -11,6 +11,13 @@ import io.tieline.api.ActorAddress;
  * changed after the capture.
  */
 public interface RowTable {
+  /**
+   * How many other numbers are freed before a proof group's number is used again. Remote copies
+   * leave a group some frames late, and would read stale if a stale group took its number meanwhile.
+   */
+  int GROUP_REUSE_DISTANCE = 8;
+
+
   /** The state of a slot. */
   enum State {
     /** No row has arrived yet. */

@@ -35,7 +35,7 @@ final class SharedSnapshots {
     ClusterMap map = cache.directory.getMap();
     long staleAfterMs =
         map == null ? ClusterSettings.DEFAULT_STALE_AFTER_MS : map.getSettings().staleAfterMs();
-    return new TimedProof(proof, cache.loop.getNowNs(), cache.loop.getWallClockMs(), staleAfterMs);
+    return new TimedProof(proof, cache.loop.getNowNs(), cache.getWallClockMsBeforeSleep(), staleAfterMs);
   }
 
   void publishChanges(boolean proofsChanged) {

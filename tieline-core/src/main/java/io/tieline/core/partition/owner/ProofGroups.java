@@ -1,5 +1,6 @@
 package io.tieline.core.partition.owner;
 
+import io.tieline.protocol.link.RowTable;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.FeedTable;
 import io.tieline.core.partition.state.ViewNode;
@@ -153,7 +154,7 @@ final class ProofGroups {
   private Group acquireGroup() {
     Group group = groupsByDependencies.get(scratch);
     if (group == null) {
-      group = freeGroups.poll();
+      group = freeGroups.size() > RowTable.GROUP_REUSE_DISTANCE ? freeGroups.poll() : null;
       if (group == null) {
         group = new Group(groups.size());
         groups.add(group);
