@@ -68,7 +68,8 @@ final class MessageCodec {
           startResponse(output, SNAPSHOT_PROGRESS, response)
               .writeVarLong(response.attempt())
               .writeVarLong(response.receivedBytes());
-      case TimeoutNow request -> output.writeByte(TIMEOUT_NOW).writeBoolean(request.leaderWroteCommand());
+      case TimeoutNow request ->
+          output.writeByte(TIMEOUT_NOW).writeBoolean(request.leaderWroteCommand());
       case Resignation _ -> output.writeByte(RESIGNATION);
       case MembershipQuery _ -> output.writeByte(MEMBERSHIP_QUERY);
       case Superseded response ->

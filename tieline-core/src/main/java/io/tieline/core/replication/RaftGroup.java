@@ -313,7 +313,7 @@ final class RaftGroup implements Replica {
     }
     log.append(new LogEntry(log.getLastIndex() + 1, getTerm(), GroupLog.COMMAND, command));
     leader.wroteCommand = true;
-context.pacer.requestRound(leader, command.length);
+    context.pacer.requestRound(leader, command.length);
     return log.getLastIndex();
   }
 

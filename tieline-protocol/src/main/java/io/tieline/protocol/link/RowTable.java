@@ -13,10 +13,10 @@ import io.tieline.api.ActorAddress;
 public interface RowTable {
   /**
    * How many other numbers are freed before a proof group's number is used again. Remote copies
-   * leave a group some frames late, and would read stale if a stale group took its number meanwhile.
+   * leave a group some frames late, and would read stale if a stale group took its number
+   * meanwhile.
    */
   int GROUP_REUSE_DISTANCE = 8;
-
 
   /** The state of a slot. */
   enum State {

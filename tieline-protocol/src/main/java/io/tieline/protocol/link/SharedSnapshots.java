@@ -35,7 +35,8 @@ final class SharedSnapshots {
     ClusterMap map = cache.directory.getMap();
     long staleAfterMs =
         map == null ? ClusterSettings.DEFAULT_STALE_AFTER_MS : map.getSettings().staleAfterMs();
-    return new TimedProof(proof, cache.loop.getNowNs(), cache.getWallClockMsBeforeSleep(), staleAfterMs);
+    return new TimedProof(
+        proof, cache.loop.getNowNs(), cache.getWallClockMsBeforeSleep(), staleAfterMs);
   }
 
   void publishChanges(boolean proofsChanged) {

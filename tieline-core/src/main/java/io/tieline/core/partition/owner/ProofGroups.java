@@ -1,10 +1,10 @@
 package io.tieline.core.partition.owner;
 
-import io.tieline.protocol.link.RowTable;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.FeedTable;
 import io.tieline.core.partition.state.ViewNode;
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

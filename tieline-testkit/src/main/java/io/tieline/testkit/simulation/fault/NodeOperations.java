@@ -87,7 +87,7 @@ final class NodeOperations {
 
   /** Moves each group that the node leads to a random voter, which exposes diverged replicas. */
   void transferLeadership(SimulatedNode node) {
-    
+
     // Each new owner needs new proofs from its feeds, so only a single transfer must be invisible.
     long nowNs = context.world.getTimeNs();
     Long previousNs = transferTimesNs.put(node.getSite(), nowNs);
