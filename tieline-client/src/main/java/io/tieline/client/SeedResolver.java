@@ -1,7 +1,6 @@
 package io.tieline.client;
 
 import io.tieline.protocol.runtime.Endpoint;
-import io.tieline.protocol.runtime.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -10,7 +9,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,19 +17,17 @@ import tools.jackson.databind.json.JsonMapper;
 final class SeedResolver {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
 
-  /** {@code role} is what the node says of the credentials; {@code ADMIN} if no node was asked. */
-  record Seeds(List<Endpoint> endpoints, Role role) {}
-
   private SeedResolver() {}
 
   /** Returns the endpoints of {@code options}, then those known to the first URL that answers. */
-  static Seeds resolveSeeds(ClientOptions options) throws IOException, InterruptedException {
+  static List<Endpoint> resolveSeeds(ClientOptions options)
+      throws IOException, InterruptedException {
     List<Endpoint> seeds = new ArrayList<>(options.endpoints());
     if (options.urls().isEmpty()) {
-      return new Seeds(seeds, Role.ADMIN);
+      return seeds;
     }
     HttpClient http = options.credentials().createHttpClient();
-    Role role = Role.ADMIN;
+
     List<String> failures = new ArrayList<>();
     for (String url : options.urls()) {
       URI uri = URI.create(url.replaceFirst("/+$", "") + "/v1/cluster");
@@ -39,7 +35,7 @@ final class SeedResolver {
           options.credentials().createRequest(uri).timeout(REQUEST_TIMEOUT).build();
       try {
         JsonNode cluster = parseReply(http.send(request, HttpResponse.BodyHandlers.ofString()));
-        role = Role.valueOf(cluster.path("role").asString("admin").toUpperCase(Locale.ROOT));
+
         seeds.addAll(readEndpoints(cluster));
         break;
       } catch (IOException | JacksonException | IllegalArgumentException exception) {
@@ -51,7 +47,7 @@ final class SeedResolver {
     if (seeds.isEmpty()) {
       throw new IOException("no node answered GET /v1/cluster: " + String.join("; ", failures));
     }
-    return new Seeds(seeds.stream().distinct().toList(), role);
+    return seeds.stream().distinct().toList();
   }
 
   private static JsonNode parseReply(HttpResponse<String> response) throws IOException {

@@ -51,15 +51,15 @@ public final class TielineClient implements AutoCloseable {
   /** Connects, and waits for the cluster's map. Afterwards the client outlives any failure. */
   public static TielineClient connect(ClientOptions options)
       throws IOException, InterruptedException {
-    SeedResolver.Seeds resolved = SeedResolver.resolveSeeds(options);
-    List<Endpoint> seeds = resolved.endpoints();
+    List<Endpoint> seeds = SeedResolver.resolveSeeds(options);
     ClientLoop loop = new ClientLoop(options);
     NettyLoop thread = loop.getLoop();
     try {
+      ControlClient control = loop.call(() -> new ControlClient(thread));
       RemoteDirectory directory =
-          loop.call(
-              () -> new RemoteDirectory(thread, new ControlClient(thread), seeds, options.site()));
-      if (!loop.waitUntil(() -> directory.getMap() != null, options.connectTimeout())) {
+          loop.call(() -> new RemoteDirectory(thread, control, seeds, options.site()));
+      RoleQuery query = new RoleQuery(control, directory);
+      if (!loop.waitUntil(() -> query.pollRole() != null, options.connectTimeout())) {
         throw new IOException(
             "no cluster map from "
                 + seeds
@@ -68,7 +68,8 @@ public final class TielineClient implements AutoCloseable {
                 + " ms: "
                 + loop.call(directory::getLastFailure));
       }
-      return loop.call(() -> new TielineClient(loop, directory, options, resolved.role()));
+      return loop.call(() ->
+          new TielineClient(loop, directory, options, Objects.requireNonNull(query.pollRole())));
     } catch (IOException | InterruptedException | RuntimeException exception) {
       loop.close();
       throw exception;

@@ -26,18 +26,49 @@ final class Cells {
             .trimWhitespacesAroundQuotes(true);
   }
 
-  /** Splits {@code record}, and returns false if its quotes are malformed. */
+  /**
+   * Splits {@code record}, and returns false if its quotes are malformed. FastCSV needs a parser
+   * for each record and an exception for each error, so it gets only the records that need
+   * unescaping.
+   */
   boolean split(String record) {
     count = 0;
-    if (record.indexOf('"') < 0) {
-      text = record;
-      int start = 0;
-      for (int end; (end = record.indexOf(separator, start)) >= 0; start = end + 1) {
+    text = record;
+    boolean needsParser = false;
+    for (int start = 0, end; start <= record.length(); start = end + 1) {
+      start = skipSpaces(start);
+      if (record.startsWith("\"", start)) {
+        int quoteIndex = record.indexOf('"', start + 1);
+        while (quoteIndex >= 0 && record.startsWith("\"", quoteIndex + 1)) {
+          needsParser = true;
+          quoteIndex = record.indexOf('"', quoteIndex + 2);
+        }
+        end = skipSpaces(quoteIndex + 1);
+        if (quoteIndex < 0 || (end < record.length() && record.charAt(end) != separator)) {
+          return false;
+        }
+        addCell(start + 1, quoteIndex);
+      } else {
+        end = record.indexOf(separator, start);
+        end = end < 0 ? record.length() : end;
         addCell(start, end);
       }
-      addCell(start, record.length());
-      return true;
     }
+    return (!needsParser && record.indexOf('\n') < 0) || parseRecord(record);
+  }
+
+  private int skipSpaces(int index) {
+    for (char character;
+        index < text.length()
+            && ((character = text.charAt(index)) == ' ' || character == '\t')
+            && character != separator; ) {
+      index++;
+    }
+    return index;
+  }
+
+  private boolean parseRecord(String record) {
+    count = 0;
     List<String> fields;
     try {
       boolean padded = record.contains(" \"") || record.contains("\" ");

@@ -12,11 +12,13 @@ public final class CsvException extends IllegalArgumentException {
   /** Quotes input for a message: shortened, and without control characters. */
   public static String quoteText(String text) {
     StringBuilder quoted = new StringBuilder("'");
-    text.codePoints()
-        .limit(MAX_QUOTED_LENGTH)
-        .forEach(codePoint ->
-            quoted.appendCodePoint(Character.isISOControl(codePoint) ? '?' : codePoint));
-    return quoted.append(quoted.length() <= text.length() ? "...'" : "'").toString();
+    int index = 0;
+    for (int count = 0; count < MAX_QUOTED_LENGTH && index < text.length(); count++) {
+      int codePoint = text.codePointAt(index);
+      quoted.appendCodePoint(Character.isISOControl(codePoint) ? '?' : codePoint);
+      index += Character.charCount(codePoint);
+    }
+    return quoted.append(index < text.length() ? "...'" : "'").toString();
   }
 
   @Override

@@ -144,6 +144,9 @@ public final class CsvTable {
    */
   public boolean readRow() throws IOException {
     for (String line; (line = readLine()) != null; ) {
+      if (line.isEmpty()) {
+        continue;
+      }
       lineNumber = consumedLineCount;
       if (!cells.split(line) && !joinLines(line)) {
         rowError = "the row has an unbalanced or misplaced quote";
@@ -211,7 +214,11 @@ public final class CsvTable {
   }
 
   private static long countCharacter(String text, char character) {
-    return text.chars().filter(candidate -> candidate == character).count();
+    long count = 0;
+    for (int index = -1; (index = text.indexOf(character, index + 1)) >= 0; ) {
+      count++;
+    }
+    return count;
   }
 
   private @Nullable String peekLine(int index) throws IOException {

@@ -23,7 +23,8 @@ public final class Numbers {
    */
   public static long parseInteger(String name, String text, int start, int end) {
     boolean negative = start < end && text.charAt(start) == '-';
-    int index = negative ? start + 1 : start;
+    int firstDigitIndex = negative ? start + 1 : start;
+    int index = firstDigitIndex;
     if (index < end && end - index <= MAX_SAFE_DIGIT_COUNT) {
       long value = 0;
       for (char digit;
@@ -31,7 +32,9 @@ public final class Numbers {
           index++) {
         value = value * 10 + (digit - '0');
       }
-      if (index == end) {
+      // pandas writes every integer of a column with empty cells in the second form.
+      if (index == end
+          || (index + 2 == end && index > firstDigitIndex && text.startsWith(".0", index))) {
         return negative ? -value : value;
       }
     }

@@ -11,6 +11,9 @@ import io.tieline.testkit.emulator.NetworkState.Block;
 import io.tieline.testkit.process.JavaProcess;
 import java.io.ByteArrayInputStream;
 import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -98,6 +101,63 @@ class HttpApiTest {
     assertThat(region.get("value").get("power_w").asLong())
         .isEqualTo(21L * TestCluster.METERS_PER_SITE);
     assertThat(region.get("local_views").toString()).contains("R1@a", "R1@b");
+  }
+
+  @Test
+  void listsEveryRejectionOfALargeBodyAndExplainsTheFirst() {
+    String valid = "{\"meter_id\":\"A7\",\"timestamp_ms\":1000,\"power_w\":-79}";
+    String surrogate = "{\"power_w\":\"\\ud800\"}\n";
+    JsonNode reply =
+        postUntilDecided("application/x-ndjson", surrogate + "{'a':1}\n".repeat(12_000) + valid)
+            .parseJson();
+    assertThat(reply.get("duplicate_count").asInt() + reply.get("saved_count").asInt()).isOne();
+    JsonNode errors = reply.get("errors");
+    assertThat(errors.size()).isEqualTo(12_001);
+    assertThat(errors.get(9_999).get("message").asString()).isEqualTo("invalid JSON");
+    assertThat(errors.get(12_000).toString())
+        .isEqualTo(
+            "{\"index\":12000,\"result\":\"rejected\",\"reason\":\"invalid_field\",\"line\":12001}");
+  }
+
+  @Test
+  void aClosedWebSocketFreesItsConnection() throws Exception {
+    double initialCount = countConnections();
+    for (int index = 0; index < 20; index++) {
+      new LinkSocketClient(nodes).close();
+    }
+    await().atMost(TIMEOUT).until(() -> countConnections() <= initialCount);
+  }
+
+  private double countConnections() throws Exception {
+    return nodes
+        .get("/metrics")
+        .response()
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("tieline_http_connections"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void answersPipelinedRequestsAtThePaceOfTheReader() throws Exception {
+    URI uri = URI.create(nodes.url);
+    String head = "GET /v1/openapi.yaml HTTP/1.1\r\nHost: " + uri.getAuthority() + "\r\n";
+    try (Socket socket = new Socket()) {
+      socket.setReceiveBufferSize(4096);
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()));
+      socket
+          .getOutputStream()
+          .write(
+              ((head + "\r\n").repeat(499) + head + "Connection: close\r\n\r\n").getBytes(UTF_8));
+      assertThat(
+              new String(socket.getInputStream().readAllBytes(), UTF_8)
+                  .split("HTTP/1.1 200 OK", -1)
+                  .length)
+          .isEqualTo(501);
+    }
   }
 
   @Test

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tieline.client.ClientOptions;
+import io.tieline.client.TielineClient;
+import io.tieline.client.WriterOptions;
 import io.tieline.client.transport.Credentials;
 import java.io.File;
 import java.net.URI;
@@ -100,6 +103,17 @@ class SecureClusterTest {
     }
     assertThat(getStatus("", "/v1/cluster?access_token=" + viewerToken)).isEqualTo(401);
     assertThat(getStatus("", "/healthz")).isEqualTo(200);
+  }
+
+  @Test
+  void aClientThatKnowsOnlyEndpointsLearnsItsRole() throws Exception {
+    ClientOptions options =
+        ClientOptions.forEndpoints(List.of(nodes.cluster.getNode("a-1").toNodeInfo().endpoint()))
+            .withCredentials(Credentials.forClient(caFile, viewerToken));
+    try (TielineClient client = TielineClient.connect(options)) {
+      assertThatThrownBy(() -> client.openWriter(WriterOptions.forType("meter")))
+          .hasMessage("the call needs the role ingest; the token has the role viewer");
+    }
   }
 
   @Test

@@ -156,6 +156,11 @@ final class LocateBatch {
     }
 
     @Override
+    public boolean isSecondRound() {
+      return confirming;
+    }
+
+    @Override
     public void onFailure() {
       finishRequest(false);
     }

@@ -59,6 +59,11 @@ public final class RemoteDirectory extends AbstractDirectory {
     return lastFailure;
   }
 
+  /** Returns the node that was polled last. */
+  public Endpoint getPolledEndpoint() {
+    return candidates.get(candidateIndex);
+  }
+
   /** Stops polling. */
   public void close() {
     closed = true;

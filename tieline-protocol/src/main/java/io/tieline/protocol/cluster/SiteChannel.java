@@ -49,6 +49,11 @@ final class SiteChannel {
     boolean onReply(WireReader reply);
 
     void onFailure();
+
+    /** A second round passes the queue, so that look-ups finish while new ones keep arriving. */
+    default boolean isSecondRound() {
+      return false;
+    }
   }
 
   private final EventLoop loop;
@@ -89,8 +94,8 @@ final class SiteChannel {
 
   /** Queues a request; an {@code urgent} one passes those that wait for the window. */
   void send(Request request, boolean urgent) {
-    if (urgent) {
-      queuedCalls.addFirst(new Call(request, true));
+    if (urgent || request.isSecondRound()) {
+      queuedCalls.addFirst(new Call(request, urgent));
     } else {
       queuedCalls.addLast(new Call(request, false));
     }

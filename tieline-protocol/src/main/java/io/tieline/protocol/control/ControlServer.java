@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * success, body or message).
  */
 public final class ControlServer implements ConnectionListener {
+  /** Replies with the ordinal of the caller's {@link Role}. */
+  public static final String ROLE_METHOD = "peer.role";
+
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   /** Answers one method, at once or later. The request's bytes are valid only during the call. */
@@ -53,7 +56,11 @@ public final class ControlServer implements ConnectionListener {
     Reply reply = new Reply(connection, frame.readVarLong());
     String name = frame.readString();
     Method method = methods.get(name);
-    if (method == null) {
+    if (name.equals(ROLE_METHOD)) {
+      reply.onSuccess(
+          new WireReader(
+              new WireWriter().writeVarLong(connection.getPeer().role().ordinal()).toByteArray()));
+    } else if (method == null) {
       reply.onFailure("unknown control method '" + name + "'");
     } else if (method.role() != null && !connection.getPeer().role().includes(method.role())) {
       reply.onFailure(name + " requires the role " + method.role().name().toLowerCase(Locale.ROOT));

@@ -20,7 +20,7 @@ final class SourceLocator {
 
   private static final int MAX_IDS_PER_CALL = 4096;
   private static final int MAX_UNANSWERED_IDS = 65_536;
-  private static final int MAX_WAITING_EVENTS = 131_072;
+  private static final int MAX_WAITING_EVENTS = 65_536;
 
   /** Ids that take longer than this wait for a silent site, and no longer hold back other ids. */
   private static final long ANSWER_WINDOW_NS = 200_000_000L;
@@ -91,11 +91,22 @@ final class SourceLocator {
       if (unreachableCount >= router.getFreeCount() / 2) {
         return IngestStream.Admission.REFUSED;
       }
-    } else if (waitingCount >= Math.min(MAX_WAITING_EVENTS, router.getFreeCount())) {
+    } else if (!hasSpace()) {
       return IngestStream.Admission.BUSY;
     }
     addEvent(getLookup(id, false), rows, offset, tag, router.loop.getNowNs());
     return IngestStream.Admission.ACCEPTED;
+  }
+
+  /**
+   * Look-ups in a site that is cut off fail only after most of a request's timeout. Beyond the
+   * usual limit, events are therefore taken for as long as their look-ups can start.
+   */
+  private boolean hasSpace() {
+    int freeCount = router.getFreeCount();
+    return waitingCount < Math.min(MAX_WAITING_EVENTS, freeCount)
+        || (newLookups.size() < 4 * MAX_IDS_PER_CALL
+            && waitingCount + unreachableCount < freeCount / 2);
   }
 
   /** Takes back an event whose owner no longer has the source. */
@@ -224,7 +235,7 @@ final class SourceLocator {
   }
 
   private void excludeSite(Lookup lookup, int siteIndex) {
-    if (!stream.isClosed()) {
+    if (!stream.isClosed() && (lookup.absentSites & getSiteBit(siteIndex)) == 0) {
       countLookup(lookup, -1);
       lookup.absentSites |= getSiteBit(siteIndex);
       countLookup(lookup, 1);
@@ -233,6 +244,10 @@ final class SourceLocator {
 
   private void completeLookup(Lookup lookup, long location, long startNs) {
     if (stream.isClosed()) {
+      // The request has timed out, and its resend will need the route.
+      if (location >= 0) {
+        cacheRoute(lookup.id, location);
+      }
       return;
     }
     unansweredIdCount -= startNs >= windowStartNs ? 1 : 0;
@@ -254,15 +269,21 @@ final class SourceLocator {
       }
       return;
     }
-    int source = stream.sources.addSource(lookup.id);
-    int handle = Directory.getHandle(location);
-    int queueIndex = router.getQueue(Directory.getPartitionId(location)).queueIndex;
-    stream.sources.setRoute(source, (long) queueIndex << 32 | handle);
+    int source = cacheRoute(lookup.id, location);
+    long route = stream.sources.getRoute(source);
     for (int offset = 0; offset < lookup.eventCount * rowLength; offset += rowLength) {
       long tag = lookup.rows[offset + EventBuffer.TAG];
       stream
-          .getLane(queueIndex)
-          .addEvent(source, handle, lookup.rows, offset, tag, lookup.oldestNs);
+          .getLane((int) (route >>> 32))
+          .addEvent(source, (int) route, lookup.rows, offset, tag, lookup.oldestNs);
     }
+  }
+
+  /** Returns the source's number. */
+  private int cacheRoute(String id, long location) {
+    int source = stream.sources.addSource(id);
+    int queueIndex = router.getQueue(Directory.getPartitionId(location)).queueIndex;
+    stream.sources.setRoute(source, (long) queueIndex << 32 | Directory.getHandle(location));
+    return source;
   }
 }

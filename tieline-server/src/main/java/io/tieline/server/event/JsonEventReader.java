@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -14,6 +15,8 @@ import tools.jackson.core.json.JsonFactory;
 /** Reads an event from a JSON object. Unknown keys are ignored, and null means absent. */
 abstract class JsonEventReader extends EventReader {
   static final JsonFactory FACTORY = new JsonFactory();
+  private static final BigDecimal MIN_VALUE = BigDecimal.valueOf(Long.MIN_VALUE);
+  private static final BigDecimal MAX_VALUE = BigDecimal.valueOf(Long.MAX_VALUE);
 
   /** The index of each value; the id's is the value count. */
   private final Map<String, Integer> keyIndexes = new HashMap<>();
@@ -71,11 +74,26 @@ abstract class JsonEventReader extends EventReader {
               + CsvException.quoteText(text));
       return;
     }
-    try {
-      setValue(index, new BigDecimal(text).longValueExact());
-    } catch (ArithmeticException | NumberFormatException exception) {
+    OptionalLong value = parseInteger(text);
+    if (value.isPresent()) {
+      setValue(index, value.getAsLong());
+    } else {
       rejectEvent(
           valueNames.get(index) + " " + CsvException.quoteText(text) + " is not a 64-bit integer");
+    }
+  }
+
+  /** Avoids the exception of {@code longValueExact}, because every event may have a fraction. */
+  private static OptionalLong parseInteger(String text) {
+    try {
+      BigDecimal number = new BigDecimal(text).stripTrailingZeros();
+      return number.scale() > 0
+              || number.compareTo(MIN_VALUE) < 0
+              || number.compareTo(MAX_VALUE) > 0
+          ? OptionalLong.empty()
+          : OptionalLong.of(number.longValue());
+    } catch (ArithmeticException | NumberFormatException exception) {
+      return OptionalLong.empty();
     }
   }
 

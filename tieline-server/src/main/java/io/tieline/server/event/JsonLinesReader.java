@@ -15,7 +15,11 @@ import tools.jackson.core.ObjectReadContext;
  * error ends only that line.
  */
 final class JsonLinesReader extends JsonEventReader {
+  /** Later syntax errors are found without Jackson, and lose their details. */
+  private static final int MAX_DETAILED_ERROR_COUNT = 1_000;
+
   private final BufferedReader reader;
+  private int syntaxErrorCount;
 
   JsonLinesReader(InputStream input, EventSchema schema) {
     super(schema);
@@ -38,6 +42,10 @@ final class JsonLinesReader extends JsonEventReader {
   }
 
   private void parseLine(String line) {
+    if (syntaxErrorCount >= MAX_DETAILED_ERROR_COUNT && !JsonSyntax.isValid(line)) {
+      rejectEvent("invalid JSON");
+      return;
+    }
     try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), line)) {
       parser.nextToken();
       parseObject(parser);
@@ -45,6 +53,7 @@ final class JsonLinesReader extends JsonEventReader {
         rejectEvent("the line has more than one JSON value");
       }
     } catch (JacksonException exception) {
+      syntaxErrorCount++;
       rejectEvent(describeSyntaxError(exception));
     }
   }

@@ -14,7 +14,7 @@ import org.agrona.collections.IntArrayList;
  */
 public final class ParsedEvents {
   /** Bounds the memory for an input that is all errors; later errors keep only their position. */
-  private static final int MAX_MESSAGE_COUNT = 10_000;
+  public static final int MAX_MESSAGE_COUNT = 10_000;
 
   private final EventBuffer validEvents;
   private final IntArrayList invalidIndexes = new IntArrayList();
@@ -80,9 +80,8 @@ public final class ParsedEvents {
     return invalidLineNumbers.getInt(invalidIndex);
   }
 
+  /** Returns the cause; {@code invalidIndex} must be below {@link #MAX_MESSAGE_COUNT}. */
   public String getInvalidMessage(int invalidIndex) {
-    return invalidIndex < messages.size()
-        ? messages.get(invalidIndex)
-        : "only the first " + MAX_MESSAGE_COUNT + " invalid events have their cause";
+    return messages.get(invalidIndex);
   }
 }

@@ -13,6 +13,8 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -56,7 +58,8 @@ public final class HttpApi {
     vertx = createVertx();
     Router router = Router.router(vertx);
     for (Route route :
-        new Routes(configuration.self(), node, bridge, metrics).createRoutes(guard)) {
+        new Routes(configuration.self(), node, bridge, metrics)
+            .createRoutes(guard, connectionCount::decrementAndGet)) {
       router
           .routeWithRegex(route.toRegex())
           .useNormalizedPath(false)
@@ -78,7 +81,7 @@ public final class HttpApi {
                 admitConnection(connection, configuration.limits().maxConnectionCount()))
             .invalidRequestHandler(Failures::handleInvalidRequest)
             .exceptionHandler(Failures::logConnectionFailure)
-            .requestHandler(router);
+            .requestHandler(request -> routeWhenWritable(router, request));
     try {
       server.listen().toCompletionStage().toCompletableFuture().get();
     } catch (ExecutionException exception) {
@@ -145,6 +148,21 @@ public final class HttpApi {
     if (connectionCount.incrementAndGet() > maxConnectionCount) {
       connection.close();
     }
+  }
+
+  /** Vert.x answers pipelined requests without limit, even if the client reads no response. */
+  private static void routeWhenWritable(Router router, HttpServerRequest request) {
+    HttpServerResponse response = request.response();
+    if (!response.writeQueueFull()) {
+      router.handle(request);
+      return;
+    }
+    request.pause();
+    response.drainHandler(ignored -> {
+      response.drainHandler(null);
+      router.handle(request);
+      request.resume();
+    });
   }
 
   private void handleRequest(Route route, RoutingContext request) {

@@ -44,7 +44,7 @@ final class IngestHandler {
    */
   private static final long MARGIN_NS = 120_000_000;
 
-  private static final long MARGIN_PER_EVENT_NS = 500;
+  private static final long MARGIN_PER_EVENT_NS = 250;
   private static final long MIN_OWNER_TIMEOUT_NS = 300_000_000;
 
   /** Keeps a body of blank lines from reserving room for an event per byte. */

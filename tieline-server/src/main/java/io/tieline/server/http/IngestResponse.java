@@ -14,6 +14,10 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -32,6 +36,9 @@ final class IngestResponse {
   private final ByteArrayOutputStream output = new ByteArrayOutputStream(256);
   private final JsonGenerator json = Responses.createGenerator(output);
   private final Promise<Void> written = Promise.promise();
+  private final Map<EventResult, String> resultMembers = new EnumMap<>(EventResult.class);
+  private final StringBuilder entry = new StringBuilder();
+  private int rejectedCount;
   private int validIndex;
   private int invalidIndex;
 
@@ -112,10 +119,12 @@ final class IngestResponse {
     int position = validIndex + invalidIndex;
     if (invalidIndex < events.getInvalidCount()
         && events.getInvalidPosition(invalidIndex) == position) {
-      startError(position, EventResult.INVALID_FIELD)
-          .writeStringProperty("message", events.getInvalidMessage(invalidIndex))
-          .writeNumberProperty("line", events.getInvalidLineNumber(invalidIndex++))
-          .writeEndObject();
+      int index = invalidIndex++;
+      writeError(
+          position,
+          EventResult.INVALID_FIELD,
+          events.getInvalidLineNumber(index),
+          () -> events.getInvalidMessage(index));
       return true;
     }
     int index = validIndex++;
@@ -123,21 +132,40 @@ final class IngestResponse {
     if (result.isAcknowledged()) {
       return false;
     }
-    startError(position, result);
-    if (!result.isRetryable()) {
-      EventBuffer valid = events.getValidEvents();
-      json.writeStringProperty(
-              "message", EventErrors.describeResult(result, source, valid.getId(index)))
-          .writeNumberProperty("line", valid.getTag(index));
-    }
-    json.writeEndObject();
+    EventBuffer valid = events.getValidEvents();
+    writeError(
+        position,
+        result,
+        valid.getTag(index),
+        () -> EventErrors.describeResult(result, source, valid.getId(index)));
     return true;
   }
 
-  private JsonGenerator startError(int position, EventResult result) {
-    return json.writeStartObject()
-        .writeNumberProperty("index", position)
-        .writeStringProperty("result", result.isRetryable() ? "retry" : "rejected")
-        .writeStringProperty("reason", EventErrors.getReason(result, source));
+  /** Writes from a template, because a reply may list a million errors within its deadline. */
+  private void writeError(int position, EventResult result, long line, Supplier<String> message) {
+    String members = resultMembers.computeIfAbsent(result, this::formatResultMembers);
+    entry.setLength(0);
+    entry.append("{\"index\":").append(position).append(members);
+    if (!result.isRetryable()) {
+      if (rejectedCount++ < ParsedEvents.MAX_MESSAGE_COUNT) {
+        entry.append(",\"message\":").append(quoteJson(message.get()));
+      }
+      entry.append(",\"line\":").append(line);
+    }
+    json.writeRawValue(entry.append('}').toString());
+  }
+
+  private String formatResultMembers(EventResult result) {
+    return ",\"result\":"
+        + quoteJson(result.isRetryable() ? "retry" : "rejected")
+        + ",\"reason\":"
+        + quoteJson(EventErrors.getReason(result, source));
+  }
+
+  /** Unlike raw text, the generator's strings may hold an unpaired surrogate from the input. */
+  private static String quoteJson(String text) {
+    ByteArrayOutputStream quoted = new ByteArrayOutputStream();
+    Responses.createGenerator(quoted).writeString(text).close();
+    return quoted.toString(StandardCharsets.UTF_8);
   }
 }

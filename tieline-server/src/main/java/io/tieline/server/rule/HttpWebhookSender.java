@@ -2,6 +2,9 @@ package io.tieline.server.rule;
 
 import io.tieline.core.rule.Decision;
 import io.tieline.core.rule.WebhookSender;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -46,13 +49,25 @@ public final class HttpWebhookSender implements WebhookSender {
   public void send(String url, Decision command, Consumer<String> callback) {
     getClient()
         .thenComposeAsync(http ->
-            http.sendAsync(createRequest(url, command), HttpResponse.BodyHandlers.discarding()))
+            http.sendAsync(createRequest(url, command), HttpResponse.BodyHandlers.ofInputStream()))
+        .thenApply(HttpWebhookSender::readStatus)
         .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .handle((response, failure) ->
-            failure != null
-                ? failure.toString()
-                : response.statusCode() / 100 == 2 ? "" : "status " + response.statusCode())
+        .handle((status, failure) ->
+            failure != null ? failure.toString() : status / 100 == 2 ? "" : "status " + status)
         .thenAcceptAsync(callback, loop);
+  }
+
+  /**
+   * A request's timeout ends with the response's head, so a stalled body would hold its connection
+   * without limit. Closing the body releases the connection.
+   */
+  private static int readStatus(HttpResponse<InputStream> response) {
+    try {
+      response.body().close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return response.statusCode();
   }
 
   private static HttpRequest createRequest(String url, Decision command) {

@@ -7,6 +7,7 @@ import io.tieline.protocol.link.Copy;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ServerWebSocket;
+import io.vertx.core.http.WebSocketFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -23,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class LinkSocket {
   private static final int PROTOCOL_VERSION = 1;
-  static final short POLICY_VIOLATION = 1008;
+  private static final short POLICY_VIOLATION = 1008;
 
   /** Reading pauses while the event loop has this much text to apply. */
   private static final int MAX_UNAPPLIED_CHARACTERS = 64 << 10;
@@ -32,6 +33,11 @@ final class LinkSocket {
    * Credit keeps the output far below this, unless a client answers requests that it never read.
    */
   private static final int MAX_UNWRITTEN_BYTES = 1 << 20;
+
+  /** What a frame counts for besides its text, so that empty frames pause reading too. */
+  private static final int FRAME_OVERHEAD_CHARACTERS = 64;
+
+  private static final String UNREAD_OUTPUT_REASON = "the client does not read its frames";
 
   /** Keeps tokens inside 64-bit nanoseconds; Unix milliseconds fit. */
   private static final double MAX_TOKEN_MS = 4e12;
@@ -44,14 +50,29 @@ final class LinkSocket {
   /** Used only on the node's event loop. */
   private @Nullable AddressSession session;
 
-  LinkSocket(ServerWebSocket socket, Executor nodeLoop) {
+  LinkSocket(ServerWebSocket socket, Executor nodeLoop, Runnable closeListener) {
     this.socket = socket;
     this.nodeLoop = nodeLoop;
     socket.setWriteQueueMaxSize(MAX_UNWRITTEN_BYTES);
     socket.textMessageHandler(this::onText);
-    socket.binaryMessageHandler(ignored -> sendError(null, "frames must be text, not binary"));
+    socket.binaryMessageHandler(ignored -> {
+      sendError(null, "frames must be text, not binary");
+      submitRequests(List.of(), 0);
+    });
+    socket.frameHandler(this::checkOutput);
     socket.exceptionHandler(failure -> close("invalid or oversized frame"));
-    socket.closeHandler(ignored -> nodeLoop.execute(() -> applyRequest(AddressSession::close)));
+    socket.closeHandler(ignored -> {
+      closeListener.run();
+      nodeLoop.execute(() -> applyRequest(AddressSession::close));
+    });
+  }
+
+  /** Vert.x queues a pong for every ping, so the input must stop when the output is not read. */
+  private void checkOutput(WebSocketFrame frame) {
+    if (!frame.isClose() && (socket.isClosed() || socket.writeQueueFull())) {
+      socket.pause();
+      close(UNREAD_OUTPUT_REASON);
+    }
   }
 
   void startSession(AddressSession newSession, ClusterSettings settings) {
@@ -70,7 +91,7 @@ final class LinkSocket {
         return;
       }
       if (socket.writeQueueFull()) {
-        close("the client does not read its frames");
+        close(UNREAD_OUTPUT_REASON);
       } else {
         socket.writeFinalTextFrame(text);
       }
@@ -108,7 +129,11 @@ final class LinkSocket {
     } catch (JacksonException exception) {
       sendError(null, "frame is not valid JSON: " + exception.getOriginalMessage());
     }
-    int length = text.length() + 1;
+    submitRequests(requests, text.length());
+  }
+
+  private void submitRequests(List<Consumer<AddressSession>> requests, int textLength) {
+    int length = textLength + FRAME_OVERHEAD_CHARACTERS;
     if (unappliedCharacters.addAndGet(length) > MAX_UNAPPLIED_CHARACTERS) {
       socket.pause();
     }

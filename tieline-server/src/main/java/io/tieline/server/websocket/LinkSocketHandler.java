@@ -19,10 +19,13 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
   private final Executor nodeLoop;
   private final LinkService links;
   private final Directory directory;
+  private final Runnable closeListener;
   private final RowJsonCache rows = new RowJsonCache();
 
   /** Creates a handler; {@code links} and {@code directory} are used only on {@code nodeLoop}. */
-  public LinkSocketHandler(Executor nodeLoop, LinkService links, Directory directory) {
+  public LinkSocketHandler(
+      Executor nodeLoop, LinkService links, Directory directory, Runnable closeListener) {
+    this.closeListener = closeListener;
     this.nodeLoop = nodeLoop;
     this.links = links;
     this.directory = directory;
@@ -30,18 +33,17 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
 
   @Override
   public void handle(ServerWebSocket socket) {
+    LinkSocket linkSocket = new LinkSocket(socket, nodeLoop, closeListener);
     String intervalMs =
         new QueryStringDecoder(socket.uri())
             .parameters()
             .getOrDefault("interval_ms", List.of("0"))
             .getFirst();
     if (!intervalMs.matches("[0-9]{1,3}") || Integer.parseInt(intervalMs) > MAX_INTERVAL_MS) {
-      socket.close(
-          LinkSocket.POLICY_VIOLATION,
-          "interval_ms must be an integer from 0 to " + MAX_INTERVAL_MS);
+      linkSocket.close("interval_ms must be an integer from 0 to " + MAX_INTERVAL_MS);
       return;
     }
-    LinkSocket linkSocket = new LinkSocket(socket, nodeLoop);
+
     nodeLoop.execute(() -> {
       ClusterMap map = directory.getMap();
       if (map == null) {

@@ -67,7 +67,8 @@ class RoutesTest {
                         node,
                         new NodeBridge(loop, node.getDirectory()),
                         new ServerMetrics(configuration, loop, node))
-                    .createRoutes(new RequestGuard(ClientAdmission.OPEN.authenticator(), Set.of()));
+                    .createRoutes(
+                        new RequestGuard(ClientAdmission.OPEN.authenticator(), Set.of()), () -> {});
               })
           .get();
     }

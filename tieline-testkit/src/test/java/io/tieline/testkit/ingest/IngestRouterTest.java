@@ -153,6 +153,34 @@ class IngestRouterTest {
   }
 
   @Test
+  void savesTheOwnSiteBehindManyUnreachableNewSources() {
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    EventBuffer events = new EventBuffer(1);
+    IntStream.range(0, 140_000)
+        .forEach(index -> events.addEvent("b" + index, 0, 1, 0, new long[] {1}, 0));
+    events.addEvent("a1", 0, 1, 0, new long[] {1}, 0);
+    assertThat(submitRequest(events, 850).getResult(140_000)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aResendUsesLookupsThatFinishedAfterTheDeadline() {
+    gateway.writeFor(500, "b1");
+    EventBuffer events = new EventBuffer(1);
+    events.addEvent("b2", 0, 1, 0, new long[] {1}, 0);
+    assertThat(submitRequest(events, 70).getResult(0)).isEqualTo(OWNER_UNREACHABLE);
+    cluster.world.runFor(100 * MS);
+    // Enough for one round trip of 80 ms, but not for a look-up before it.
+    assertThat(submitRequest(events, 120).getResult(0)).isEqualTo(SAVED);
+  }
+
+  private IngestReply submitRequest(EventBuffer events, long timeoutMs) {
+    List<IngestReply> replies = new ArrayList<>();
+    router.submit(new IngestRequest(0, events, "", false, null, timeoutMs * MS), replies::add);
+    cluster.world.runFor((timeoutMs + 1) * MS);
+    return replies.getFirst();
+  }
+
+  @Test
   void refusesAViewer() {
     IngestRouter viewer =
         cluster.createRouter(cluster.startClient(Role.VIEWER), RouterOptions.DEFAULT);
