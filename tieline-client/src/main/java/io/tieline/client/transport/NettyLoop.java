@@ -54,6 +54,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private final TransportOptions options;
   private final EventLoopGroup group;
   private final io.netty.channel.EventLoop thread;
+  private final TlsDialer tlsDialer = new TlsDialer(this);
   private final HostResolver resolver = new HostResolver(this);
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final TimerQueue timers = new TimerQueue(this::requestCycle);
@@ -247,6 +248,10 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   @Override
   public void listen(Service service, ConnectionAcceptor acceptor) {
     acceptors.put(service, acceptor);
+  }
+
+  TlsDialer getTlsDialer() {
+    return tlsDialer;
   }
 
   @Nullable ConnectionAcceptor findAcceptor(Service service) {

@@ -7,6 +7,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.tieline.protocol.runtime.ConnectionAcceptor;
 import io.tieline.protocol.runtime.ConnectionListener;
 import io.tieline.protocol.runtime.Endpoint;
@@ -19,6 +21,7 @@ import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,7 @@ final class SocketConnection extends AbstractConnection {
   private @Nullable Timer tokenTimer;
   private long queuedBytes;
   private boolean flushRequested;
+  private boolean awaitingTls;
 
   private SocketConnection(NettyLoop loop, @Nullable Endpoint target) {
     super(loop);
@@ -65,20 +69,50 @@ final class SocketConnection extends AbstractConnection {
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     Credentials credentials = loop.getOptions().credentials();
-    if (target != null && credentials.getDialContext() != null) {
+    if (inbound && credentials.getAcceptContext() != null) {
+      // Plain text gets as far as the handshake, so that the refusal can name its cause.
       socket
           .pipeline()
           .addLast(
-              credentials
-                  .getDialContext()
-                  .newHandler(socket.alloc(), target.host(), target.port()));
-    } else if (inbound && credentials.getAcceptContext() != null) {
-      // Plain text gets as far as the handshake, so that the refusal can name its cause.
-      socket.pipeline().addLast(new OptionalSslHandler(credentials.getAcceptContext()));
+              new OptionalSslHandler(credentials.getAcceptContext()) {
+                @Override
+                protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tls) {
+                  return tls.newHandler(context.alloc(), TlsDialer.HANDSHAKE_EXECUTOR);
+                }
+              });
     }
+    awaitingTls = !inbound && credentials.getDialContext() != null;
     socket.pipeline().addLast(new FrameDecoder());
     if (isClosed()) {
       socket.close();
+    }
+  }
+
+  /** Gives {@code socket} up for a TLS handshake, which then outlasts {@link #close}. */
+  void releaseSocket(Channel socket) {
+    channel = null;
+    socket.pipeline().get(FrameDecoder.class).detached = true;
+  }
+
+  /** Continues on {@code socket}, which may have been dialled for another connection. */
+  void attachSecuredSocket(Channel socket) {
+    Channel unused = channel;
+    if (unused != null) {
+      releaseSocket(unused);
+      unused.close();
+    }
+    channel = socket;
+    awaitingTls = false;
+    socket.pipeline().replace(FrameDecoder.class, null, new FrameDecoder());
+    flush();
+  }
+
+  void failWithCause(Throwable cause) {
+    String tlsFailure = PeerCertificates.describeTlsFailure(cause);
+    if (tlsFailure.isEmpty() || isClosed()) {
+      fail(Objects.requireNonNullElse(cause.getMessage(), "closed by peer"));
+    } else {
+      rejectInput(tlsFailure);
     }
   }
 
@@ -100,7 +134,7 @@ final class SocketConnection extends AbstractConnection {
   }
 
   private void writeOutput() {
-    if (output != null && channel != null && channel.isActive()) {
+    if (output != null && channel != null && channel.isActive() && !awaitingTls) {
       ByteBuf buffer = output;
       int length = buffer.readableBytes();
       output = null;
@@ -244,14 +278,27 @@ final class SocketConnection extends AbstractConnection {
   }
 
   private final class FrameDecoder extends ByteToMessageDecoder {
+    /** Whether the socket no longer belongs to this connection. */
+    boolean detached;
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      flush();
+      SslContext tls = loop.getOptions().credentials().getDialContext();
+      if (tls == null || target == null) {
+        flush();
+        return;
+      }
+      loop.execute(() -> {
+        if (!isClosed()) {
+          loop.getTlsDialer()
+              .secureConnection(tls, target, SocketConnection.this, context.channel());
+        }
+      });
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
-      if (isClosed()) {
+      if (isClosed() || detached) {
         input.skipBytes(input.readableBytes());
       } else if (input.readableBytes() >= Integer.BYTES) {
         long length = input.getUnsignedIntLE(input.readerIndex());
@@ -277,19 +324,18 @@ final class SocketConnection extends AbstractConnection {
     @Override
     public void channelInactive(ChannelHandlerContext context) throws Exception {
       super.channelInactive(context);
-      loop.execute(() -> fail("closed by peer"));
+      loop.execute(() -> {
+        if (!detached) {
+          fail("closed by peer");
+        }
+      });
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      String tlsFailure = PeerCertificates.describeTlsFailure(cause);
-      loop.execute(() -> {
-        if (tlsFailure.isEmpty() || isClosed()) {
-          fail(String.valueOf(cause.getMessage()));
-        } else {
-          rejectInput(tlsFailure);
-        }
-      });
+      if (!detached) {
+        loop.execute(() -> failWithCause(cause));
+      }
     }
   }
 }

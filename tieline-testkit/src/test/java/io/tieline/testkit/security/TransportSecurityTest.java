@@ -18,6 +18,10 @@ import io.tieline.protocol.wire.WireWriter;
 import io.tieline.server.security.TokenFile;
 import io.tieline.testkit.process.PortAllocator;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,20 +108,7 @@ class TransportSecurityTest {
     BlockingQueue<String> events = new LinkedBlockingQueue<>();
     NettyLoop loop = createLoop(nodeName, credentials);
     loop.execute(() ->
-        loop.connect(
-                target,
-                Service.CONTROL,
-                new ConnectionListener() {
-                  @Override
-                  public void onFrame(Connection connection, WireReader frame) {
-                    events.add(frame.readString());
-                  }
-
-                  @Override
-                  public void onClose(Connection connection, String reason) {
-                    events.add("closed: " + reason);
-                  }
-                })
+        loop.connect(target, Service.CONTROL, createListener(events))
             .send(new WireWriter().writeBytes(new byte[byteCount])));
     return events;
   }
@@ -137,6 +128,74 @@ class TransportSecurityTest {
     assertThat(getOutcome("node-5", Credentials.forClient(caFile, viewerToken)))
         .contains("no certificate");
     assertThat(getOutcome("node-6", Credentials.NONE)).contains("requires TLS");
+  }
+
+  /** The target's kernel accepts the connections, as that of an overloaded node does. */
+  @Test
+  void abandonedAttemptsStartNoFurtherHandshakes() throws Exception {
+    NettyLoop loop = createLoop("node-2", issueCredentials("own", "node-2", Duration.ofDays(9)));
+    int handshakeCount = 0;
+    long startNs = System.nanoTime();
+    try (ServerSocket target = new ServerSocket(0, 50, InetAddress.getByName(HOST))) {
+      Endpoint targetEndpoint = new Endpoint(HOST, target.getLocalPort());
+      List<Socket> sockets = new ArrayList<>();
+      for (int count = 0; count < 20; count++) {
+        Connection attempt =
+            loop.submit(() ->
+                    loop.connect(
+                        targetEndpoint,
+                        Service.CONTROL,
+                        createListener(new LinkedBlockingQueue<>())))
+                .get();
+        Socket socket = target.accept();
+        sockets.add(socket);
+        socket.setSoTimeout(count == 0 ? 10_000 : 20);
+        try {
+          handshakeCount += socket.getInputStream().read() >= 0 ? 1 : 0;
+        } catch (SocketTimeoutException expected) {
+          // The attempt waits for its turn.
+        }
+        loop.execute(attempt::close);
+      }
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    long timeoutCount = (System.nanoTime() - startNs) / SECONDS.toNanos(2);
+    assertThat((long) handshakeCount).isBetween(1L, 1 + timeoutCount);
+  }
+
+  @Test
+  void concurrentAttemptsAllConnectAlthoughSomeAreAbandoned() throws Exception {
+    NettyLoop loop = createLoop("node-2", issueCredentials("own", "node-2", Duration.ofDays(9)));
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    assertThat(getOutcome("node-3", issueCredentials("own", "node-3", Duration.ofDays(9))))
+        .isEqualTo("NODE sent 1");
+    loop.execute(() -> {
+      Connection first = loop.connect(endpoint, Service.CONTROL, createListener(events));
+      for (int count = 0; count < 3; count++) {
+        loop.connect(endpoint, Service.CONTROL, createListener(events))
+            .send(new WireWriter().writeBytes(new byte[2]));
+      }
+      loop.createTimer(first::close).scheduleBy(loop.getNowNs() + 2_000_000);
+    });
+    for (int count = 0; count < 3; count++) {
+      assertThat(events.poll(10, SECONDS)).isEqualTo("NODE sent 2");
+    }
+  }
+
+  private static ConnectionListener createListener(BlockingQueue<String> events) {
+    return new ConnectionListener() {
+      @Override
+      public void onFrame(Connection connection, WireReader frame) {
+        events.add(frame.readString());
+      }
+
+      @Override
+      public void onClose(Connection connection, String reason) {
+        events.add("closed: " + reason);
+      }
+    };
   }
 
   @Test

@@ -108,6 +108,7 @@ final class FreshnessCheck {
         faults.stream().filter(fault -> fault.kind().equals(Fault.LIGHT_LOSS)).toList();
     int previousEndMs = 0;
     int lastGoodMs = 0;
+    int staleSinceMs = History.NEVER;
     for (Read read : copy.reads()) {
       int durationMs = read.endMs() - previousEndMs;
       boolean isHealthy = model.isHealthy(faults, previousEndMs, read.endMs());
@@ -119,9 +120,15 @@ final class FreshnessCheck {
         lightLossTime.addInterval(durationMs, read);
       }
       if (!isHealthy || read.status() == ViewStatus.FRESH) {
+        staleSinceMs = History.NEVER;
         lastGoodMs = read.endMs();
-      } else if (read.endMs() - lastGoodMs > FaultModel.FLAG_TIMEOUT_MS) {
-        addViolation(Check.FALSE_STALE, copy, read, "was last fresh at " + lastGoodMs + " ms");
+        continue;
+      }
+      // Reads can be far apart, but the age tells when the copy turned stale between them.
+      int turnedStaleMs = read.startMs() - Math.max(0, read.ageMs() - STALE_AFTER_MS);
+      staleSinceMs = Math.max(lastGoodMs, Math.min(staleSinceMs, turnedStaleMs));
+      if (read.endMs() - staleSinceMs > FaultModel.FLAG_TIMEOUT_MS) {
+        addViolation(Check.FALSE_STALE, copy, read, "is not fresh since " + staleSinceMs + " ms");
         lastGoodMs = read.endMs();
       }
     }

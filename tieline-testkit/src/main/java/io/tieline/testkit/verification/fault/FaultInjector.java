@@ -31,6 +31,7 @@ import java.util.function.Consumer;
  */
 public final class FaultInjector implements AutoCloseable {
   private static final Duration HEAL_TIMEOUT = Duration.ofSeconds(12);
+  private static final int MIN_FAULT_COUNT = 2;
   private static final Step NO_STEP = () -> {};
 
   private final LocalCluster cluster;
@@ -59,7 +60,7 @@ public final class FaultInjector implements AutoCloseable {
     nodes = new NodeFaults(cluster, scope, admin, http);
   }
 
-  /** Starts faults for {@code seconds}, and returns once the last has healed. */
+  /** Starts faults for {@code seconds}, at least two, and returns once the last has healed. */
   public void runFaults(List<FaultKind> kinds, int seconds)
       throws IOException, InterruptedException {
     long endMs = recorder.readClockMs() + seconds * 1_000L;
@@ -70,7 +71,7 @@ public final class FaultInjector implements AutoCloseable {
         conditions -> new Conditions(conditions.roundTripMs(), 1, 0),
         () -> Thread.sleep(phaseMs));
     List<FaultKind> round = new ArrayList<>();
-    while (recorder.readClockMs() < endMs) {
+    for (int count = 0; count < MIN_FAULT_COUNT || recorder.readClockMs() < endMs; count++) {
       if (round.isEmpty()) {
         round.addAll(shuffleList(kinds));
       }

@@ -22,11 +22,12 @@ public record Fault(
     List<Block> blocks,
     List<String> stoppedNodes,
     List<String> gateways,
-    boolean slowNetwork) {
+    Boolean slowNetwork) {
   /** The kind of the period with 1% loss between sites, whose stale fraction is reported. */
   public static final String LIGHT_LOSS = "light_loss";
 
   public Fault {
+    slowNetwork = Objects.requireNonNullElse(slowNetwork, false);
     blocks = Objects.requireNonNullElse(blocks, List.of());
     stoppedNodes = Objects.requireNonNullElse(stoppedNodes, List.of());
     gateways = Objects.requireNonNullElse(gateways, List.of());

@@ -1,0 +1,277 @@
+package io.tieline.testkit.verification;
+
+import static io.tieline.testkit.verification.ModelHistory.AGE_MS;
+import static io.tieline.testkit.verification.ModelHistory.REGION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.emulator.NetworkState.Block;
+import io.tieline.testkit.verification.check.Verdict;
+import io.tieline.testkit.verification.history.Fault;
+import io.tieline.testkit.verification.history.History;
+import io.tieline.testkit.verification.history.History.Post;
+import io.tieline.testkit.verification.history.Read;
+import io.tieline.testkit.verification.history.Value;
+import io.tieline.testkit.verification.history.Violation.Check;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each check fails on a history with one defect, and passes on the honest one. */
+class VerdictTest {
+  private static final String OWN_TRANSFORMER = "transformer/T5";
+  private static final int CUT_MS = 20_000;
+  private static final int HEAL_MS = 30_000;
+
+  private final ModelHistory model = new ModelHistory();
+  private final History history = model.history;
+
+  private Verdict assertViolations(Check... expected) {
+    Verdict verdict = Verdict.checkHistory(history);
+    assertThat(verdict.violationCounts().keySet())
+        .as("%s", verdict.violations())
+        .containsExactlyInAnyOrder(expected);
+    return verdict;
+  }
+
+  /** Adds an honest copy of the region, with {@code read} in place of the one at its time. */
+  private void addCopyWith(Read read) {
+    model.addCopy(
+        REGION,
+        timeMs -> timeMs == read.startMs() ? read : model.createRead(REGION, timeMs, AGE_MS));
+  }
+
+  /** Adds a copy that gets nothing from {@code CUT_MS} until {@code resumeMs}. */
+  private void addStalledCopy(String view, int resumeMs) {
+    model.addCopy(
+        view,
+        timeMs ->
+            model.createRead(
+                view,
+                timeMs,
+                AGE_MS + (timeMs > CUT_MS && timeMs < resumeMs ? timeMs - CUT_MS : 0)));
+  }
+
+  private void addFault(List<Block> blocks, List<String> nodes, List<String> feeds) {
+    history
+        .faults()
+        .add(new Fault("test", CUT_MS, CUT_MS, HEAL_MS, HEAL_MS, blocks, nodes, feeds, false));
+  }
+
+  private void addOneWayCut() {
+    addFault(List.of(new Block("a", "b")), List.of(), List.of());
+  }
+
+  @Test
+  void acceptsHonestPartitionAndMeasuresIt() {
+    addOneWayCut();
+    addStalledCopy(REGION, HEAL_MS + 500);
+    addStalledCopy(OWN_TRANSFORMER, 0);
+    history.posts().add(new Post("b1", "a", 21_000, 22_400, 503, 0));
+    history.posts().add(new Post("b1", "b", 21_000, 21_010, 200, 4));
+    model.addShed("first", 5_000, 5_050, AGE_MS);
+    model.addShed("first", 5_000, 5_050, AGE_MS);
+
+    Verdict verdict = assertViolations();
+    assertThat(verdict.staleFlagMaxMs()).isEqualTo(900);
+    assertThat(verdict.healMaxMs()).containsEntry("test", 500L);
+    assertThat(verdict.commandP99Ms()).isEqualTo(55);
+    assertThat(verdict.faultCount()).isEqualTo(1);
+  }
+
+  @Test
+  void findsUnderstatedAge() {
+    model.addCopy(
+        REGION,
+        timeMs -> ModelHistory.createRead(timeMs, AGE_MS, model.createValue(REGION, timeMs - 300)));
+    assertViolations(Check.MISSING_READING);
+  }
+
+  @Test
+  void findsLateSiteThatTheSumsHide() {
+    model.addCopy(
+        REGION,
+        timeMs ->
+            ModelHistory.createRead(
+                timeMs,
+                600,
+                model.createValue(
+                    REGION,
+                    timeMs,
+                    meter ->
+                        ModelHistory.findSequence(
+                            meter, timeMs - (meter.index() == 0 ? 800 : 0)))));
+    assertViolations(Check.MISSING_READING);
+  }
+
+  @Test
+  void findsReadingThatIsCountedTwice() {
+    model.addCopy(
+        REGION,
+        timeMs ->
+            ModelHistory.createRead(
+                timeMs,
+                AGE_MS,
+                model.createValue(
+                    REGION,
+                    timeMs,
+                    meter ->
+                        ModelHistory.findSequence(meter, timeMs) + (meter.index() == 1 ? 1 : 0))));
+    assertViolations(Check.EXTRA_READING, Check.NO_RECOVERY);
+  }
+
+  @Test
+  void findsVersionWithTwoValues() {
+    Value value = model.createValue(REGION, 4_900);
+    addCopyWith(model.createRead(REGION, 5_000, AGE_MS));
+    addCopyWith(
+        ModelHistory.createRead(
+            5_000,
+            AGE_MS,
+            new Value(
+                value.version(),
+                value.readingCount(),
+                value.powerW(),
+                value.energyWh(),
+                value.maxVoltageMv(),
+                value.meterCount(),
+                0,
+                value.hash() + 1)));
+    assertViolations(Check.TWO_VALUES);
+  }
+
+  @Test
+  void findsOlderVersionOnLink() {
+    addCopyWith(model.createRead(REGION, 5_000, 500));
+    assertViolations(Check.VERSION_REGRESSION);
+  }
+
+  @Test
+  void findsOlderContentInHigherVersion() {
+    Value older =
+        model.createValue(REGION, 4_850, meter -> ModelHistory.findSequence(meter, 4_500));
+    addCopyWith(ModelHistory.createRead(5_000, 500, older));
+    assertViolations(Check.VERSION_REGRESSION);
+  }
+
+  @Test
+  void findsFreshStatusWithHighAge() {
+    addCopyWith(new Read(5_000, 5_000, ViewStatus.FRESH, 1_001, model.createValue(REGION, 4_900)));
+    assertViolations(Check.WRONG_STATUS);
+  }
+
+  @Test
+  void findsFreshCopyAcrossCut() {
+    addOneWayCut();
+    addStalledCopy(REGION, 0);
+    assertViolations(Check.UNFLAGGED_CUT);
+  }
+
+  @Test
+  void findsFreshCopyOfSiteWithoutQuorum() {
+    addFault(List.of(), List.of("b2", "b3"), List.of());
+    addStalledCopy(OWN_TRANSFORMER, 0);
+    assertViolations(Check.UNFLAGGED_CUT);
+  }
+
+  @Test
+  void findsFreshCopyBehindLostFeed() {
+    addFault(List.of(), List.of(), List.of("java_feed@b"));
+    addStalledCopy(OWN_TRANSFORMER, 0);
+    assertViolations(Check.UNFLAGGED_CUT);
+  }
+
+  @Test
+  void findsOwnViewThatPartitionMakesStale() {
+    addOneWayCut();
+    addStalledCopy(OWN_TRANSFORMER, CUT_MS + 3_500);
+    assertViolations(Check.FALSE_STALE);
+  }
+
+  @Test
+  void findsFrequentShortStaleness() {
+    model.addCopy(
+        REGION,
+        timeMs ->
+            timeMs % 5_000 == 0
+                ? Read.createUnavailable(timeMs, timeMs)
+                : model.createRead(REGION, timeMs, AGE_MS));
+    assertViolations(Check.FALSE_STALE);
+  }
+
+  @Test
+  void findsSlowHeal() {
+    addOneWayCut();
+    addStalledCopy(REGION, HEAL_MS + 10_100);
+    assertViolations(Check.SLOW_HEAL);
+  }
+
+  @Test
+  void findsAcknowledgementAcrossCut() {
+    addOneWayCut();
+    history.posts().add(new Post("b1", "a", 21_000, 21_010, 200, 1));
+    assertViolations(Check.ACKNOWLEDGED_ACROSS_CUT);
+  }
+
+  @Test
+  void findsSlowRefusal() {
+    addOneWayCut();
+    history.posts().add(new Post("b1", "a", 21_000, 22_501, 503, 0));
+    assertViolations(Check.SLOW_REPLY);
+  }
+
+  @Test
+  void findsSiteThatStopsSavingInPartition() {
+    addOneWayCut();
+    history.acknowledgedMs().getFirst()[250] = HEAL_MS;
+    assertViolations(Check.SLOW_WRITE);
+  }
+
+  @Test
+  void findsReadingWithoutResult() {
+    history.acknowledgedMs().getFirst()[250] = History.NEVER;
+    assertViolations(Check.NO_RECOVERY);
+  }
+
+  @Test
+  void findsCommandOnOutdatedValue() {
+    model.addShed("late", 5_000, 5_600, AGE_MS);
+    assertViolations(Check.STALE_COMMAND);
+  }
+
+  @Test
+  void findsCommandDuringCut() {
+    addFault(List.of(new Block("a", "b"), new Block("b", "a")), List.of(), List.of());
+    model.addShed("cut", 25_000, 25_050, AGE_MS);
+    assertViolations(Check.STALE_COMMAND);
+  }
+
+  @Test
+  void findsDecisionWithTwoIds() {
+    model.addShed("first", 5_000, 5_050, AGE_MS);
+    model.addShed("second", 5_300, 5_350, AGE_MS);
+    assertViolations(Check.DUPLICATE_COMMAND);
+  }
+
+  @Test
+  void checksSavedHistoryAgainstFaultFile(@TempDir Path directory) throws IOException {
+    addStalledCopy(REGION, HEAL_MS);
+    history.write(directory.resolve("history"));
+    History saved = History.read(directory.resolve("history"));
+    String faults =
+        """
+        [{"kind": "cut", "start_ms": 20000, "active_ms": 20000, "undo_ms": 30000, "end_ms": 30000,
+          "blocks": [{"from": "a", "to": "b"}]}]\
+        """;
+    Path file = Files.writeString(directory.resolve("faults"), faults);
+
+    assertThat(Verdict.checkHistory(saved).violationCounts()).containsKey(Check.FALSE_STALE);
+    assertThat(Verdict.checkHistory(saved.addExternalFaults(file)).violations()).isEmpty();
+    Files.writeString(file, faults.replace("\"b\"", "\"c\""));
+    assertThatThrownBy(() -> saved.addExternalFaults(file)).hasMessageContaining("names [c]");
+  }
+}
