@@ -162,7 +162,9 @@ class Client:
                     subscription.proof = replace(subscription.proof) if group is None else groups[group]
                     subscription.stale_after_ms = self._stale_after_ms
                 case "row" if subscription:
-                    subscription.set_row(Row(message["version"], message["degraded"], message["value"]))
+                    subscription.set_row(
+                        Row(message["version"], message["degraded"], message["value"], message["topology_changing"])
+                    )
                 case "gone" | "error" if subscription:
                     subscription.set_row(None, message.get("message", "not_found"))
         return replies

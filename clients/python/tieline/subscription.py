@@ -54,6 +54,7 @@ class Row:
     version: int
     degraded: bool
     value: Mapping[str, int | None]
+    topology_changing: bool = False
 
 
 class Subscription:
@@ -73,13 +74,14 @@ class Subscription:
         """Returns the copy with its status and age at this moment."""
         row, proof = self.row, self.proof if self.row else Proof()
         age_ms = None if proof.time_ms is None else math.ceil((self._clock.read_ms() - proof.time_ms) * DRIFT_FACTOR)
-        stale = age_ms is None or age_ms > self.stale_after_ms
+        expired = age_ms is None or age_ms > self.stale_after_ms
+        changing = row is not None and row.topology_changing
         estimate_ms = proof.estimated_unix_ms
         return View(
             view=self.view,
             version=row.version if row else None,
-            status="stale" if stale else "degraded" if row and row.degraded else "fresh",
-            reason=(self.refusal or proof.reason) if stale else None,
+            status="stale" if expired or changing else "degraded" if row and row.degraded else "fresh",
+            reason=(self.refusal or proof.reason) if expired else "topology_changing" if changing else None,
             age_ms=age_ms,
             estimated_age_ms=max(0, int(time.time() * 1000) - estimate_ms) if estimate_ms else None,
             value=row.value if row else None,

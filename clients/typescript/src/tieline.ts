@@ -37,7 +37,7 @@ type Message =
   | { type: "hello"; protocol_version: number; cluster_id: string; stale_after_ms: number }
   | ({ type: "proof"; group: string } & Proof)
   | { type: "link"; id: number; group: string | null }
-  | { type: "row"; id: number; version: number; degraded: boolean; value: ViewValue }
+  | { type: "row"; id: number; version: number; degraded: boolean; topology_changing: boolean; value: ViewValue }
   | { type: "gone"; id: number }
   | { type: "credit_request"; id: number }
   | { type: "error"; id: number | null; message: string };
@@ -45,7 +45,7 @@ type Message =
 interface Copy {
   view: string;
   listener: () => void;
-  row: { version: number; degraded: boolean; value: ViewValue } | null;
+  row: { version: number; degraded: boolean; topology_changing: boolean; value: ViewValue } | null;
   /** Shared by the copies of one proof group, and replaced in place. */
   group: { proof: Proof };
   refusal: string | null;
@@ -175,12 +175,13 @@ export class Client {
   private readCopy({ view, row, group, refusal }: Copy): View {
     const proof = row ? group.proof : NO_PROOF;
     const ageMs = proof.time_ms === null ? null : Math.ceil((this.clock.readMs() - proof.time_ms) * DRIFT_FACTOR);
-    const stale = ageMs === null || ageMs > this.staleAfterMs;
+    const expired = ageMs === null || ageMs > this.staleAfterMs;
+    const rowReason = row?.topology_changing ? "topology_changing" : null;
     return {
       view,
       version: row?.version ?? null,
-      status: stale ? "stale" : row?.degraded ? "degraded" : "fresh",
-      reason: stale ? (refusal ?? (this.isConnected() ? proof.reason : NO_PROOF.reason)) : null,
+      status: expired || rowReason ? "stale" : row?.degraded ? "degraded" : "fresh",
+      reason: expired ? (refusal ?? (this.isConnected() ? proof.reason : NO_PROOF.reason)) : rowReason,
       age_ms: ageMs,
       estimated_age_ms: proof.estimated_unix_ms ? Math.max(0, Date.now() - proof.estimated_unix_ms) : null,
       value: row?.value ?? null,

@@ -109,12 +109,13 @@ export class Client {
     readCopy({ view, row, group, refusal }) {
         const proof = row ? group.proof : NO_PROOF;
         const ageMs = proof.time_ms === null ? null : Math.ceil((this.clock.readMs() - proof.time_ms) * DRIFT_FACTOR);
-        const stale = ageMs === null || ageMs > this.staleAfterMs;
+        const expired = ageMs === null || ageMs > this.staleAfterMs;
+        const rowReason = row?.topology_changing ? "topology_changing" : null;
         return {
             view,
             version: row?.version ?? null,
-            status: stale ? "stale" : row?.degraded ? "degraded" : "fresh",
-            reason: stale ? (refusal ?? (this.isConnected() ? proof.reason : NO_PROOF.reason)) : null,
+            status: expired || rowReason ? "stale" : row?.degraded ? "degraded" : "fresh",
+            reason: expired ? (refusal ?? (this.isConnected() ? proof.reason : NO_PROOF.reason)) : rowReason,
             age_ms: ageMs,
             estimated_age_ms: proof.estimated_unix_ms ? Math.max(0, Date.now() - proof.estimated_unix_ms) : null,
             value: row?.value ?? null,

@@ -21,8 +21,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code topology} subcommands that need no cluster. */
-@Command(name = "topology", description = "Generate and check topology files.")
+/** Generates and checks topology files, which needs no cluster, and applies them. */
+@Command(
+    name = "topology",
+    description = "Generate, check and apply topology files.",
+    subcommands = ApplyCommand.class)
 public final class TopologyCommand {
   @Command(name = "generate", description = "Write the topology file of a skewed synthetic grid.")
   void generateFile(

@@ -13,6 +13,7 @@ import io.tieline.core.replication.StateMachine;
 import io.tieline.core.storage.Disk;
 import io.tieline.core.storage.LogStore;
 import io.tieline.core.storage.WriteAheadLog;
+import io.tieline.core.topology.TopologyService;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.control.ControlClient;
@@ -60,6 +61,7 @@ public final class Node {
     catalogService =
         new CatalogService(
             loop, directory, controlServer, controlClient, replicationHost, partitionHost);
+    new TopologyService(loop, directory, controlServer, controlClient, partitionHost);
     linkService = new LinkService(loop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
     linkService.start();

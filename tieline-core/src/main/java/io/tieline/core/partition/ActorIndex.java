@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class ActorIndex {
   private final ActorGraph graph;
 
-  ActorIndex(ActorGraph graph) {
+  private final boolean changing;
+
+  ActorIndex(ActorGraph graph, boolean changing) {
+    this.changing = changing;
     this.graph = graph;
   }
 
@@ -51,7 +54,7 @@ public final class ActorIndex {
     if (graph.isSourceType(typeIndex)) {
       SourceTable sources = graph.getSources();
       for (int handle = 0; handle < sources.getCount(); handle++) {
-        if (sources.getTypeIndex(handle) == typeIndex) {
+        if (sources.getTypeIndex(handle) == typeIndex && !sources.isRemoved(handle)) {
           consumer.accept(sources.getId(handle));
         }
       }
@@ -79,23 +82,19 @@ public final class ActorIndex {
     Stream<ActorAddress> inputs =
         Stream.concat(
             node.inputs().stream().map(input -> graph.getViews().getNode(input).address()),
-            node.sources().stream().map(this::getSourceAddress));
+            node.sources().stream().map(graph::getSourceAddress));
     return new InputList(
         inputs.limit(Math.min(limit, InputList.MAX_LIMIT)).toList(),
         node.inputs().size() + node.sources().size());
   }
 
-  private ActorAddress getSourceAddress(int handle) {
-    String type = graph.getSettings().schemas().get(graph.getSources().getTypeIndex(handle)).name();
-    return new ActorAddress(type, graph.getSources().getId(handle));
+  /** Returns whether actors may be on their way to or from this partition. */
+  public boolean isChanging() {
+    return changing;
   }
 
   public int getSourceCount() {
-    return graph.getSources().getCount();
-  }
-
-  public long getTopologyVersion() {
-    return graph.getTopologyVersion();
+    return graph.getSourceCount();
   }
 
   /** Returns the number of events that this replica has applied since it last loaded a snapshot. */

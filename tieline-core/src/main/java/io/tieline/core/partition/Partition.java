@@ -2,6 +2,7 @@ package io.tieline.core.partition;
 
 import io.tieline.core.partition.owner.PartitionOwner;
 import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.PartitionState;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.StateMachine;
@@ -36,6 +37,12 @@ final class Partition implements StateMachine {
   private @Nullable PartitionOwner owner;
   private @Nullable RuleEvaluator rules;
   private boolean serving;
+
+  /** The index of the activation that this leader has proposed and not yet applied; otherwise 0. */
+  private long activationIndex;
+
+  /** Whether this leader closed its owner for an activation, and so knows the owner time. */
+  private boolean resuming;
 
   /** When this process first and last applied an entry of an owner. */
   private long firstApplyNs = Replica.NO_TIME;
@@ -92,9 +99,38 @@ final class Partition implements StateMachine {
     }
   }
 
+  boolean isChanging() {
+    return state.getChange().getStatus().isInProgress();
+  }
+
+  @Nullable PartitionState findOwnedState() {
+    return serving ? state : null;
+  }
+
+  /**
+   * Proposes the activation of the sealed edit. The owner's entries and tables use view indexes,
+   * which the activation changes, so the owner is closed now and replaced afterward.
+   */
+  void activateChange() {
+    long index =
+        serving ? replica.propose(new byte[] {(byte) EntryType.CHANGE_ACTIVATION.ordinal()}) : -1;
+    if (index >= 0) {
+      activationIndex = index;
+      resuming = true;
+      closeOwner();
+    }
+  }
+
   @Override
   public void apply(long index, byte[] command) {
     String refusal = state.applyEntry(index, command);
+    if (command[0] == EntryType.CHANGE_ACTIVATION.ordinal()) {
+      activationIndex = 0;
+      return;
+    }
+    if (command[0] == EntryType.CHANGE_STEP.ordinal() && leading) {
+      host.notifyChangeListener();
+    }
     boolean ruleEntry = PartitionState.isRuleEntry(command);
     if (rules != null && ruleEntry) {
       rules.onRulesChanged();
@@ -153,7 +189,7 @@ final class Partition implements StateMachine {
   @Override
   public void onProgress() {
     ActorGraph graph = state.getGraph();
-    if (!leading || graph == null) {
+    if (!leading || graph == null || activationIndex != 0) {
       return;
     }
     if (owner == null) {
@@ -177,7 +213,7 @@ final class Partition implements StateMachine {
    */
   private long estimateElapsedMs(ActorGraph graph) {
     long silentAfterMs = graph.getSettings().silentAfterMs();
-    long contactNs = replica.getPreviousLeaderContactNs();
+    long contactNs = resuming ? lastApplyNs : replica.getPreviousLeaderContactNs();
     if (contactNs == Replica.NO_TIME) {
       return 2 * silentAfterMs;
     }
@@ -191,9 +227,7 @@ final class Partition implements StateMachine {
     return (loop.getNowNs() - sinceNs) / NS_PER_MS;
   }
 
-  @Override
-  public void onLeadershipLost() {
-    leading = false;
+  private void closeOwner() {
     if (rules != null) {
       rules.close();
       rules = null;
@@ -207,6 +241,14 @@ final class Partition implements StateMachine {
     if (formerOwner != null) {
       formerOwner.close();
     }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    leading = false;
+    activationIndex = 0;
+    resuming = false;
+    closeOwner();
     List<ControlCallback> callbacks = List.copyOf(pendingCommands.values());
     pendingCommands.clear();
     callbacks.forEach(callback ->

@@ -43,6 +43,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final List<IntConsumer> ownershipListeners = new ArrayList<>();
   private @Nullable RowTables rowTables;
+  private Runnable changeListener = () -> {};
   private WebhookSender webhookSender =
       (url, command, callback) -> {
         throw new IllegalStateException("setWebhookSender must be called before a rule is armed");
@@ -61,6 +62,31 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Sets how armed rules send their commands. Call it before replication starts. */
   public void setWebhookSender(WebhookSender webhookSender) {
     this.webhookSender = webhookSender;
+  }
+
+  /**
+   * Sets what runs when a partition that this node leads has applied a step of a topology change.
+   */
+  public void setChangeListener(Runnable changeListener) {
+    this.changeListener = changeListener;
+  }
+
+  void notifyChangeListener() {
+    changeListener.run();
+  }
+
+  /** Returns the state of a partition that this node owns; otherwise null. */
+  public @Nullable PartitionState findOwnedState(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.findOwnedState();
+  }
+
+  /** Proposes to activate the sealed edit of a partition, if this node owns it. */
+  public void activateChange(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    if (partition != null) {
+      partition.activateChange();
+    }
   }
 
   WebhookSender getWebhookSender() {
@@ -141,7 +167,9 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     Partition partition = partitions.get(partitionId);
     ActorGraph graph =
         partition == null || !partition.getReplica().hasJoined() ? null : partition.getGraph();
-    return graph == null ? null : new ActorIndex(graph);
+    return partition == null || graph == null
+        ? null
+        : new ActorIndex(graph, partition.isChanging());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tieline.core.rule;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.rule.Decision.Evidence;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -66,9 +68,10 @@ public final class RuleBook {
 
   /**
    * Applies {@link #encodeRules}, or throws and changes nothing. A rule keeps its state unless its
-   * view or mode changes.
+   * view or mode changes. {@code departing} holds the actors that a topology change will take away.
    */
-  public void replaceRules(long index, WireReader input, ActorGraph graph) {
+  public void replaceRules(
+      long index, WireReader input, ActorGraph graph, Set<ActorAddress> departing) {
     Map<String, RuleState> replacements = new TreeMap<>();
     for (Rule rule : input.readList(Rule::read)) {
       int typeIndex = graph.getSettings().findTypeIndex(rule.view().type());
@@ -82,6 +85,7 @@ public final class RuleBook {
                 + " with the field "
                 + rule.field());
       }
+      checkDepartures(Map.of(rule.name(), rule.view()), departing);
       RuleState old = rules.get(rule.name());
       if (old == null
           || old.rule().armed() != rule.armed()
@@ -107,6 +111,28 @@ public final class RuleBook {
     });
     rules.clear();
     rules.putAll(replacements);
+  }
+
+  /** Returns the actor of each rule, by the rule's name. */
+  public Map<String, ActorAddress> listRuleActors() {
+    Map<String, ActorAddress> actors = new TreeMap<>();
+    rules.forEach((name, state) -> actors.put(name, state.rule().view()));
+    return actors;
+  }
+
+  /** Throws {@link IllegalArgumentException} if the actor of a rule is in {@code departing}. */
+  public static void checkDepartures(
+      Map<String, ActorAddress> ruleActors, Set<ActorAddress> departing) {
+    ruleActors.forEach((name, actor) -> {
+      if (departing.contains(actor)) {
+        throw new IllegalArgumentException(
+            "rule "
+                + name
+                + " watches "
+                + actor
+                + ", which a topology change removes or moves to another partition; apply the rules without it, then the topology");
+      }
+    });
   }
 
   public void applyDecision(long index, WireReader input, ActorGraph graph) {

@@ -119,6 +119,7 @@ public final class RuleEvaluator implements RowTable.Listener {
     private Action action = Action.NONE;
     private long value;
     private boolean degraded;
+    private boolean mixedTopology;
     private boolean holding;
     private long holdStartNs;
     private long lastProofNs;
@@ -147,11 +148,12 @@ public final class RuleEvaluator implements RowTable.Listener {
         table.readRow(slot, row);
         value = row[fieldIndex];
         degraded = (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
+        mixedTopology = RowLayout.hasMixedTopology(row);
         Action selected =
             value == ActorSchema.NULL ? Action.NONE : state.rule().selectAction(value);
         action = selected == state.lastAction() ? Action.NONE : selected;
       }
-      holding &= action == previousAction && !degraded;
+      holding &= action == previousAction && !degraded && !mixedTopology;
       blockRecorded &= action == previousAction;
     }
 
@@ -163,7 +165,7 @@ public final class RuleEvaluator implements RowTable.Listener {
       long nowNs = loop.getNowNs();
       Proof proof = table.getProof(table.getProofGroup(slot));
       ViewStatus status =
-          !proof.hasTime() || isExpired(proof.timeNs())
+          mixedTopology || !proof.hasTime() || isExpired(proof.timeNs())
               ? ViewStatus.STALE
               : degraded ? ViewStatus.DEGRADED : ViewStatus.FRESH;
       if (status != ViewStatus.FRESH) {

@@ -128,7 +128,7 @@ public final class MapCodec {
         input.readLong());
   }
 
-  private static void writePinnedView(WireWriter output, PinnedView view) {
+  public static void writePinnedView(WireWriter output, PinnedView view) {
     writeAddress(output, view.address()).writeVarLong(view.partitionId());
     writeEntries(
         output,
@@ -136,7 +136,7 @@ public final class MapCodec {
         (writer, values) -> writer.writeList(values, WireWriter::writeString));
   }
 
-  private static PinnedView readPinnedView(WireReader input) {
+  public static PinnedView readPinnedView(WireReader input) {
     return new PinnedView(
         readAddress(input),
         input.readVarInt(),

@@ -189,7 +189,7 @@ public final class IngestStream {
    */
   boolean isAcknowledged(PartitionQueue queue, long barrierNs) {
     Lane lane = findLane(queue.queueIndex);
-    return (lane == null || lane.findOldestNs() > barrierNs)
+    return (lane == null || lane.findOldestFeedNs() > barrierNs)
         && locator.findOldestNs(PartitionInfo.getSiteIndex(queue.partitionId)) > barrierNs;
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 
 /** The events of one stream for one partition: the batch being filled, and the unanswered ones. */
 final class Lane {
@@ -17,6 +18,7 @@ final class Lane {
   private int[] sources = new int[16];
   private long[] tags = new long[16];
   private long oldestNs = Long.MAX_VALUE;
+  private long feedNs = Long.MAX_VALUE;
 
   /** Whether {@link #queue} has this lane in its list of lanes to seal. */
   boolean listed;
@@ -33,8 +35,20 @@ final class Lane {
     columns.reset(stream.typeIndex, stream.fieldCount, 0);
   }
 
-  /** Adds the event at {@code rows[offset]}, which is in the layout of {@link EventBuffer}. */
+  /** Adds an event that holds back the feed's confirmations from {@code acceptedNs} on. */
   void addEvent(int source, int handle, long[] rows, int offset, long tag, long acceptedNs) {
+    addEvent(source, handle, rows, offset, tag, acceptedNs, acceptedNs);
+  }
+
+  /** Adds the event at {@code rows[offset]}, which is in the layout of {@link EventBuffer}. */
+  void addEvent(
+      int source,
+      int handle,
+      long[] rows,
+      int offset,
+      long tag,
+      long acceptedNs,
+      long eventFeedNs) {
     int index = columns.getCount();
     if (index == tags.length) {
       sources = Arrays.copyOf(sources, 2 * index);
@@ -43,6 +57,7 @@ final class Lane {
     sources[index] = source;
     tags[index] = tag;
     oldestNs = Math.min(oldestNs, acceptedNs);
+    feedNs = Math.min(feedNs, eventFeedNs);
     columns.addEvent(
         handle,
         rows[offset + EventBuffer.GENERATION],
@@ -70,10 +85,12 @@ final class Lane {
               this,
               queue.createBatchNumber(),
               oldestNs,
+              feedNs,
               encoded.toByteArray(),
               Arrays.copyOf(sources, count),
               Arrays.copyOf(tags, count));
       columns.reset(stream.typeIndex, stream.fieldCount, 0);
+      feedNs = Long.MAX_VALUE;
       oldestNs = Long.MAX_VALUE;
       batches.put(batch.number(), batch);
       queue.addBatch(batch);
@@ -82,9 +99,18 @@ final class Lane {
 
   /** Returns when the oldest event without a result was accepted, or {@link Long#MAX_VALUE}. */
   long findOldestNs() {
-    long resultNs = oldestNs;
+    return findMinimum(oldestNs, Batch::oldestNs);
+  }
+
+  /** Like {@link #findOldestNs}, but an event of a moving source counts from its latest attempt. */
+  long findOldestFeedNs() {
+    return findMinimum(feedNs, Batch::feedNs);
+  }
+
+  private long findMinimum(long openNs, ToLongFunction<Batch> batchTime) {
+    long resultNs = openNs;
     for (Batch batch : batches.values()) {
-      resultNs = Math.min(resultNs, batch.oldestNs());
+      resultNs = Math.min(resultNs, batchTime.applyAsLong(batch));
     }
     return resultNs;
   }

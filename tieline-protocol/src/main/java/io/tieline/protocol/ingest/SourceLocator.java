@@ -18,6 +18,8 @@ import java.util.function.LongConsumer;
 final class SourceLocator {
   static final int ANY_SITE = Integer.MAX_VALUE;
 
+  private static final long ALL_SITES = -1;
+
   private static final int MAX_IDS_PER_CALL = 4096;
   private static final int MAX_UNANSWERED_IDS = 65_536;
   private static final int MAX_WAITING_EVENTS = 65_536;
@@ -109,11 +111,17 @@ final class SourceLocator {
             && waitingCount + unreachableCount < freeCount / 2);
   }
 
-  /** Takes back an event whose owner no longer has the source. */
+  /**
+   * Takes back an event whose source is frozen, moved or removed. It holds back no confirmation of
+   * a feed, because a move can wait for a cut site while the feed's other sources are current.
+   */
   void relocateEvent(int source, long[] row, long acceptedNs) {
     stream.sources.setRoute(source, SourceTable.NO_ROUTE);
-    addEvent(
-        getLookup(stream.sources.getId(source), true), row, 0, row[EventBuffer.TAG], acceptedNs);
+    Lookup lookup = getLookup(stream.sources.getId(source), true);
+    countLookup(lookup, -1);
+    lookup.absentSites = ALL_SITES;
+    countLookup(lookup, 1);
+    addEvent(lookup, row, 0, row[EventBuffer.TAG], acceptedNs);
   }
 
   /** Returns when the oldest event was accepted whose source may be in the site. */
@@ -271,11 +279,12 @@ final class SourceLocator {
     }
     int source = cacheRoute(lookup.id, location);
     long route = stream.sources.getRoute(source);
+    long feedNs = lookup.absentSites == ALL_SITES ? router.loop.getNowNs() : lookup.oldestNs;
     for (int offset = 0; offset < lookup.eventCount * rowLength; offset += rowLength) {
       long tag = lookup.rows[offset + EventBuffer.TAG];
       stream
           .getLane((int) (route >>> 32))
-          .addEvent(source, (int) route, lookup.rows, offset, tag, lookup.oldestNs);
+          .addEvent(source, (int) route, lookup.rows, offset, tag, lookup.oldestNs, feedNs);
     }
   }
 

@@ -20,5 +20,13 @@ public final class RowLayout {
   /** The row is {@code degraded} unless it is stale. */
   public static final long FLAG_DEGRADED = 1;
 
+  /** The topology version of a row whose inputs disagree on the topology. Such a row is stale. */
+  public static final long MIXED_TOPOLOGY = -1;
+
   private RowLayout() {}
+
+  /** Returns whether {@code row} may count a moved actor twice or not at all. */
+  public static boolean hasMixedTopology(long[] row) {
+    return row[TOPOLOGY_VERSION] == MIXED_TOPOLOGY;
+  }
 }

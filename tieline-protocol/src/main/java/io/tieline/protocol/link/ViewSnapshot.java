@@ -97,6 +97,10 @@ public final class ViewSnapshot {
     if (ageMs > timedProof.staleAfterMs()) {
       return new Freshness(ViewStatus.STALE, proof.reason(), ageMs, Freshness.UNKNOWN);
     }
+    if (RowLayout.hasMixedTopology(row)) {
+      return new Freshness(
+          ViewStatus.STALE, StaleReason.TOPOLOGY_CHANGING, ageMs, Freshness.UNKNOWN);
+    }
     boolean degraded = (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
     return new Freshness(
         degraded ? ViewStatus.DEGRADED : ViewStatus.FRESH, null, ageMs, Freshness.UNKNOWN);

@@ -18,7 +18,7 @@ final class RowJsonCache {
   /** Indexed by the address's hash; a collision costs one more encoding. */
   private final @Nullable Entry[] entries = new Entry[ENTRY_COUNT];
 
-  /** Returns the members {@code version}, {@code degraded} and {@code value}, without braces. */
+  /** Returns the members of a {@code row} message after its id, without braces. */
   String encodeMembers(Copy copy, ClusterSettings settings) {
     int index = copy.getAddress().hashCode() & (ENTRY_COUNT - 1);
     Entry entry = entries[index];
@@ -30,6 +30,7 @@ final class RowJsonCache {
         json.writeNumberProperty("version", copy.getVersion());
         json.writeBooleanProperty(
             "degraded", (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0);
+        json.writeBooleanProperty("topology_changing", RowLayout.hasMixedTopology(row));
         json.writeName("value");
         int typeIndex = settings.findTypeIndex(copy.getAddress().type());
         ViewJson.writeValue(json, settings.schemas().get(typeIndex), row);

@@ -98,11 +98,20 @@ final class ReplicaQueryServer {
         proven -> {
           try {
             sendReply(
-                proven.stream().map(Replica::getGroupId).toList(), arguments, reply, evaluator);
+                proven.stream().map(Replica::getGroupId).filter(this::canConfirmAbsence).toList(),
+                arguments,
+                reply,
+                evaluator);
           } catch (MalformedDataException exception) {
             reply.onFailure(exception.toString());
           }
         });
+  }
+
+  /** This node's map may not yet show a topology change that the partition's log does. */
+  private boolean canConfirmAbsence(int partitionId) {
+    ActorIndex index = partitions.findActorIndex(partitionId);
+    return index != null && !index.isChanging();
   }
 
   private void sendReply(

@@ -53,6 +53,7 @@ public final class PartitionOwner implements IngestTarget {
   private final FeedMonitor feeds;
   private final RemoteInputs inputs;
   private final ProofGroups groups;
+  private final NewLinkMonitor newLinks;
   private final OwnedRowTable table;
   private final Timer checkTimer;
   private final Timer progressTimer;
@@ -80,6 +81,7 @@ public final class PartitionOwner implements IngestTarget {
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
     inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
+    newLinks = new NewLinkMonitor(log, graph.getViews(), groups);
     table = new OwnedRowTable(graph, groups);
     graph.setObserver(table);
     progressTimer = loop.createTimer(this::onProgress);
@@ -161,6 +163,7 @@ public final class PartitionOwner implements IngestTarget {
     groups.regroupViews(table::onViewPublished);
     inputs.onProgress();
     groups.renewProofs(createOwnerProof());
+    newLinks.proposeProvenViews();
     table.notifyUpdate();
   }
 

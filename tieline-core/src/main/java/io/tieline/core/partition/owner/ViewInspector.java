@@ -102,6 +102,16 @@ final class ViewInspector {
     if (!blamedInputs.isEmpty()) {
       message += ", with " + describeInputs(blamedInputs) + " of " + node.inputs().size();
     }
+    if (views.hasMixedTopology(view)) {
+      return new Explanation(
+          Kind.VIEW,
+          node.address().toString(),
+          partitionId,
+          ViewStatus.STALE,
+          getAgeMs(getProof(view)),
+          message + "; a topology change has not yet reached all of its inputs",
+          causes);
+    }
     return createFinding(Kind.VIEW, node.address().toString(), getProof(view), degraded, message)
         .withCauses(causes);
   }

@@ -30,7 +30,8 @@ public final class ActorGraph {
   private final ClusterSettings settings;
   private final SourceTable sources;
   private final ViewTable views;
-  private final FeedTable feeds = new FeedTable();
+  private final FeedTable feeds;
+  private final EventColumns scratch;
   private final EventApplier eventApplier;
   private final InputCodec inputCodec;
   private final EntryQueue entries;
@@ -41,10 +42,31 @@ public final class ActorGraph {
 
   private ActorGraph(
       Application application, ClusterSettings settings, EventColumns scratch, long index) {
+    ActorTypes types = new ActorTypes(application, settings);
+    this(
+        settings,
+        types,
+        new SourceTable(types),
+        new FeedTable(),
+        new ViewTable(types),
+        scratch,
+        index);
+  }
+
+  private ActorGraph(
+      ClusterSettings settings,
+      ActorTypes types,
+      SourceTable sources,
+      FeedTable feeds,
+      ViewTable views,
+      EventColumns scratch,
+      long index) {
     this.settings = settings;
-    types = new ActorTypes(application, settings);
-    sources = new SourceTable(types);
-    views = new ViewTable(types);
+    this.types = types;
+    this.sources = sources;
+    this.feeds = feeds;
+    this.views = views;
+    this.scratch = scratch;
     DerivedChanges derivedChanges = new DerivedChanges(views);
     evaluator = new ViewEvaluator(types, sources, views, derivedChanges);
     entries = new EntryQueue(this, derivedChanges, index);
@@ -65,15 +87,54 @@ public final class ActorGraph {
     graph.topologyVersion = topologyVersion;
     DefinitionCodec.readActors(definition, graph, index);
     for (int view = 0; view < graph.views.getCount(); view++) {
-      if (!graph.views.getNode(view).isRemote()) {
-        int rowOffset = graph.views.getOffset(view) + ViewTable.ROW;
-        graph.views.working[rowOffset + RowLayout.TOPOLOGY_VERSION] = topologyVersion;
-      }
+      graph.views.topologyVersions[view] = topologyVersion;
+      graph.views.setRowTopologyVersion(view, topologyVersion);
       graph.evaluator.initializeView(view, index);
     }
     graph.evaluator.onTopologyChanged();
     graph.publishViews();
     return graph;
+  }
+
+  /** Returns a graph with other views, whose versions are at least {@code minimumVersion}. */
+  ActorGraph createSuccessor(ViewTable newViews, long minimumVersion, long index) {
+    ActorGraph graph = new ActorGraph(settings, types, sources, feeds, newViews, scratch, index);
+    graph.topologyVersion = topologyVersion;
+    graph.versionOffset = Math.max(versionOffset, minimumVersion - index);
+    graph.timeMs = timeMs;
+    graph.wallClockMs = wallClockMs;
+    return graph;
+  }
+
+  /** Lists each source in its view, in a table whose views list none yet. */
+  void indexSources() {
+    sources.tombstoneCount = 0;
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      if (sources.isRemoved(handle)) {
+        sources.tombstoneCount++;
+      } else {
+        views
+            .getNode(SourceTable.extractView(sources.getMetadata(handle)))
+            .sources()
+            .addInt(handle);
+      }
+    }
+    statuses.countActiveSources();
+    evaluator.onTopologyChanged();
+  }
+
+  /** Returns the number of sources that are not removed. */
+  public int getSourceCount() {
+    return sources.getCount() - sources.tombstoneCount;
+  }
+
+  long getVersion(long index) {
+    return index + versionOffset;
+  }
+
+  /** Returns a bound on the versions of all actors. On a follower, catch up first. */
+  public long getNewestVersion() {
+    return getVersion(entries.getAppliedIndex());
   }
 
   public ClusterSettings getSettings() {
@@ -100,6 +161,7 @@ public final class ActorGraph {
     return entries;
   }
 
+  /** Returns the topology version of the first definition, which the rows of sources carry. */
   public long getTopologyVersion() {
     return topologyVersion;
   }
@@ -133,8 +195,17 @@ public final class ActorGraph {
       return -1;
     }
     return types.isSource(typeIndex)
-        ? sources.ids.findHandle(typeIndex, id)
+        ? sources.findHandle(typeIndex, id)
         : views.findOwnedView(new ActorAddress(types.getSchema(typeIndex).name(), id));
+  }
+
+  int findHandle(ActorAddress address) {
+    return findHandle(settings.findTypeIndex(address.type()), address.id());
+  }
+
+  public ActorAddress getSourceAddress(int handle) {
+    return new ActorAddress(
+        types.getSchema(sources.getTypeIndex(handle)).name(), sources.getId(handle));
   }
 
   /** Copies a source's row in {@link RowLayout} and returns its length. */
@@ -223,12 +294,7 @@ public final class ActorGraph {
     graph.feeds.restoreSnapshot(input);
     graph.views.restoreSnapshot(input);
     graph.sources.restoreSnapshot(input);
-    for (int handle = 0; handle < graph.sources.getCount(); handle++) {
-      int view = SourceTable.extractView(graph.sources.getMetadata(handle));
-      graph.views.getNode(view).sources().addInt(handle);
-    }
-    graph.statuses.countActiveSources();
-    graph.evaluator.onTopologyChanged();
+    graph.indexSources();
     return graph;
   }
 }

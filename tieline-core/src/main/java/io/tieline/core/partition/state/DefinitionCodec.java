@@ -59,7 +59,7 @@ public final class DefinitionCodec {
     return output;
   }
 
-  private static int getTypeIndex(ClusterSettings settings, String typeName) {
+  static int getTypeIndex(ClusterSettings settings, String typeName) {
     int typeIndex = settings.findTypeIndex(typeName);
     if (typeIndex < 0) {
       throw new IllegalArgumentException(

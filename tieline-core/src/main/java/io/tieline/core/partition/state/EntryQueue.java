@@ -42,6 +42,10 @@ public final class EntryQueue {
     this.appliedIndex = appliedIndex;
   }
 
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
   /** Sets whether this replica is the owner, which applies each entry at once and in full. */
   public void setOwned(boolean owned) {
     this.owned = owned;

@@ -20,7 +20,11 @@ public enum EntryType {
   /** A rule's decision. */
   RULE_DECISION,
   /** The end of a command's delivery. */
-  RULE_DELIVERY;
+  RULE_DELIVERY,
+  /** One of the commands of a topology change. */
+  CHANGE_STEP,
+  /** Applies the sealed edit of a topology change. No earlier owner's entry may follow it. */
+  CHANGE_ACTIVATION;
 
   static final EntryType[] VALUES = values();
 }

@@ -101,7 +101,7 @@ public final class EventApplier {
       long handle = handles[index];
       if (handle >= 0
           && handle < sources.getCount()
-          && sources.getTypeIndex((int) handle) == typeIndex) {
+          && sources.acceptsEvents((int) handle, typeIndex)) {
         sources.loadRow((int) handle);
       } else if (results[index] == 0) {
         setResult(index, EventResult.MOVED);

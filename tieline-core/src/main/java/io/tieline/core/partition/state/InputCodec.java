@@ -18,6 +18,7 @@ public final class InputCodec {
   private static final int KIND_ROW = 0;
   private static final int KIND_FRESH = 1;
   private static final int KIND_STALE = 2;
+  private static final int KIND_PROVEN = 3;
   private static final int KIND_BITS = 2;
 
   private final ViewTable views;
@@ -59,6 +60,11 @@ public final class InputCodec {
     payloads.writeVarLong(proofWallClockMs);
   }
 
+  /** Records that an owned view has a proof that covers its new inputs. */
+  public void addProven(int view) {
+    addHeader(view, KIND_PROVEN);
+  }
+
   private void addHeader(int view, int kind) {
     headers[recordCount++] = view << KIND_BITS | kind;
   }
@@ -78,6 +84,7 @@ public final class InputCodec {
 
   /** Applies every block that remains in {@code input}. */
   void applyBlocks(WireReader input, ViewEvaluator evaluator, long version) {
+    boolean topologyChanged = false;
     while (input.hasRemaining()) {
       int count = input.readIndex(headers.length + 1);
       for (int index = 0, header = 0; index < count; index++) {
@@ -90,8 +97,15 @@ public final class InputCodec {
       for (int index = 0; index < count; index++) {
         int view = headers[index] >>> KIND_BITS;
         evaluator.markDirty(view, version);
-        applyRecord(input, view, headers[index] & ((1 << KIND_BITS) - 1));
+        long topologyVersion = views.getRowTopologyVersion(view);
+        int kind = headers[index] & ((1 << KIND_BITS) - 1);
+        applyRecord(input, view, kind);
+        topologyChanged |=
+            kind == KIND_PROVEN || topologyVersion != views.getRowTopologyVersion(view);
       }
+    }
+    if (topologyChanged) {
+      TopologyAgreement.updateViews(views, evaluator, version);
     }
   }
 
@@ -103,6 +117,8 @@ public final class InputCodec {
       for (long mask = input.readVarLong(); mask != 0; mask &= mask - 1) {
         rows[offset + ROW + Long.numberOfTrailingZeros(mask)] += input.readSignedVarLong();
       }
+    } else if (kind == KIND_PROVEN) {
+      views.unprovenViews.clear(view);
     } else {
       rows[offset + ViewTable.STALE_COUNT] = kind == KIND_STALE ? 1 : 0;
       views.proofWallClocksMs[view] = kind == KIND_STALE ? input.readVarLong() : 0;

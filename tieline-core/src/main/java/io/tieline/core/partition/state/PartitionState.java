@@ -1,11 +1,13 @@
 package io.tieline.core.partition.state;
 
 import io.tieline.api.Application;
+import io.tieline.core.partition.change.PartitionTopology;
 import io.tieline.core.rule.RuleBook;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +23,17 @@ public final class PartitionState {
   /** The limit on the number of chunks in a definition. */
   public static final int MAX_CHUNK_COUNT = 256;
 
-  private static final int SNAPSHOT_VERSION = 1;
+  /** Starts the message about a command that was logged and had no effect. */
+  public static final String REFUSAL_PREFIX = "command refused: ";
+
+  private static final int SNAPSHOT_VERSION = 2;
 
   private final Application application;
   private final EventColumns scratch;
   private final TreeMap<Integer, byte[]> chunks = new TreeMap<>();
 
   private final RuleBook rules = new RuleBook();
+  private final ChangeState change = new ChangeState();
 
   /** The checksum of the staged chunks, or of the active definition. */
   private int checksum;
@@ -45,6 +51,16 @@ public final class PartitionState {
     return graph;
   }
 
+  public ChangeState getChange() {
+    return change;
+  }
+
+  /** Describes an activated partition. */
+  public PartitionTopology describeTopology() {
+    return new PartitionTopology(
+        GraphEditor.listViews(Objects.requireNonNull(graph)), rules.listRuleActors());
+  }
+
   public RuleBook getRules() {
     return rules;
   }
@@ -52,7 +68,9 @@ public final class PartitionState {
   /** Returns whether {@code command} is one that an administrator may submit. */
   public static boolean isAdministrativeCommand(byte[] command) {
     return isTopologyCommand(command)
-        || (command.length > 0 && command[0] == EntryType.RULES.ordinal());
+        || (command.length > 0
+            && (command[0] == EntryType.RULES.ordinal()
+                || command[0] == EntryType.CHANGE_STEP.ordinal()));
   }
 
   public static boolean isRuleEntry(byte[] command) {
@@ -82,18 +100,22 @@ public final class PartitionState {
     }
     if (isAdministrativeCommand(command)) {
       try {
-        if (type != EntryType.RULES) {
+        if (isTopologyCommand(command)) {
           applyTopologyCommand(type, index, input);
-        } else if (graph != null) {
-          rules.replaceRules(index, input, graph);
+        } else if (graph == null) {
+          return REFUSAL_PREFIX + "the partition has no topology yet";
+        } else if (type == EntryType.RULES) {
+          rules.replaceRules(index, input, graph, change.listDepartingActors());
         } else {
-          return "command refused: the partition has no topology yet";
+          change.applyCommand(input, graph, rules);
         }
       } catch (MalformedDataException | IllegalArgumentException exception) {
-        return "command refused: " + exception.getMessage();
+        return REFUSAL_PREFIX + exception.getMessage();
       }
     } else if (graph != null && type == EntryType.RULE_DECISION) {
       rules.applyDecision(index, input, graph);
+    } else if (graph != null && type == EntryType.CHANGE_ACTIVATION) {
+      graph = change.activateEdit(graph, index);
     } else if (type == EntryType.RULE_DELIVERY) {
       rules.applyDelivery(index, input);
     }
@@ -141,6 +163,7 @@ public final class PartitionState {
     output.writeByte(SNAPSHOT_VERSION).writeInt(checksum).writeVarLong(chunks.size());
     chunks.forEach((chunkIndex, chunk) -> output.writeVarLong(chunkIndex).writeBytes(chunk));
     rules.writeSnapshot(output);
+    change.writeSnapshot(output);
     output.writeBoolean(graph != null);
     if (graph != null) {
       graph.writeSnapshot(output);
@@ -159,6 +182,7 @@ public final class PartitionState {
       chunks.put(input.readIndex(MAX_CHUNK_COUNT), input.readBytes());
     }
     rules.restoreSnapshot(input);
+    change.restoreSnapshot(input);
     graph =
         input.readBoolean() ? ActorGraph.restoreSnapshot(application, scratch, index, input) : null;
   }

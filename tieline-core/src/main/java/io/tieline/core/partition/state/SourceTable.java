@@ -24,6 +24,13 @@ public final class SourceTable {
 
   static final long SILENT = 1L << 40;
   static final long FEED_LOST = 1L << 41;
+
+  /** The source refuses events, because it is being moved or is removed. */
+  static final long FROZEN = 1L << 42;
+
+  /** The row is a tombstone, which belongs to no view. */
+  static final long REMOVED = 1L << 43;
+
   static final int FEED_SHIFT = 48;
 
   /** The flags and the id of the feed that wrote the last newest event. */
@@ -40,6 +47,9 @@ public final class SourceTable {
   private final RowLoader loader = new RowLoader();
   private int count;
 
+  /** While it is 0, a look-up need not read the row. */
+  int tombstoneCount;
+
   SourceTable(ActorTypes types) {
     this.types = types;
     stride = FIRST_FIELD + types.getMaxFieldCount(true);
@@ -55,6 +65,21 @@ public final class SourceTable {
 
   public int getTypeIndex(int handle) {
     return extractTypeIndex(getMetadata(handle));
+  }
+
+  public boolean isRemoved(int handle) {
+    return (getMetadata(handle) & REMOVED) != 0;
+  }
+
+  /** Returns whether the source has the type {@code typeIndex} and is not frozen. */
+  boolean acceptsEvents(int handle, int typeIndex) {
+    return (getMetadata(handle) & (FROZEN | 0xFFL << TYPE_SHIFT)) == (long) typeIndex << TYPE_SHIFT;
+  }
+
+  /** Returns the handle of a source that is not removed, or -1. */
+  int findHandle(int typeIndex, String id) {
+    int handle = ids.findHandle(typeIndex, id);
+    return handle >= 0 && tombstoneCount > 0 && isRemoved(handle) ? -1 : handle;
   }
 
   public long getVersion(int handle) {
@@ -116,6 +141,34 @@ public final class SourceTable {
     ensureCapacity(++count);
     rows[handle * stride + METADATA] = view | (long) typeIndex << TYPE_SHIFT | SILENT;
     return handle;
+  }
+
+  /** Like {@link #addSource}, but an id that has a tombstone gets its former handle. */
+  int addOrRestoreSource(int typeIndex, int view, String id) {
+    int handle = ids.findHandle(typeIndex, id);
+    if (handle < 0) {
+      return addSource(
+          typeIndex, view, new WireReader(new WireWriter().writeString(id).toByteArray()));
+    }
+    Arrays.fill(rows, handle * stride, (handle + 1) * stride, 0);
+    rows[handle * stride + METADATA] = view | (long) typeIndex << TYPE_SHIFT | SILENT;
+    return handle;
+  }
+
+  void setView(int handle, int view) {
+    rows[handle * stride + METADATA] = getMetadata(handle) & -(1L << TYPE_SHIFT) | view;
+  }
+
+  void freezeSource(int handle) {
+    rows[handle * stride + METADATA] |= FROZEN;
+  }
+
+  void unfreezeSources() {
+    for (int handle = 0; handle < count; handle++) {
+      if (!isRemoved(handle)) {
+        rows[handle * stride + METADATA] &= ~FROZEN;
+      }
+    }
   }
 
   void ensureCapacity(int sourceCount) {

@@ -9,6 +9,7 @@ import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,12 @@ public final class ViewTable {
   /** The wall-clock time of a stale remote input's last proof; 0 if unknown. */
   long[] proofWallClocksMs = new long[0];
 
+  /** The topology version that defined a view; for a remote input, the one expected of its row. */
+  long[] topologyVersions = new long[0];
+
+  /** The views that have gained an input, and have had no proof since. */
+  final BitSet unprovenViews = new BitSet(0);
+
   private final ActorTypes types;
   private final RowLoader loader = new RowLoader();
   private final int extremeCapacity;
@@ -81,6 +88,38 @@ public final class ViewTable {
   public int findOwnedView(ActorAddress address) {
     Integer view = indexes.get(address);
     return view == null || nodes.get(view).isRemote() ? -1 : view;
+  }
+
+  /** Returns the index of a view or a remote input, or -1. */
+  int findView(ActorAddress address) {
+    return indexes.getOrDefault(address, -1);
+  }
+
+  /** Returns whether the inputs of the view disagree on the topology. */
+  public boolean hasMixedTopology(int view) {
+    return getRowTopologyVersion(view) == RowLayout.MIXED_TOPOLOGY;
+  }
+
+  /** Returns the first of {@link #unprovenViews} from {@code firstView} on, or -1. */
+  public int findUnprovenView(int firstView) {
+    return unprovenViews.nextSetBit(firstView);
+  }
+
+  long getRowTopologyVersion(int view) {
+    return working[getOffset(view) + ROW + RowLayout.TOPOLOGY_VERSION];
+  }
+
+  void setRowTopologyVersion(int view, long topologyVersion) {
+    working[getOffset(view) + ROW + RowLayout.TOPOLOGY_VERSION] = topologyVersion;
+  }
+
+  long[] copyFields(int view) {
+    int offset = getOffset(view) + FIRST_FIELD;
+    return Arrays.copyOfRange(working, offset, offset + getLayout(view).fieldCount());
+  }
+
+  List<Long> listParameters(int view) {
+    return Arrays.stream(parameters).map(column -> column[view]).toList();
   }
 
   public long getPublishedVersion(int view) {
@@ -267,6 +306,7 @@ public final class ViewTable {
 
     silenceDeadlinesMs = Arrays.copyOf(silenceDeadlinesMs, capacity);
     remoteVersions = Arrays.copyOf(remoteVersions, capacity);
+    topologyVersions = Arrays.copyOf(topologyVersions, capacity);
     proofWallClocksMs = Arrays.copyOf(proofWallClocksMs, capacity);
     for (int parameter = 0; parameter < parameters.length; parameter++) {
       parameters[parameter] = Arrays.copyOf(parameters[parameter], capacity);
@@ -277,23 +317,21 @@ public final class ViewTable {
   void writeSnapshot(WireWriter output) {
     int count = nodes.size();
     output.writeVarLong(count).writeVarLong(stride);
-    List<Long> viewParameters = new ArrayList<>();
+
     for (int view = 0; view < count; view++) {
-      viewParameters.clear();
-      for (long[] column : parameters) {
-        viewParameters.add(column[view]);
-      }
+
       ViewNode node = nodes.get(view);
       writeDefinition(
           output,
           node.typeIndex(),
           node.address().id(),
           node.remotePartitionId(),
-          viewParameters,
+          listParameters(view),
           node.inputs());
     }
     output.writeLongs(working, 0, count * stride).writeLongs(silenceDeadlinesMs, 0, count);
     output.writeLongs(remoteVersions, 0, count).writeLongs(proofWallClocksMs, 0, count);
+    output.writeLongs(topologyVersions, 0, count).writeBytes(unprovenViews.toByteArray());
   }
 
   /** Fills an empty table. The caller restores the lists of sources. */
@@ -320,5 +358,7 @@ public final class ViewTable {
     input.readLongs(silenceDeadlinesMs, 0, count);
     input.readLongs(remoteVersions, 0, count);
     input.readLongs(proofWallClocksMs, 0, count);
+    input.readLongs(topologyVersions, 0, count);
+    unprovenViews.or(BitSet.valueOf(input.readBytes()));
   }
 }

@@ -42,6 +42,7 @@ final class SocketReader {
     Proof proof = new Proof();
     @Nullable Value value;
     boolean degraded;
+    boolean topologyChanging;
   }
 
   /** Holds at most one frame, because the next is requested only after it is applied. */
@@ -187,6 +188,7 @@ final class SocketReader {
     }
     link.value = value;
     link.degraded = message.path("degraded").asBoolean();
+    link.topologyChanging = message.path("topology_changing").asBoolean();
     return id;
   }
 
@@ -205,7 +207,7 @@ final class SocketReader {
             ? Math.max(0, (int) Math.ceil((nowMs - link.proof.timeMs) * DRIFT_FACTOR))
             : Read.NO_PROOF;
     ViewStatus status = link.degraded ? ViewStatus.DEGRADED : ViewStatus.FRESH;
-    if (!hasProof || ageMs > STALE_AFTER_MS) {
+    if (!hasProof || ageMs > STALE_AFTER_MS || link.topologyChanging) {
       status = ViewStatus.STALE;
     }
     recorder.recordRead(

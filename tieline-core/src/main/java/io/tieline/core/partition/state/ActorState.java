@@ -1,0 +1,123 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.core.partition.state.FeedTable.Feed;
+import io.tieline.core.sequence.SequenceTracker;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * What moves with an actor: a view's fields, or a source's fields, deduplication state, feed and
+ * time of last activity. Owner times differ between partitions, so that time is encoded as an age.
+ */
+final class ActorState {
+  final ActorAddress address;
+
+  /** A view's fields, or a source's row from {@link SourceTable#SEQUENCE_STATE} on. */
+  long[] values = new long[0];
+
+  private byte[] sequences = new byte[0];
+  private long activityMs;
+  private boolean silent;
+  private String feedName = "";
+  private boolean feedLost;
+  private long feedProofWallClockMs;
+
+  private ActorState(ActorAddress address) {
+    this.address = address;
+  }
+
+  /** Copies the state of an actor that {@code graph} owns. */
+  static ActorState export(ActorGraph graph, ActorAddress address) {
+    ActorState state = new ActorState(address);
+    int handle = graph.findHandle(address);
+    int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    if (!graph.isSourceType(typeIndex)) {
+      state.values = graph.getViews().copyFields(handle);
+      return state;
+    }
+    SourceTable sources = graph.getSources();
+    int offset = handle * sources.stride;
+    state.values =
+        Arrays.copyOfRange(
+            sources.rows, offset + SourceTable.SEQUENCE_STATE, offset + sources.stride);
+    WireWriter sequences = new WireWriter();
+    sources.sequences.exportSource(handle, sequences);
+    state.sequences = sequences.toByteArray();
+    state.activityMs = sources.rows[offset + SourceTable.ACTIVITY_MS];
+    state.silent = sources.isSilent(handle);
+    Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
+    if (feed != null) {
+      state.feedName = feed.getName();
+      state.feedLost = feed.isLost();
+      state.feedProofWallClockMs = feed.getProofWallClockMs();
+    }
+    return state;
+  }
+
+  /** Throws unless {@code graph} can import this state, whose address has a known type. */
+  void validate(ActorGraph graph) {
+    int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    int expectedCount = graph.types.getSchema(typeIndex).fields().size();
+    if (graph.isSourceType(typeIndex)) {
+      expectedCount = graph.getSources().stride - SourceTable.SEQUENCE_STATE;
+      new SequenceTracker().importSource(0, new WireReader(sequences));
+    }
+    if (values.length != expectedCount) {
+      throw new IllegalArgumentException(
+          "the state of "
+              + address
+              + " has "
+              + values.length
+              + " values; expected "
+              + expectedCount);
+    }
+  }
+
+  /** Gives this state to a new source, which stays frozen. */
+  void importSource(ActorGraph graph, int handle) {
+    SourceTable sources = graph.getSources();
+    int offset = handle * sources.stride;
+    System.arraycopy(values, 0, sources.rows, offset + SourceTable.SEQUENCE_STATE, values.length);
+    sources.sequences.importSource(handle, new WireReader(sequences));
+    sources.rows[offset + SourceTable.ACTIVITY_MS] = activityMs;
+    Feed feed = graph.getFeeds().findFeed(feedName);
+    // A healthy gateway confirms nothing here before it writes here, so until its next event an
+    // active source has no feed. Otherwise its views would be stale for that long.
+    if (feed == null && !feedName.isEmpty() && (silent || feedLost)) {
+      feed = graph.getFeeds().findOrAddFeed(feedName);
+      if (feed != null) {
+        feed.setStatus(feedLost, feedProofWallClockMs);
+      }
+    }
+    graph.statuses.setStatus(
+        handle,
+        SourceStatuses.createActiveStatus(feed)
+            | SourceTable.FROZEN
+            | (silent ? SourceTable.SILENT : 0));
+  }
+
+  void write(WireWriter output, long timeMs) {
+    MapCodec.writeAddress(output, address).writeVarLong(values.length);
+    for (long value : values) {
+      output.writeSignedVarLong(value);
+    }
+    output.writeBytes(sequences).writeSignedVarLong(timeMs - activityMs).writeBoolean(silent);
+    output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
+  }
+
+  static ActorState read(WireReader input, long timeMs) {
+    ActorState state = new ActorState(MapCodec.readAddress(input));
+    state.values = new long[input.readCount()];
+    Arrays.setAll(state.values, index -> input.readSignedVarLong());
+    state.sequences = input.readBytes();
+    state.activityMs = timeMs - input.readSignedVarLong();
+    state.silent = input.readBoolean();
+    state.feedName = input.readString();
+    state.feedLost = input.readBoolean();
+    state.feedProofWallClockMs = input.readVarLong();
+    return state;
+  }
+}

@@ -1,0 +1,228 @@
+package io.tieline.core.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.core.partition.change.ChangeCommands;
+import io.tieline.core.partition.change.ChangeSchedule;
+import io.tieline.core.partition.change.ChangeStatus;
+import io.tieline.core.partition.change.ChangeStatus.Phase;
+import io.tieline.core.partition.change.PartitionEdit;
+import io.tieline.core.partition.change.PartitionEdit.Departure;
+import io.tieline.core.rule.RuleBook;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's replicated part of a topology change: the lock, the staged edit and the staged
+ * imports. It passes through {@link Phase} in order. A command of a phase that has passed succeeds
+ * without effect, so any number of coordinators may repeat the same change.
+ */
+public final class ChangeState {
+  private final Map<ActorAddress, ActorState> imports = new LinkedHashMap<>();
+  private ChangeStatus status = ChangeStatus.INITIAL;
+  private byte[] editBytes = new byte[0];
+
+  /** Decoded from {@link #editBytes}, from {@link Phase#PREPARED} until the change is finished. */
+  private @Nullable PartitionEdit edit;
+
+  ChangeState() {}
+
+  public ChangeStatus getStatus() {
+    return status;
+  }
+
+  /** Requires a prepared change that is not finished. */
+  public ChangeSchedule getSchedule() {
+    return getEdit().schedule();
+  }
+
+  /** Returns the actors that a staged edit will take away, and that must therefore have no rule. */
+  Set<ActorAddress> listDepartingActors() {
+    return edit == null || !status.phase().isBefore(Phase.ACTIVATED)
+        ? Set.of()
+        : edit.listDepartingActors();
+  }
+
+  /** Applies one of {@link ChangeCommands}, or throws and changes nothing. */
+  void applyCommand(WireReader input, ActorGraph graph, RuleBook rules) {
+    ChangeCommands.Operation operation = input.readEnum(ChangeCommands.Operation.values());
+    ChangeStatus change = ChangeStatus.read(input);
+    if (!status.isSameChange(change)) {
+      // A later change can have locked the partition only after a committed one finished here.
+      boolean finished =
+          status.version() > change.version() && !change.phase().isBefore(Phase.FROZEN);
+      if (operation == ChangeCommands.Operation.LOCK) {
+        lockPartition(change, ChangeStatus.read(input));
+      } else if (!finished) {
+        throw createConflictException();
+      }
+    } else if (operation == ChangeCommands.Operation.STAGE && status.phase() == Phase.LOCKED) {
+      stageChunk(input);
+    } else if (operation == ChangeCommands.Operation.IMPORT
+        && status.phase().isBefore(Phase.SEALED)) {
+      stageImports(input, graph);
+    } else if (operation == ChangeCommands.Operation.ADVANCE
+        && status.phase().isBefore(change.phase())) {
+      enterPhase(change.phase(), graph, rules);
+    }
+  }
+
+  private void lockPartition(ChangeStatus change, ChangeStatus expected) {
+    if (!status.equals(expected) || status.isInProgress() || change.version() <= status.version()) {
+      throw createConflictException();
+    }
+    discardEdit();
+    status = change.withPhase(Phase.LOCKED);
+  }
+
+  private IllegalArgumentException createConflictException() {
+    return new IllegalArgumentException(
+        "another topology change, to version " + status.version() + ", has locked the partition");
+  }
+
+  private void stageChunk(WireReader input) {
+    int offset = input.readIndex(editBytes.length + 1L);
+    int length = input.getRemaining();
+    if (offset + length > ChangeCommands.MAX_EDIT_BYTES) {
+      throw new IllegalArgumentException(
+          "the edit of one partition exceeds " + ChangeCommands.MAX_EDIT_BYTES + " bytes");
+    }
+    editBytes = Arrays.copyOf(editBytes, Math.max(editBytes.length, offset + length));
+    System.arraycopy(input.getArray(), input.getPosition(), editBytes, offset, length);
+  }
+
+  private void stageImports(WireReader input, ActorGraph graph) {
+    requirePhase(Phase.FROZEN, Phase.FROZEN);
+    Set<ActorAddress> arrivals = new HashSet<>(getEdit().arrivals());
+    List<ActorState> states = new ArrayList<>();
+    while (input.hasRemaining()) {
+      ActorState state = ActorState.read(input, graph.getTimeMs());
+      if (!arrivals.contains(state.address)) {
+        throw new IllegalArgumentException("the edit does not import " + state.address);
+      }
+      state.validate(graph);
+      states.add(state);
+    }
+    states.forEach(state -> imports.putIfAbsent(state.address, state));
+  }
+
+  private void enterPhase(Phase phase, ActorGraph graph, RuleBook rules) {
+    switch (phase) {
+      case PREPARED -> {
+        PartitionEdit staged = PartitionEdit.read(new WireReader(editBytes));
+        new GraphEditor(graph, staged).validateEdit();
+        RuleBook.checkDepartures(rules.listRuleActors(), staged.listDepartingActors());
+        edit = staged;
+      }
+      case COMMITTED -> requirePhase(Phase.PREPARED, Phase.PREPARED);
+      case FROZEN -> {
+        requirePhase(Phase.PREPARED, Phase.COMMITTED);
+        GraphEditor.freezeSources(graph, getEdit());
+      }
+      case SEALED -> {
+        requirePhase(Phase.FROZEN, Phase.FROZEN);
+        if (!imports.keySet().containsAll(getEdit().arrivals())) {
+          throw new IllegalArgumentException(
+              "the partition has "
+                  + imports.size()
+                  + " of "
+                  + getEdit().arrivals().size()
+                  + " imports");
+        }
+      }
+      case RELEASED, FINISHED -> {
+        requirePhase(Phase.ACTIVATED, Phase.RELEASED);
+        graph.getSources().unfreezeSources();
+        if (phase == Phase.FINISHED) {
+          discardEdit();
+        }
+      }
+      default -> throw new IllegalArgumentException("no command enters the phase " + phase);
+    }
+    status = status.withPhase(phase);
+  }
+
+  /** Applies {@link EntryType#CHANGE_ACTIVATION}, and returns the graph after it. */
+  ActorGraph activateEdit(ActorGraph graph, long index) {
+    if (status.phase() != Phase.SEALED) {
+      return graph;
+    }
+    ActorGraph edited = new GraphEditor(graph, getEdit()).applyEdit(imports, index);
+    imports.clear();
+    status = status.withPhase(Phase.ACTIVATED);
+    return edited;
+  }
+
+  /**
+   * Writes one chunk of the states that move to {@code destinationId}, from the departure at {@code
+   * position} on. Returns the next position, or -1 if nothing remains to be imported.
+   *
+   * @throws IllegalArgumentException if this replica has not yet applied the freeze
+   */
+  public int exportStates(
+      ChangeStatus change, ActorGraph graph, int destinationId, int position, WireWriter output) {
+    if (status.version() > change.version()
+        || (status.isSameChange(change) && !status.phase().isBefore(Phase.SEALED))) {
+      return -1;
+    }
+    if (!status.isSameChange(change)) {
+      throw createConflictException();
+    }
+    requirePhase(Phase.FROZEN, Phase.FROZEN);
+    List<Departure> departures = getEdit().departures();
+    for (int next = position; next < departures.size(); next++) {
+      if (output.getLength() >= ChangeCommands.CHUNK_BYTES) {
+        return next;
+      }
+      if (departures.get(next).destinationId() == destinationId) {
+        ActorState.export(graph, departures.get(next).address()).write(output, graph.getTimeMs());
+      }
+    }
+    return -1;
+  }
+
+  private void requirePhase(Phase first, Phase last) {
+    if (status.phase().isBefore(first) || last.isBefore(status.phase())) {
+      throw new IllegalArgumentException(
+          "topology change "
+              + status.version()
+              + " is in the phase "
+              + status.phase()
+              + "; expected "
+              + first);
+    }
+  }
+
+  private PartitionEdit getEdit() {
+    return Objects.requireNonNull(edit, "no edit is prepared");
+  }
+
+  private void discardEdit() {
+    editBytes = new byte[0];
+    edit = null;
+    imports.clear();
+  }
+
+  void writeSnapshot(WireWriter output) {
+    status.write(output).writeBytes(editBytes).writeBoolean(edit != null);
+    output.writeList(imports.values(), (writer, state) -> state.write(writer, 0));
+  }
+
+  void restoreSnapshot(WireReader input) {
+    discardEdit();
+    status = ChangeStatus.read(input);
+    editBytes = input.readBytes();
+    edit = input.readBoolean() ? PartitionEdit.read(new WireReader(editBytes)) : null;
+    input
+        .readList(reader -> ActorState.read(reader, 0))
+        .forEach(state -> imports.put(state.address, state));
+  }
+}

@@ -1,0 +1,128 @@
+package io.tieline.core.topology;
+
+import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.partition.change.ChangeStatus;
+import io.tieline.core.partition.change.ChangeStatus.Phase;
+import io.tieline.core.partition.state.PartitionState;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Calls the owners of partitions, with retries. A refusal by the partition's log is not retried.
+ */
+final class PartitionClient {
+  private final AdminClient admin;
+  private final Supplier<ClusterMap> maps;
+  private final Map<Integer, NodeInfo> owners = new HashMap<>();
+
+  PartitionClient(AdminClient admin, Supplier<ClusterMap> maps) {
+    this.admin = admin;
+    this.maps = maps;
+  }
+
+  /** Fails with {@link IllegalArgumentException} if the partition refuses the command. */
+  CompletableFuture<Boolean> submitCommand(int partitionId, byte[] command) {
+    return admin.retryStep(
+        describeStep(partitionId), attempt -> submitCommandOnce(partitionId, command));
+  }
+
+  CompletableFuture<Boolean> submitCommandOnce(int partitionId, byte[] command) {
+    return callOwnerOnce(
+        partitionId,
+        PartitionHost.SUBMIT_METHOD,
+        new WireWriter(command.length + 8).writeBytes(command),
+        reply -> true);
+  }
+
+  CompletableFuture<ChangeStatus> readStatus(int partitionId) {
+    return callOwner(
+        partitionId, TopologyService.STATUS_METHOD, new WireWriter(0), ChangeStatus::read);
+  }
+
+  /** Polls until the partition has reached {@code phase} of a committed change. */
+  CompletableFuture<Boolean> waitForPhase(int partitionId, ChangeStatus change, Phase phase) {
+    return callOwner(
+        partitionId,
+        TopologyService.STATUS_METHOD,
+        new WireWriter(0),
+        reply -> {
+          ChangeStatus status = ChangeStatus.read(reply);
+          if (status.version() <= change.version()
+              && (!status.isSameChange(change) || status.phase().isBefore(phase))) {
+            throw new AdminException(
+                "topology change " + change.version() + " is in the phase " + status.phase());
+          }
+          return true;
+        });
+  }
+
+  /** Sends the partition id and {@code arguments}. {@code decoder} may throw to ask for a retry. */
+  <T> CompletableFuture<T> callOwner(
+      int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
+    return admin.retryStep(
+        describeStep(partitionId),
+        attempt -> callOwnerOnce(partitionId, method, arguments, decoder));
+  }
+
+  <T> CompletableFuture<T> callOwnerOnce(
+      int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
+    WireWriter body =
+        new WireWriter(arguments.getLength() + 16)
+            .writeVarLong(partitionId)
+            .writeRaw(arguments.getArray(), 0, arguments.getLength());
+    return findOwner(partitionId)
+        .thenCompose(owner ->
+            admin.call(
+                owner.endpoint(),
+                method,
+                body,
+                reply -> {
+                  owners.put(partitionId, owner);
+                  return decoder.apply(reply);
+                }))
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(convertFailure(partitionId, failure)));
+  }
+
+  private String describeStep(int partitionId) {
+    return "complete a step in partition "
+        + partitionId
+        + " of site "
+        + maps.get().getHomeSite(partitionId).name();
+  }
+
+  private static Throwable convertFailure(int partitionId, Throwable failure) {
+    String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
+    return message.startsWith(PartitionState.REFUSAL_PREFIX)
+        ? new IllegalArgumentException(
+            "partition "
+                + partitionId
+                + ": "
+                + message.substring(PartitionState.REFUSAL_PREFIX.length()))
+        : failure;
+  }
+
+  /** Takes the owner out of the cache, to which only a reply returns it. */
+  private CompletableFuture<NodeInfo> findOwner(int partitionId) {
+    NodeInfo owner = owners.remove(partitionId);
+    if (owner != null) {
+      return CompletableFuture.completedFuture(owner);
+    }
+    ClusterMap map = maps.get();
+    PartitionInfo partition = map.findPartition(partitionId);
+    return partition == null
+        ? CompletableFuture.failedFuture(
+            new AdminException("the map lacks partition " + partitionId))
+        : admin.findOwner(map, partition);
+  }
+}

@@ -1,0 +1,160 @@
+package io.tieline.core.topology;
+
+import io.tieline.core.catalog.NodeDirectory;
+import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.partition.change.ChangeCommands;
+import io.tieline.core.partition.change.ChangeSchedule;
+import io.tieline.core.partition.change.ChangeStatus;
+import io.tieline.core.partition.change.ChangeStatus.Phase;
+import io.tieline.core.partition.state.PartitionState;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.control.ControlServer;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * A node's part in topology changes. For each partition that it owns, it answers reads and exports,
+ * activates a sealed edit when the site's map has its version, and coordinates a committed change.
+ */
+public final class TopologyService {
+  /** Request: a partition id. Reply: its {@link ChangeStatus}. */
+  static final String STATUS_METHOD = "topology.status";
+
+  /** Request: a partition id, an offset. Reply: status, newest version, total length, one chunk. */
+  static final String READ_METHOD = "topology.read";
+
+  /**
+   * Request: a partition id, the change, a destination, a position. Reply: next position, states.
+   */
+  static final String EXPORT_METHOD = "topology.export";
+
+  private static final long RETRY_DELAY_NS = 100_000_000;
+
+  private interface OwnerHandler {
+    void writeReply(PartitionState state, WireReader request, WireWriter reply);
+  }
+
+  private final EventLoop loop;
+  private final NodeDirectory directory;
+  private final PartitionHost host;
+  private final AdminClient admin;
+  private final Timer checkTimer;
+  private final Set<Long> coordinatedChangeIds = new HashSet<>();
+
+  public TopologyService(
+      EventLoop loop,
+      NodeDirectory directory,
+      ControlServer server,
+      ControlClient control,
+      PartitionHost host) {
+    this.loop = loop;
+    this.directory = directory;
+    this.host = host;
+    admin = new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+    checkTimer = loop.createTimer(this::checkPartitions);
+    Runnable requestCheck = () -> checkTimer.scheduleBy(loop.getNowNs());
+    directory.addMapListener(requestCheck);
+    host.addOwnershipListener(partitionId -> requestCheck.run());
+    host.setChangeListener(requestCheck);
+    registerMethod(
+        server,
+        STATUS_METHOD,
+        (state, request, reply) -> state.getChange().getStatus().write(reply));
+    registerMethod(server, READ_METHOD, TopologyService::writeTopology);
+    registerMethod(server, EXPORT_METHOD, TopologyService::writeExport);
+  }
+
+  private void registerMethod(ControlServer server, String method, OwnerHandler handler) {
+    server.register(
+        method,
+        Role.ADMIN,
+        (request, reply) -> {
+          int partitionId = request.readVarInt();
+          PartitionState state = host.findOwnedState(partitionId);
+          if (state == null) {
+            reply.onFailure("this node does not own partition " + partitionId);
+            return;
+          }
+          WireWriter body = new WireWriter();
+          try {
+            handler.writeReply(state, request, body);
+          } catch (IllegalArgumentException exception) {
+            reply.onFailure(String.valueOf(exception.getMessage()));
+            return;
+          }
+          reply.onSuccess(body);
+        });
+  }
+
+  private static void writeTopology(PartitionState state, WireReader request, WireWriter reply) {
+    WireWriter topology = state.describeTopology().write(new WireWriter());
+    int offset = Math.min(request.readVarInt(), topology.getLength());
+    state
+        .getChange()
+        .getStatus()
+        .write(reply)
+        .writeVarLong(Objects.requireNonNull(state.getGraph()).getNewestVersion())
+        .writeVarLong(topology.getLength())
+        .writeRaw(
+            topology.getArray(),
+            offset,
+            Math.min(2 * ChangeCommands.CHUNK_BYTES, topology.getLength() - offset));
+  }
+
+  private static void writeExport(PartitionState state, WireReader request, WireWriter reply) {
+    WireWriter states = new WireWriter();
+    int nextPosition =
+        state
+            .getChange()
+            .exportStates(
+                ChangeStatus.read(request),
+                Objects.requireNonNull(state.getGraph()),
+                request.readVarInt(),
+                request.readVarInt(),
+                states);
+    reply.writeVarLong(nextPosition + 1).writeBytes(states.toByteArray());
+  }
+
+  private void checkPartitions() {
+    SiteMap site = directory.getOwnSite();
+    for (int partitionId : host.listPartitionIds()) {
+      PartitionState state = host.findOwnedState(partitionId);
+      if (site == null || state == null || !state.getChange().getStatus().isInProgress()) {
+        continue;
+      }
+      checkTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS);
+      ChangeStatus status = state.getChange().getStatus();
+      if (status.coordinatorId() == partitionId && coordinatedChangeIds.add(status.changeId())) {
+        startCoordinator(status, state.getChange().getSchedule());
+      }
+      if (status.phase() == Phase.SEALED && site.topologyVersion() >= status.version()) {
+        host.activateChange(partitionId);
+      }
+    }
+  }
+
+  /** After a failure, the next check starts another coordinator. */
+  private void startCoordinator(ChangeStatus status, ChangeSchedule schedule) {
+    new ChangeCoordinator(admin, () -> Objects.requireNonNull(directory.getMap()), status, schedule)
+        .completeChange()
+        .whenComplete((result, failure) -> {
+          coordinatedChangeIds.remove(status.changeId());
+          if (failure != null) {
+            loop.getLog()
+                .logWarning(
+                    "topology change "
+                        + status.version()
+                        + " is delayed: "
+                        + AdminClient.unwrapFailure(failure).getMessage());
+          }
+        });
+  }
+}

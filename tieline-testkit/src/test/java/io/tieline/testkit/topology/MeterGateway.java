@@ -1,0 +1,122 @@
+package io.tieline.testkit.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Sends a reading for each meter every 200 ms, repeats acknowledged ones, and records results. */
+final class MeterGateway {
+  static final long MS = 1_000_000;
+
+  private static final int SEQUENCE_SHIFT = 8;
+  private static final long REPEAT_FLAG = 128;
+
+  private final SimulatedWorld world;
+  private final IngestStream stream;
+  private final LongSupplier activeMeters;
+
+  /** By meter: the time of each acknowledgement, and the sequences that have one. */
+  private final List<List<Long>> acknowledgementTimesNs = new ArrayList<>();
+
+  private final List<BitSet> acknowledgedSequences = new ArrayList<>();
+  private final int[] sentCounts = new int[GridDraft.MAX_METER_COUNT];
+  private final long[] rejectionTimesNs = new long[GridDraft.MAX_METER_COUNT];
+  private boolean stopped;
+
+  /** {@code activeMeters} gives the mask of the meters that report. */
+  MeterGateway(SimulatedCluster cluster, String site, String feed, LongSupplier activeMeters) {
+    this.activeMeters = activeMeters;
+    world = cluster.getWorld();
+    for (int meter = 0; meter < GridDraft.MAX_METER_COUNT; meter++) {
+      acknowledgementTimesNs.add(new ArrayList<>());
+      acknowledgedSequences.add(new BitSet());
+    }
+    SimulatedClient client = cluster.addClient(site);
+    cluster.waitUntil(
+        "the gateway has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
+    stream = client.getIngestRouter().openStream(0, feed, false, this::recordResult);
+    sendReadings();
+  }
+
+  /** Returns the number of readings of {@code meter} that were acknowledged before the time. */
+  int countAcknowledged(int meter, long timeNs) {
+    List<Long> timesNs = acknowledgementTimesNs.get(meter);
+    int count = timesNs.size();
+    while (count > 0 && timesNs.get(count - 1) >= timeNs) {
+      count--;
+    }
+    return count;
+  }
+
+  int getSentCount(int meter) {
+    return sentCounts[meter];
+  }
+
+  /** Returns whether a reading of {@code meter} was rejected as that of an unknown source. */
+  boolean isRejected(int meter) {
+    return rejectionTimesNs[meter] > 0;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  boolean isIdle() {
+    return stream.getPendingCount() == 0;
+  }
+
+  private void sendReadings() {
+    if (stopped) {
+      return;
+    }
+    EventBuffer events = new EventBuffer(3);
+    for (long mask = activeMeters.getAsLong(); mask != 0; mask &= mask - 1) {
+      int meter = Long.numberOfTrailingZeros(mask);
+      // Every eighth sequence is skipped, so that the deduplication state has gaps.
+      int sequence = ++sentCounts[meter] * 8 / 7;
+      addReading(events, meter, sequence, 0);
+      int repeated = acknowledgedSequences.get(meter).previousSetBit(Math.max(0, sequence - 12));
+      if (repeated > 0 && sequence % 3 == 0) {
+        addReading(events, meter, repeated, REPEAT_FLAG);
+      }
+    }
+    assertThat(stream.offer(events, 0)).isEqualTo(events.getCount());
+    world.schedule(200 * MS, this::sendReadings);
+  }
+
+  private static void addReading(EventBuffer events, int meter, int sequence, long flag) {
+    long[] fields = {1L << meter, ActorSchema.NULL, ActorSchema.NULL};
+    events.addEvent(
+        "M" + meter,
+        0,
+        sequence,
+        sequence,
+        fields,
+        (long) sequence << SEQUENCE_SHIFT | flag | meter);
+  }
+
+  private void recordResult(long tag, EventResult result) {
+    int meter = (int) (tag % REPEAT_FLAG);
+    if (result == EventResult.UNKNOWN_SOURCE) {
+      rejectionTimesNs[meter] = world.getTimeNs();
+    } else if ((tag & REPEAT_FLAG) != 0) {
+      assertThat(result).as("a repeated reading of M%d", meter).isEqualTo(EventResult.DUPLICATE);
+    } else {
+      assertThat(result)
+          .as("a reading of M%d", meter)
+          .isIn(EventResult.SAVED, EventResult.DUPLICATE);
+      acknowledgementTimesNs.get(meter).add(world.getTimeNs());
+      acknowledgedSequences.get(meter).set((int) (tag >> SEQUENCE_SHIFT));
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.core.partition.change.ChangeStatus;
+import io.tieline.core.partition.change.ChangeStatus.Phase;
+import io.tieline.core.rule.Rule;
+import io.tieline.core.rule.RuleAdministration;
+import io.tieline.core.topology.TopologyDiff;
+import io.tieline.core.topology.TopologyEditor;
+import io.tieline.core.topology.TopologyPlan;
+import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Single changes to the grid of {@link GridDraft}. The fixture checks every update meanwhile. */
+final class TopologyChangeTest {
+  private final TopologyFixture fixture = new TopologyFixture(1, Map.of(), true);
+  private final GridDraft draft = fixture.draft;
+  private final SimulatedCluster cluster = fixture.cluster;
+
+  @Test
+  void aMoveBetweenSiblingsLeavesTheSubstationsTotalUnchanged() {
+    draft.transformers[0] = 1;
+    draft.transformers[6] = 4;
+    TopologyEditor editor = fixture.createEditor("a");
+    CompletableFuture<Boolean> result = editor.applyPlan(fixture.planDraft(editor));
+    fixture.runWhileLive(4_000, "c", "substation/S2", "region/R1", "region_local/R0@c");
+
+    assertThat(result).isCompleted();
+    assertThat(fixture.mixedUpdateCount).isPositive();
+    assertThat(fixture.getSnapshot("c", "transformer/T4").getField("meter_count")).isEqualTo(4);
+    assertThat(fixture.getSnapshot("c", "substation/S1").getField("silent_meter_count")).isZero();
+    fixture.checkConvergence();
+  }
+
+  @Test
+  void aTransformerMovesToAnotherSiteWithItsCounters() {
+    draft.ratingsVa[2] = 1;
+    fixture.applyDraft();
+    draft.ratingsVa[2] = 0;
+    fixture.applyDraft();
+    draft.sites[2] = "c";
+    fixture.applyDraft();
+    fixture.checkConvergence();
+
+    assertThat(fixture.getSnapshot("b", "transformer/T2").getField("overload_count")).isEqualTo(1);
+    assertThat(findSite("transformer/T2")).isEqualTo("c");
+    assertThat(findSite("substation/S1")).as("no transformer is left in site a").isEqualTo("b");
+    assertThat(findSite("region/R0")).isEqualTo("a");
+  }
+
+  @Test
+  void aViewKeepsItsSiteWhenMostOfItsMetersAreElsewhere() {
+    draft.transformers[6] = 4;
+    TopologyPlan plan = fixture.applyDraft();
+
+    assertThat(findSite("substation/S1")).isEqualTo("a");
+    assertThat(plan.diff().listGroups())
+        .containsExactly(
+            new TopologyDiff.Group(
+                "meter",
+                TopologyDiff.Kind.MOVED,
+                1,
+                List.of("M6 from transformer/T2 to transformer/T4")));
+  }
+
+  @Test
+  void addsAndRemovesActorsOfEveryType() {
+    draft.removeTransformer(7);
+    draft.transformers[30] = 8;
+    draft.regions[2] = 1;
+    TopologyPlan plan = fixture.applyDraft();
+    fixture.checkConvergence();
+
+    assertThat(plan.diff().getRemovedSourceCount()).isEqualTo(3);
+    assertThat(plan.diff().needsConfirmation()).isTrue();
+    assertThat(cluster.getNewestMap("c").findPinnedView(ActorAddress.parse("substation/S4")))
+        .isNull();
+  }
+
+  @Test
+  void aMeterThatIsAddedAgainStartsEmpty() {
+    draft.transformers[0] = -1;
+    assertThat(fixture.applyDraft().diff().needsConfirmation()).isFalse();
+    fixture.world.runFor(1_000 * MS);
+    assertThat(fixture.getSubscription("b", "meter/M0").getState())
+        .isEqualTo(ViewSubscription.State.NOT_FOUND);
+    draft.transformers[0] = 0;
+    TopologyEditor editor = fixture.createEditor("a");
+    fixture.checksUpdates = false;
+    cluster.waitForResult(editor.applyPlan(fixture.planDraft(editor)));
+    fixture.world.runFor(1_000 * MS);
+
+    assertThat(fixture.getSnapshot("b", "meter/M0").getField("reading_count")).isZero();
+  }
+
+  @Test
+  void aTransformerThatIsRemovedDuringAPartitionIsGoneAfterTheHeal() {
+    draft.removeTransformer(1);
+    TopologyEditor editor = fixture.createEditor("a");
+    ChangeStatus change = cluster.waitForResult(editor.commitPlan(fixture.planDraft(editor)));
+    cluster.getNetwork().isolate("c");
+    cluster.waitForResult(editor.waitUntilFinished(change));
+    fixture.world.runFor(3_000 * MS);
+
+    assertThat(fixture.getSubscription("c", "transformer/T1").getState())
+        .isEqualTo(ViewSubscription.State.PRESENT);
+    cluster.getNetwork().heal();
+    fixture.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMMITTED", "FROZEN", "SEALED", "ACTIVATED"})
+  void aChangeThatWaitsForACutSiteLeavesLocalViewsLive(Phase phase) {
+    draft.transformers[0] = 4;
+    draft.transformers[13] = 1;
+    draft.transformers[3] = 2;
+    TopologyEditor editor = fixture.createEditor("c");
+    TopologyPlan plan = fixture.planDraft(editor);
+    CompletableFuture<Boolean> result = editor.applyPlan(plan);
+    waitForPhase(plan, phase);
+    cluster.getNetwork().isolate("b");
+    fixture.world.runFor(500 * MS);
+    fixture.runWhileLive(
+        8_000, "a", "region_local/R0@a", "region_local/R1@a", "substation/S0", "transformer/T0");
+    fixture.runWhileLive(1_000, "b", "region_local/R0@b", "region_local/R1@b");
+
+    assertThat(result).isNotDone();
+    cluster.getNetwork().heal();
+    cluster.waitForResult(result);
+    fixture.checkConvergence();
+  }
+
+  @Test
+  void theNodesFinishAChangeWhoseCommandAndCoordinatorCrashed() {
+    draft.sites[0] = "b";
+    AdminClient admin = cluster.createAdminClient("a");
+    TopologyEditor editor = fixture.createEditor(admin);
+    TopologyPlan plan = fixture.planDraft(editor);
+    editor.applyPlan(plan);
+    int coordinatorId = waitForPhase(plan, Phase.FROZEN);
+    ((SimulatedLoop) admin.getLoop()).crash(true);
+    Objects.requireNonNull(cluster.findOwner(coordinatorId)).losePower();
+    waitForPhase(plan, Phase.FINISHED);
+    fixture.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 150, 250})
+  void ofTwoConcurrentChangesAtMostOneIsApplied(int delayMs) {
+    TopologyEditor firstEditor = fixture.createEditor("a");
+    TopologyEditor secondEditor = fixture.createEditor("b");
+    draft.transformers[30] = 0;
+    CompletableFuture<Boolean> first = firstEditor.applyPlan(fixture.planDraft(firstEditor));
+    fixture.world.runFor(delayMs * MS);
+    draft.transformers[30] = 7;
+    Graph secondGraph = fixture.recordDraft();
+    CompletableFuture<Boolean> second =
+        secondEditor
+            .readTopology()
+            .thenCompose(current ->
+                secondEditor.applyPlan(TopologyPlanner.planChange(current, secondGraph)));
+    cluster.waitUntil("both commands end", 30_000 * MS, () -> first.isDone() && second.isDone());
+
+    assertThat(first.isCompletedExceptionally() && second.isCompletedExceptionally()).isFalse();
+    assertThat(cluster.waitForResult(firstEditor.readTopology()).toGraph().countSources())
+        .isEqualTo(25);
+    fixture.applyDraft();
+    fixture.checkConvergence();
+  }
+
+  @Test
+  void refusesAPlanAfterAnotherChange() {
+    TopologyEditor editor = fixture.createEditor("a");
+    draft.transformers[30] = 7;
+    TopologyPlan outdated = fixture.planDraft(editor);
+    draft.transformers[30] = 0;
+    fixture.applyDraft();
+
+    assertThatThrownBy(() -> cluster.waitForResult(editor.applyPlan(outdated)))
+        .hasMessageContaining("another topology change");
+    fixture.checkConvergence();
+  }
+
+  @Test
+  void refusesToTakeAwayTheViewOfARule() {
+    TopologyEditor editor = fixture.createEditor("a");
+    draft.sites[0] = "b";
+    TopologyPlan earlierPlan = fixture.planDraft(editor);
+    Rule rule =
+        new Rule(
+            "shed-t0",
+            ActorAddress.parse("transformer/T0"),
+            "power_w",
+            1_000,
+            800,
+            0,
+            false,
+            "",
+            5_000);
+    cluster.waitForResult(
+        new RuleAdministration(cluster.createAdminClient("a"), cluster.getNewestMap("a"))
+            .replaceRules(List.of(rule)));
+
+    assertThatThrownBy(() -> fixture.planDraft(editor))
+        .hasMessageContaining("rule shed-t0 watches transformer/T0");
+    assertThatThrownBy(() -> cluster.waitForResult(editor.applyPlan(earlierPlan)))
+        .hasMessageContaining("rule shed-t0 watches transformer/T0");
+    draft.sites[0] = "a";
+    draft.transformers[0] = 4;
+    fixture.applyDraft();
+    fixture.checkConvergence();
+  }
+
+  /** Waits until the coordinator has reached {@code phase}, and returns its id. */
+  private int waitForPhase(TopologyPlan plan, Phase phase) {
+    int coordinatorId = plan.edits().keySet().iterator().next();
+    cluster.waitUntil(
+        "the phase " + phase,
+        20_000 * MS,
+        () -> {
+          ChangeStatus status = fixture.findStatus(coordinatorId);
+          return status != null
+              && status.version() == plan.version()
+              && !status.phase().isBefore(phase);
+        });
+    return coordinatorId;
+  }
+
+  private String findSite(String view) {
+    return cluster
+        .getNewestMap("a")
+        .getHomeSite(cluster.locatePartition(ActorAddress.parse(view)))
+        .name();
+  }
+}

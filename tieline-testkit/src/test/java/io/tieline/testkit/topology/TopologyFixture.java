@@ -1,0 +1,273 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.core.partition.change.ChangeStatus;
+import io.tieline.core.partition.state.PartitionState;
+import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.core.topology.TopologyEditor;
+import io.tieline.core.topology.TopologyPlan;
+import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.grid.GridApplication;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.link.ViewSnapshot;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToIntBiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A simulated cluster under load, with a reader of every possible actor in each site. Each update
+ * is checked: versions increase, a version has one value, and a copy that is not stale covers the
+ * meters of one topology, each once and with all readings that are older than its age.
+ */
+final class TopologyFixture {
+  final GridDraft draft = new GridDraft();
+  final SimulatedCluster cluster;
+  final SimulatedWorld world;
+
+  /** False in a test that adds a removed meter again, whose readings the checks cannot count. */
+  boolean checksUpdates = true;
+
+  /** The number of updates that were stale because their inputs disagreed. */
+  int mixedUpdateCount;
+
+  private final Map<String, String> settings;
+  private final List<MeterGateway> gateways = new ArrayList<>();
+  private final Map<String, SimulatedClient> readers = new TreeMap<>();
+  private final Map<String, ViewSubscription> subscriptions = new HashMap<>();
+  private final Map<String, Long> versions = new HashMap<>();
+  private final Map<String, long[]> rowsByVersion = new HashMap<>();
+
+  /** The meters of each actor, in every topology that may have been committed. */
+  private final List<Map<ActorAddress, Long>> history = new ArrayList<>();
+
+  private long activeMeters;
+
+  TopologyFixture(long seed, Map<String, String> settings, boolean usesFeeds) {
+    this.settings = settings;
+    world = new SimulatedWorld(seed);
+    cluster =
+        new SimulatedCluster(
+            world,
+            new GridApplication(),
+            16 << 10,
+            new ReplicationLimits(16 << 10, 4 << 10, 256 << 10, 32 << 10));
+    GridDraft.SITES.forEach(site -> cluster.addNodes(site, 3));
+    cluster.initialize(recordDraft(), settings, definition -> definition);
+    activateMeters();
+    for (String site : GridDraft.SITES) {
+      // A gateway keeps the meters that its site had at first, wherever they move.
+      long siteMeters = List.of(0xFFFL | -1L << 24, 0x3FL << 12, 0x3FL << 18).get(gateways.size());
+      gateways.add(
+          new MeterGateway(
+              cluster, site, usesFeeds ? "feed-" + site : "", () -> activeMeters & siteMeters));
+      readers.put(site, cluster.addClient(site));
+      GridDraft.listAddresses()
+          .forEach(address ->
+              subscriptions.put(
+                  site + " " + address,
+                  getReader(site)
+                      .getLinkClient()
+                      .subscribe(address, subscription -> checkUpdate(site, subscription))));
+    }
+    world.runFor(2_000 * MS);
+  }
+
+  /** Returns the draft's graph, and accepts its sums from now on. */
+  Graph recordDraft() {
+    Graph graph = draft.buildGraph(settings);
+    history.add(GridDraft.computeMasks(graph));
+    return graph;
+  }
+
+  /** Lets exactly the meters of the last recorded draft report. */
+  void activateMeters() {
+    activeMeters =
+        history.getLast().values().stream().reduce(0L, (first, second) -> first | second);
+  }
+
+  TopologyEditor createEditor(AdminClient admin) {
+    return new TopologyEditor(admin, cluster.getNewestMap("a"));
+  }
+
+  TopologyEditor createEditor(String site) {
+    return createEditor(cluster.createAdminClient(site));
+  }
+
+  TopologyPlan planDraft(TopologyEditor editor) {
+    return TopologyPlanner.planChange(cluster.waitForResult(editor.readTopology()), recordDraft());
+  }
+
+  /** Applies the draft from site a, and checks that applying it again would change nothing. */
+  TopologyPlan applyDraft() {
+    TopologyEditor editor = createEditor("a");
+    TopologyPlan plan = planDraft(editor);
+    cluster.waitForResult(editor.applyPlan(plan));
+    activateMeters();
+    assertThat(planDraft(editor).edits()).isEmpty();
+    return plan;
+  }
+
+  ViewSubscription getSubscription(String site, String view) {
+    return Objects.requireNonNull(subscriptions.get(site + " " + view));
+  }
+
+  ViewSnapshot getSnapshot(String site, String view) {
+    return Objects.requireNonNull(getSubscription(site, view).getSnapshot(), view);
+  }
+
+  Freshness getFreshness(String site, String view) {
+    SimulatedLoop loop = getReader(site).getLoop();
+    return getSnapshot(site, view).getFreshness(loop.getNowNs(), loop.getWallClockMs());
+  }
+
+  /**
+   * Runs the simulation, and checks every 10 ms that no view in {@code views} is stale in the site.
+   */
+  void runWhileLive(long durationMs, String site, String... views) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      world.runFor(10 * MS);
+      for (String view : views) {
+        assertThat(getFreshness(site, view).reason())
+            .as("%s after %d ms", view, elapsedMs)
+            .isNull();
+      }
+    }
+  }
+
+  /** Returns the status in a partition's owner; null while it has none. */
+  @Nullable ChangeStatus findStatus(int partitionId) {
+    SimulatedNode owner = cluster.findOwner(partitionId);
+    PartitionState state =
+        owner == null ? null : owner.getNode().getPartitionHost().findOwnedState(partitionId);
+    return state == null ? null : state.getChange().getStatus();
+  }
+
+  /** Stops the load, and checks that every copy shows the last draft with each reading once. */
+  void checkConvergence() {
+    world.runFor(3_000 * MS);
+    gateways.forEach(MeterGateway::stop);
+    cluster.waitUntil(
+        "every reading has a result",
+        10_000 * MS,
+        () -> gateways.stream().allMatch(MeterGateway::isIdle));
+    world.runFor(2_000 * MS);
+    for (ActorAddress address : GridDraft.listAddresses()) {
+      long mask = history.getLast().getOrDefault(address, 0L);
+      for (String site : GridDraft.SITES) {
+        String view = address.toString();
+        assertThat(getSubscription(site, view).getState())
+            .as("%s in %s", view, site)
+            .isEqualTo(
+                mask == 0 ? ViewSubscription.State.NOT_FOUND : ViewSubscription.State.PRESENT);
+        if (mask != 0) {
+          assertThat(getFreshness(site, view).reason()).as("%s in %s", view, site).isNull();
+          assertThat(getSnapshot(site, view).getField("power_w")).as(view).isEqualTo(mask);
+          assertThat(getSnapshot(site, view).getField("reading_count"))
+              .as(view)
+              .isEqualTo(sumOverMeters(mask, MeterGateway::getSentCount));
+          assertThat(sumOverMeters(mask, (gateway, meter) -> gateway.isRejected(meter) ? 1 : 0))
+              .as("rejections under %s", view)
+              .isZero();
+        }
+      }
+    }
+  }
+
+  private void checkUpdate(String site, ViewSubscription subscription) {
+    ViewSnapshot snapshot = subscription.getSnapshot();
+    if (snapshot == null || !checksUpdates) {
+      return;
+    }
+    ActorAddress address = snapshot.getAddress();
+    Long previousVersion = versions.put(site + " " + address, snapshot.getVersion());
+    assertThat(snapshot.getVersion())
+        .as("%s in %s", address, site)
+        .isGreaterThanOrEqualTo(previousVersion == null ? 0 : previousVersion);
+    assertThat(snapshot.copyRow())
+        .as("%s", snapshot)
+        .isEqualTo(rowsByVersion.computeIfAbsent(snapshot.toString(), key -> snapshot.copyRow()));
+    Freshness freshness = getFreshness(site, address.toString());
+    mixedUpdateCount += freshness.reason() == StaleReason.TOPOLOGY_CHANGING ? 1 : 0;
+    if (freshness.status() != ViewStatus.STALE) {
+      long provenNs = world.getTimeNs() - freshness.ageMs() * MS;
+      assertThat(
+              history.reversed().stream()
+                  .anyMatch(
+                      masks -> coversMeters(snapshot, masks.getOrDefault(address, 0L), provenNs)))
+          .as(() ->
+              snapshot
+                  + " in "
+                  + site
+                  + " with "
+                  + freshness
+                  + " and the row "
+                  + Arrays.toString(snapshot.copyRow())
+                  + " matches one of "
+                  + describeHistory(address, provenNs))
+          .isTrue();
+    }
+  }
+
+  private List<String> describeHistory(ActorAddress address, long provenNs) {
+    return history.stream()
+        .map(masks -> masks.getOrDefault(address, 0L))
+        .distinct()
+        .map(mask ->
+            mask
+                + " W with "
+                + sumOverMeters(
+                    mask, (gateway, meter) -> gateway.countAcknowledged(meter, provenNs))
+                + " to "
+                + sumOverMeters(mask, MeterGateway::getSentCount)
+                + " readings")
+        .toList();
+  }
+
+  private boolean coversMeters(ViewSnapshot snapshot, long mask, long provenNs) {
+    long reportedMask = Math.max(0, snapshot.getField("power_w"));
+    long readingCount = snapshot.getField("reading_count");
+    return (snapshot.getSchema().isSource() ? 1 : snapshot.getField("meter_count"))
+            == Long.bitCount(mask)
+        && (reportedMask & ~mask) == 0
+        && sumOverMeters(
+                mask & ~reportedMask,
+                (gateway, meter) -> gateway.countAcknowledged(meter, provenNs))
+            == 0
+        && readingCount
+            >= sumOverMeters(mask, (gateway, meter) -> gateway.countAcknowledged(meter, provenNs))
+        && readingCount <= sumOverMeters(mask, MeterGateway::getSentCount);
+  }
+
+  private long sumOverMeters(long mask, ToIntBiFunction<MeterGateway, Integer> counter) {
+    long sum = 0;
+    for (long remaining = mask; remaining != 0; remaining &= remaining - 1) {
+      for (MeterGateway gateway : gateways) {
+        sum += counter.applyAsInt(gateway, Long.numberOfTrailingZeros(remaining));
+      }
+    }
+    return sum;
+  }
+
+  private SimulatedClient getReader(String site) {
+    return Objects.requireNonNull(readers.get(site));
+  }
+}
