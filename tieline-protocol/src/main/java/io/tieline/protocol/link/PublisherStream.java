@@ -53,35 +53,7 @@ final class PublisherStream {
     this.kind = kind;
   }
 
-  /** An experiment: queues every version instead of conflating. Valid only at the owner. */
-  private static final boolean PER_UPDATE = Boolean.getBoolean("tieline.link.perUpdate");
-
-  private final ArrayDeque<Copy> queuedVersions = new ArrayDeque<>();
-  private final Map<PublishedLink, Copy> lastQueuedVersions = new LinkedHashMap<>();
-
-  private void queueVersion(PublishedLink link) {
-    Copy version = new Copy(link.copy.table, link.copy.address, link.copy.slot);
-    version.version = link.copy.version;
-    version.row = link.copy.row.clone();
-    Copy previous = lastQueuedVersions.put(link, version);
-    if (previous != null) {
-      version.baseVersion = previous.version;
-      version.baseRow = previous.row;
-    }
-    queuedVersions.add(version);
-    changedLinks.add(link);
-    scheduleIfDue();
-  }
-
-  private boolean queuesVersions() {
-    return PER_UPDATE && kind == StreamKind.NORMAL;
-  }
-
   void markChanged(PublishedLink link) {
-    if (queuesVersions()) {
-      queueVersion(link);
-      return;
-    }
     if (!link.queued) {
       link.queued = true;
       changedLinks.add(link);
@@ -177,7 +149,6 @@ final class PublisherStream {
   }
 
   private void writeLink(FrameEncoder encoder, PublishedLink link) {
-    Copy sent = queuesVersions() ? queuedVersions.remove() : link.copy;
     link.queued = false;
     if (link.closed) {
       closedLinkCount--;
@@ -198,9 +169,9 @@ final class PublisherStream {
     } else {
       joinGroup(encoder, link, source);
     }
-    if (sent.version > link.heldVersion) {
-      encoder.writeRow(link.id, sent, link.heldVersion);
-      link.heldVersion = sent.version;
+    if (copy.version > link.heldVersion) {
+      encoder.writeRow(link.id, copy, link.heldVersion);
+      link.heldVersion = copy.version;
       publisher.sentRowCount++;
     }
   }

@@ -62,9 +62,7 @@ final class RowDecoder {
   }
 
   private static long[] beginUpdate(Copy copy, long version, int length, long mask) {
-    if (version < copy.version + (SubscriberChannel.FULL_RESYNC ? 0 : 1)
-        || length < RowLayout.FIRST_FIELD
-        || mask >>> length != 0) {
+    if (version <= copy.version || length < RowLayout.FIRST_FIELD || mask >>> length != 0) {
       throw new MalformedDataException(
           String.format(
               "row of %s has version %d, %d fields and field mask %x, and version %d is held",

@@ -20,9 +20,6 @@ import java.util.Map;
 final class SubscriberChannel implements Upstream {
   private static final int NOT_SUBSCRIBED = 0;
 
-  /** An experiment: subscriptions state no version, so every row is sent again. */
-  static final boolean FULL_RESYNC = Boolean.getBoolean("tieline.link.fullResync");
-
   final SubscriberConnection connection;
   final CopyTable table;
   final int id;
@@ -160,7 +157,7 @@ final class SubscriberChannel implements Upstream {
             .writeVarLong(lastSerial)
             .writeVarLong(settings.findTypeIndex(copy.address.type()))
             .writeString(copy.address.id())
-            .writeVarLong(FULL_RESYNC ? 0 : copy.version - Copy.NO_VERSION)
+            .writeVarLong(copy.version - Copy.NO_VERSION)
             .writeBoolean(copy.background);
       }
     }

@@ -186,46 +186,6 @@ class LinkFlowControlTest {
   }
 
   @Test
-  @org.junit.jupiter.api.condition.EnabledIfSystemProperty(named = "link.measure", matches = "true")
-  void measureCongestion() {
-    capBandwidth(10);
-    List<CheckedReader> readers = subscribeToTransformers(10_000);
-    startTraffic(readers, 200_000);
-    for (int seconds = 5; seconds <= 10; seconds += 5) {
-      cluster.world.runFor(5 * SECOND);
-      System.out.println(
-          "CONGESTION after "
-              + seconds
-              + " s: lag "
-              + getMaxLagMs(readers)
-              + " ms, rows sent "
-              + cluster.getNode("a0").links.getServer().getSentRowCount());
-    }
-  }
-
-  @org.junit.jupiter.params.ParameterizedTest
-  @org.junit.jupiter.params.provider.ValueSource(ints = {1_000, 10_000})
-  @org.junit.jupiter.api.condition.EnabledIfSystemProperty(named = "link.measure", matches = "true")
-  void measureResync(int changedCount) {
-    List<CheckedReader> readers = subscribeToTransformers(10_000);
-    changeEveryRowDuringAPartition(readers.subList(0, changedCount));
-    capBandwidth(10);
-    long ownerBytes = cluster.getNode("a0").loop.getSentByteCount();
-    long relayBytes = cluster.getNode("b0").loop.getSentByteCount();
-    long healMs = cluster.waitUntilCurrent(5 * SECOND) / MS;
-    System.out.println(
-        "RESYNC "
-            + changedCount
-            + " changed: "
-            + healMs
-            + " ms, down "
-            + (cluster.getNode("a0").loop.getSentByteCount() - ownerBytes)
-            + " B, up "
-            + (cluster.getNode("b0").loop.getSentByteCount() - relayBytes)
-            + " B");
-  }
-
-  @Test
   void rowCrossesToAnotherSiteOnce() {
     ModelActor transformer = cluster.addActors("transformer", "a0", 1).getFirst();
     for (String name : List.of("b0", "b1", "b2")) {
