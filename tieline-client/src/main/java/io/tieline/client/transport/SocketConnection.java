@@ -43,6 +43,7 @@ final class SocketConnection extends AbstractConnection {
   private long queuedBytes;
   private boolean flushRequested;
   private boolean awaitingTls;
+  private FrameDecoder decoder = new FrameDecoder();
 
   private SocketConnection(NettyLoop loop, @Nullable Endpoint target) {
     super(loop);
@@ -82,28 +83,29 @@ final class SocketConnection extends AbstractConnection {
               });
     }
     awaitingTls = !inbound && credentials.getDialContext() != null;
-    socket.pipeline().addLast(new FrameDecoder());
+    socket.pipeline().addLast(decoder);
     if (isClosed()) {
       socket.close();
     }
   }
 
-  /** Gives {@code socket} up for a TLS handshake, which then outlasts {@link #close}. */
-  void releaseSocket(Channel socket) {
+  /** Gives the socket up for a TLS handshake, which then outlasts {@link #close}. */
+  void releaseSocket() {
     channel = null;
-    socket.pipeline().get(FrameDecoder.class).detached = true;
+    decoder.detached = true;
   }
 
   /** Continues on {@code socket}, which may have been dialled for another connection. */
   void attachSecuredSocket(Channel socket) {
     Channel unused = channel;
     if (unused != null) {
-      releaseSocket(unused);
+      releaseSocket();
       unused.close();
     }
     channel = socket;
     awaitingTls = false;
-    socket.pipeline().replace(FrameDecoder.class, null, new FrameDecoder());
+    decoder = new FrameDecoder();
+    socket.pipeline().replace(FrameDecoder.class, null, decoder);
     flush();
   }
 
@@ -289,7 +291,7 @@ final class SocketConnection extends AbstractConnection {
         return;
       }
       loop.execute(() -> {
-        if (!isClosed()) {
+        if (!isClosed() && context.channel().isActive()) {
           loop.getTlsDialer()
               .secureConnection(tls, target, SocketConnection.this, context.channel());
         }

@@ -32,7 +32,12 @@ final class TlsDialer {
 
   private static final long HANDSHAKE_TIMEOUT_MS = 2_000;
 
-  private record Attempt(SocketConnection connection, Channel socket) {}
+  private record Attempt(SocketConnection connection, Channel socket) {
+    /** A socket's close reaches its connection only in a later task. */
+    boolean hasEnded() {
+      return connection.isClosed() || !socket.isActive();
+    }
+  }
 
   private final NettyLoop loop;
 
@@ -65,14 +70,14 @@ final class TlsDialer {
       waitingAttempts.put(target, new ArrayDeque<>());
       startHandshake(context, target, new Attempt(connection, socket));
     } else {
-      waiting.removeIf(attempt -> attempt.connection().isClosed());
+      waiting.removeIf(Attempt::hasEnded);
       waiting.add(new Attempt(connection, socket));
     }
   }
 
   private void startHandshake(SslContext context, Endpoint target, Attempt attempt) {
     Channel socket = attempt.socket();
-    attempt.connection().releaseSocket(socket);
+    attempt.connection().releaseSocket();
     SslHandler handler =
         context.newHandler(socket.alloc(), target.host(), target.port(), HANDSHAKE_EXECUTOR);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
@@ -86,7 +91,7 @@ final class TlsDialer {
   private void finishHandshake(
       SslContext context, Endpoint target, Attempt attempt, @Nullable Throwable failure) {
     Deque<Attempt> waiting = Objects.requireNonNull(waitingAttempts.get(target));
-    waiting.removeIf(other -> other.connection().isClosed());
+    waiting.removeIf(Attempt::hasEnded);
     if (failure != null || !attempt.socket().isActive()) {
       attempt.socket().close();
       attempt.connection().failWithCause(failure == null ? new ClosedChannelException() : failure);
@@ -97,7 +102,7 @@ final class TlsDialer {
     } else {
       attempt.socket().close();
     }
-    waiting.removeIf(other -> other.connection().isClosed());
+    waiting.removeIf(Attempt::hasEnded);
     if (waiting.isEmpty()) {
       waitingAttempts.remove(target);
     } else {

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -182,6 +183,40 @@ class TransportSecurityTest {
     for (int count = 0; count < 3; count++) {
       assertThat(events.poll(10, SECONDS)).isEqualTo("NODE sent 2");
     }
+  }
+
+  @Test
+  void waitingAttemptsFailWhenTheTargetClosesAllSockets() throws Exception {
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    Credentials credentials = issueCredentials("own", "node-2", Duration.ofDays(9));
+    NettyLoop loop =
+        new NettyLoop(new TransportOptions("node-2", "", Map.of(), failures::add, credentials));
+    loops.add(loop);
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    try (ServerSocket target = new ServerSocket(0, 50, InetAddress.getByName(HOST))) {
+      Endpoint targetEndpoint = new Endpoint(HOST, target.getLocalPort());
+      for (int round = 0; round < 20; round++) {
+        List<Socket> sockets = new ArrayList<>();
+        for (int count = 0; count < 5; count++) {
+          loop.execute(() -> loop.connect(targetEndpoint, Service.CONTROL, createListener(events)));
+          sockets.add(target.accept());
+        }
+        assertThat(sockets.getFirst().getInputStream().read()).isNotNegative();
+        // Closing on the loop makes it see all five closes in one cycle.
+        loop.submit(
+                () -> {
+                  for (Socket socket : sockets) {
+                    socket.close();
+                  }
+                  return true;
+                })
+            .get();
+        for (int count = 0; count < 5; count++) {
+          assertThat(events.poll(10, SECONDS)).as("%s", failures).startsWith("closed");
+        }
+      }
+    }
+    assertThat(failures).isEmpty();
   }
 
   private static ConnectionListener createListener(BlockingQueue<String> events) {
