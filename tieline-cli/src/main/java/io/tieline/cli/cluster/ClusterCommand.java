@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.AddNode.class,
       ClusterCommand.DrainNode.class,
       ClusterCommand.RemoveNode.class,
+SplitCommand.class,
       ForceRecoverCommand.class
     })
 public final class ClusterCommand {

@@ -111,6 +111,9 @@ final class ClusterCommandTest {
     assertThat(runCommand("cluster", "remove-node", "a-1", "--url", url).errors())
         .contains("run 'cluster add-node' first");
     checkSuccess(runCommand("cluster", "add-node", spareUrl, "--url", url));
+    CommandResult split = runCommand("cluster", "split", "--site", "a", "--url", url);
+    checkSuccess(split);
+    assertThat(split.output()).contains("partition 4 ").doesNotContain(" 0 sources");
     checkSuccess(runCommand("cluster", "remove-node", "a-1", "--url", url));
     cluster.getNode("a-1").toProcess().kill();
 

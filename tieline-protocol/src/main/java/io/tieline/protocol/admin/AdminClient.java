@@ -117,6 +117,13 @@ public final class AdminClient {
     return result;
   }
 
+  /** Completes after {@code durationNs}. */
+  public CompletableFuture<Boolean> waitForDuration(long durationNs) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    loop.createTimer(() -> result.complete(true)).scheduleBy(loop.getNowNs() + durationNs);
+    return result;
+  }
+
   public CompletableFuture<NodeStatus> getStatus(Endpoint node) {
     return call(node, AdminMethods.GET_STATUS, new WireWriter(0), NodeStatus::read);
   }

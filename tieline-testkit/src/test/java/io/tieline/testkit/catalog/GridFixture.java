@@ -72,6 +72,11 @@ final class GridFixture {
     return new MembershipEditor(admin, getMap(), message -> {});
   }
 
+  /** Starts a node in the home site and adds it to the cluster. */
+  void addNode() {
+    cluster.waitForResult(createEditor().addNode(cluster.addNodes(HOME, 1).getFirst().getInfo()));
+  }
+
   List<String> listMeters(String site) {
     return graph.views().stream()
         .filter(view -> view.site().equals(site))

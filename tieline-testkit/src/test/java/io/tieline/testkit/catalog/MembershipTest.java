@@ -28,7 +28,7 @@ final class MembershipTest {
     GridFixture grid = new GridFixture(1, 2, 3, 60).initialize();
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
     for (SimulatedNode oldNode : grid.cluster.listNodes(HOME)) {
-      addNode(grid);
+      grid.addNode();
       grid.cluster.waitForResult(grid.createEditor().removeNode(oldNode.getName()));
       grid.world.runFor(2 * SECOND);
       assertThat(oldNode.getNode().getReplicationHost().getStatuses()).isEmpty();
@@ -47,7 +47,7 @@ final class MembershipTest {
     GridFixture grid = startSixPartitions(2);
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME).subList(0, 10));
     for (int count = 0; count < 3; count++) {
-      addNode(grid);
+      grid.addNode();
     }
     grid.world.runFor(50 * SECOND);
     long version = grid.getHomeSite().version();
@@ -147,8 +147,8 @@ final class MembershipTest {
   @Test
   void growsASingleNodeToThreeReplicas() {
     GridFixture grid = new GridFixture(6, 1, 1, 24).initialize();
-    addNode(grid);
-    addNode(grid);
+    grid.addNode();
+    grid.addNode();
     grid.world.runFor(10 * SECOND);
 
     assertThat(grid.collectStatus().sites().getFirst().groups())
@@ -176,10 +176,5 @@ final class MembershipTest {
         grid.graph, Map.of(), definition -> definition.withLimits(new PlacementLimits(2, 20)));
     assertThat(grid.getHomeSite().partitions()).hasSize(6);
     return grid;
-  }
-
-  private static void addNode(GridFixture grid) {
-    grid.cluster.waitForResult(
-        grid.createEditor().addNode(grid.cluster.addNodes(HOME, 1).getFirst().getInfo()));
   }
 }

@@ -18,9 +18,9 @@ final class PartitionCreatorTest {
   @Test
   void putsNewPartitionsOnTheEmptiestNodes() {
     GridFixture grid = new GridFixture(1, 1, 3, 24).initialize();
-    for (SimulatedNode node : grid.cluster.addNodes(HOME, 3)) {
-      grid.cluster.waitForResult(grid.createEditor().addNode(node.getInfo()));
-    }
+for (int count = 0; count < 3; count++) {
+grid.addNode();
+}
     PartitionCreator.Result result = createPartitions(grid);
 
     assertThat(result.partitionIds()).containsExactly(4, 5);
