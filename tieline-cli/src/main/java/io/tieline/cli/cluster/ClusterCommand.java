@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.AddNode.class,
       ClusterCommand.DrainNode.class,
       ClusterCommand.RemoveNode.class,
-SplitCommand.class,
+      SplitCommand.class,
       ForceRecoverCommand.class
     })
 public final class ClusterCommand {

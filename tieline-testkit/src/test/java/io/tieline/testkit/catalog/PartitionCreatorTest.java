@@ -18,9 +18,9 @@ final class PartitionCreatorTest {
   @Test
   void putsNewPartitionsOnTheEmptiestNodes() {
     GridFixture grid = new GridFixture(1, 1, 3, 24).initialize();
-for (int count = 0; count < 3; count++) {
-grid.addNode();
-}
+    for (int count = 0; count < 3; count++) {
+      grid.addNode();
+    }
     PartitionCreator.Result result = createPartitions(grid);
 
     assertThat(result.partitionIds()).containsExactly(4, 5);

@@ -27,7 +27,8 @@ final class PartitionSplitterTest {
     grid.world.runFor(3 * SECOND);
 
     assertThat(site.partitions()).hasSize(12);
-    assertThat(grid.collectStatus().sites().getFirst().nodes()).allSatisfy(node -> assertThat(node.ownedCount()).isEqualTo(1));
+    assertThat(grid.collectStatus().sites().getFirst().nodes())
+        .allSatisfy(node -> assertThat(node.ownedCount()).isEqualTo(1));
     assertThat(splitHomeSite(grid).partitions()).hasSize(12);
     traffic.stopAndCheckCounts();
     Directory directory = grid.cluster.addClient("site-b").getDirectory();
@@ -38,7 +39,9 @@ final class PartitionSplitterTest {
   void splitsTheBusiestPartition() {
     GridFixture grid = new GridFixture(2, 1, 3, 120).initialize();
     List<String> busyIds = Collections.nCopies(20, grid.listMeters(HOME).getFirst());
-    int busyId = Directory.getPartitionId(grid.locateMeters(grid.cluster.addClient(HOME).getDirectory(), busyIds).locations()[0]);
+    int busyId =
+        Directory.getPartitionId(
+            grid.locateMeters(grid.cluster.addClient(HOME).getDirectory(), busyIds).locations()[0]);
     GridTraffic traffic = new GridTraffic(grid, busyIds);
     List<Long> before = listSourceCounts(grid);
     addNodes(grid, 1);
@@ -76,7 +79,8 @@ final class PartitionSplitterTest {
     PartitionSplitter splitter = new PartitionSplitter(grid.admin, grid.getMap(), message -> {});
 
     assertThatThrownBy(() -> splitter.splitPartition(0, 2)).hasMessageContaining("no partition 0");
-    assertThatThrownBy(() -> grid.cluster.waitForResult(splitter.splitPartition(1, 200))).hasMessageContaining("too few for 200 parts");
+    assertThatThrownBy(() -> grid.cluster.waitForResult(splitter.splitPartition(1, 200)))
+        .hasMessageContaining("too few for 200 parts");
     assertThat(grid.getHomeSite().version()).isEqualTo(2);
   }
 
@@ -87,11 +91,14 @@ final class PartitionSplitterTest {
   }
 
   private static SiteMap splitHomeSite(GridFixture grid) {
-    return grid.cluster.waitForResult(new PartitionSplitter(grid.admin, grid.getMap(), message -> {}).splitSite(HOME));
+    return grid.cluster.waitForResult(
+        new PartitionSplitter(grid.admin, grid.getMap(), message -> {}).splitSite(HOME));
   }
 
   /** Returns the source counts of the home site, by group number. */
   private static List<Long> listSourceCounts(GridFixture grid) {
-    return grid.collectStatus().sites().getFirst().groups().stream().map(ClusterStatus.Group::sourceCount).toList();
+    return grid.collectStatus().sites().getFirst().groups().stream()
+        .map(ClusterStatus.Group::sourceCount)
+        .toList();
   }
 }
