@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation;
 
+import java.util.Collections;
 import io.tieline.core.catalog.placement.PlacementLimits;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.RegionInputs;
@@ -32,6 +33,9 @@ public final class Simulation {
   private static final long OPERATION_NS = 20_000 * NS_PER_MS;
 
   private static final long WARM_UP_NS = 500 * NS_PER_MS;
+
+  /** The check of commands needs true wall clocks and a {@code reading_count} that never falls. */
+  private static final List<FaultKind> KINDS_WITHOUT_RULES = List.of(FaultKind.CLOCK_STEP, FaultKind.TOPOLOGY_CHANGE, FaultKind.VIEW_MOVE);
 
   private final SimulatedWorld world;
   private final SimulatedCluster cluster;
@@ -74,7 +78,7 @@ public final class Simulation {
                     new PlacementLimits(
                         scenario.maxPartitionSourceCount(), scenario.maxPartitionSourceCount())));
     Disruptions disruptions = new Disruptions();
-    if (!scenario.faultKinds().contains(FaultKind.CLOCK_STEP)
+    if (Collections.disjoint(scenario.faultKinds(), KINDS_WITHOUT_RULES)
         && world.getRandom().nextInt(3) == 0) {
       RuleWorkload.start(cluster, grid, disruptions);
     }

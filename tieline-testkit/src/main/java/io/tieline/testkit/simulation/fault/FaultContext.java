@@ -21,6 +21,9 @@ final class FaultContext {
   /** The time in which a site that has lost a single node must be fully available again. */
   private static final long FAILOVER_NS = 3_000_000_000L;
 
+  /** Longer than any run, so a command outlasts the faults. */
+  private static final long RETRY_TIMEOUT_NS = 600_000_000_000L;
+
   private static final Set<FaultKind> DELAYING_KINDS =
       EnumSet.of(
           FaultKind.PAUSE,
@@ -87,7 +90,11 @@ final class FaultContext {
         });
   }
 
-  /** Fails the simulation if the operation fails. */
+  AdminClient createAdminClient(String site) {
+ return cluster.createAdminClient(site, RETRY_TIMEOUT_NS);
+}
+
+/** Fails the simulation if the operation fails. */
   void trackOperation(String site, CompletableFuture<?> operation) {
     sitesWithOperation.add(site);
     operation.whenComplete((result, failure) ->

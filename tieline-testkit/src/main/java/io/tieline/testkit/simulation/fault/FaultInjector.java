@@ -17,6 +17,7 @@ public final class FaultInjector {
   private final NodeFaults nodeFaults;
   private final NetworkFaults networkFaults;
   private final NodeOperations operations;
+ private final TopologyChanges topologyChanges;
   private final Workload workload;
 
   public FaultInjector(SimulatedCluster cluster, Workload workload, Disruptions disruptions) {
@@ -24,7 +25,7 @@ public final class FaultInjector {
     context = new FaultContext(cluster, disruptions);
     nodeFaults = new NodeFaults(context);
     networkFaults = new NetworkFaults(context);
-    operations = new NodeOperations(context);
+    operations = new NodeOperations(context); topologyChanges = new TopologyChanges(context, workload.getGrid());
   }
 
   /** Schedules the faults of the next {@code phaseNs}, on average {@code meanGapNs} apart. */
@@ -67,7 +68,7 @@ public final class FaultInjector {
     return context.cluster.listSites().stream()
         .filter(context::hasRunningOperation)
         .findFirst()
-        .map(site -> "an operation on the nodes of " + site + " has not finished")
+        .map(site -> "an operator's command in " + site + " has not finished")
         .orElse("");
   }
 
@@ -125,7 +126,9 @@ public final class FaultInjector {
       }
       case GRACEFUL_RESTART -> operations.restartGracefully(node);
       case LEADERSHIP_TRANSFER -> operations.transferLeadership(node);
-      case ADD_NODE -> operations.addNode(site);
+      case TOPOLOGY_CHANGE -> topologyChanges.changeTopology(site);
+ case VIEW_MOVE -> topologyChanges.moveView(site);
+case ADD_NODE -> operations.addNode(site);
       case DRAIN_NODE -> operations.drainNode(node);
       case REMOVE_NODE -> operations.removeNode(node);
       case READER_PAUSE, READER_SLEEP, READER_RESTART, SLOW_READER -> {

@@ -22,8 +22,7 @@ final class NodeOperations {
   /** Keeps one of the nodes that the site's clients were configured with. */
   private static final int MAX_OPERATIONS_PER_SITE = 2;
 
-  /** Longer than any run, so a command outlasts the faults. */
-  private static final long RETRY_TIMEOUT_NS = 600_000_000_000L;
+  
 
   private final FaultContext context;
   private final SimulatedCluster cluster;
@@ -116,7 +115,7 @@ final class NodeOperations {
         && operationCounts.merge(site, 1, Integer::sum) <= MAX_OPERATIONS_PER_SITE) {
       context.beginFault(target, () -> {});
       // Each step is a command of its own, which fetches the map anew.
-      AdminClient admin = cluster.createAdminClient(site, RETRY_TIMEOUT_NS);
+      AdminClient admin = context.createAdminClient(site);
       context.trackOperation(
           site,
           operation.apply(

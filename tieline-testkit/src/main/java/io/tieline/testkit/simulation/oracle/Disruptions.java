@@ -20,6 +20,9 @@ public final class Disruptions {
   /** P4's limit for flagging a view that is cut off is 2 s; the design's target is this. */
   private static final long STALE_FLAG_NS = 1_200_000_000L;
 
+  /** The time in which writers and readers must have found an actor that has moved. */
+  private static final long RELOCATION_NS = 3_000_000_000L;
+
   private record Cut(
       Set<String> sendingSites, Set<String> receivingSites, long startNs, long endNs) {}
 
@@ -29,6 +32,10 @@ public final class Disruptions {
   private final Map<String, Long> ownerTimeDelaysNs = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private long crossSiteExcuseNs;
+  private boolean topologyChanging;
+
+  /** After a change, a meter and its writer may be in any site, so no site stands alone. */
+  private boolean sitesCoupled;
 
   /** Excuses a reader on {@code host} from having fresh copies. */
   public void excuseHost(String host, long untilNs) {
@@ -71,7 +78,22 @@ public final class Disruptions {
   }
 
   long getOwnerTimeDelayEndNs(String site) {
-    return ownerTimeDelaysNs.getOrDefault(site, 0L);
+    return findTimeNs(ownerTimeDelaysNs, site);
+  }
+
+  /** Excuses every site until {@link #endTopologyChange}. */
+  public void beginTopologyChange() {
+    topologyChanging = true;
+    sitesCoupled = true;
+  }
+
+  public void endTopologyChange(long nowNs) {
+    topologyChanging = false;
+    excuseCrossSiteLinks(nowNs + RELOCATION_NS);
+  }
+
+  public boolean isTopologyChanging() {
+    return topologyChanging;
   }
 
   public boolean isHostExcused(String host, long nowNs) {
@@ -79,19 +101,19 @@ public final class Disruptions {
   }
 
   public boolean isSiteExcused(String site, long nowNs) {
-    return nowNs <= siteExcusesNs.getOrDefault(site, 0L);
+    return topologyChanging || nowNs <= (sitesCoupled ? crossSiteExcuseNs : siteExcusesNs.getOrDefault(site, 0L));
   }
 
   /** Returns whether the views of {@code sites} may be stale in {@code readerSite}. */
   boolean mayBeStale(List<String> sites, String readerSite, long nowNs) {
-    return sites.size() == 1 && sites.contains(readerSite)
+    return sitesCoupled || (sites.size() == 1 && sites.contains(readerSite))
         ? isSiteExcused(readerSite, nowNs)
         : nowNs <= crossSiteExcuseNs;
   }
 
   boolean mustBeStale(List<String> sites, String readerSite, long nowNs) {
     for (Cut cut : cuts) {
-      if (nowNs > cut.startNs() + STALE_FLAG_NS
+      if (!sitesCoupled && nowNs > cut.startNs() + STALE_FLAG_NS
           && nowNs < cut.endNs()
           && cut.receivingSites().contains(readerSite)
           && sites.stream().anyMatch(cut.sendingSites()::contains)) {
@@ -103,10 +125,14 @@ public final class Disruptions {
 
   /** Returns whether {@code site} must be able to give a new reader each pinned view. */
   boolean mustHoldPinnedViews(String site, long nowNs) {
-    return !isSiteExcused(site, nowNs) && !ownerTimeLossesNs.containsKey(site);
+    return !sitesCoupled && !isSiteExcused(site, nowNs) && !ownerTimeLossesNs.containsKey(site);
   }
 
   boolean mayHaveLostOwnerTime(String site, long sinceNs) {
-    return ownerTimeLossesNs.getOrDefault(site, Long.MIN_VALUE) >= sinceNs;
+    return findTimeNs(ownerTimeLossesNs, site) >= sinceNs;
+  }
+
+  private long findTimeNs(Map<String, Long> timesBySite, String site) {
+    return sitesCoupled ? timesBySite.values().stream().reduce(0L, Math::max) : timesBySite.getOrDefault(site, 0L);
   }
 }

@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation.oracle;
 
+import java.util.Arrays;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
@@ -37,13 +38,13 @@ public final class ReadChecker {
     decodeCopy(snapshot);
   }
 
-  private Version decodeCopy(ViewSnapshot snapshot) {
-    if (snapshot == lastSnapshot && version != null) {
+  private @Nullable Version decodeCopy(ViewSnapshot snapshot) {
+    if (snapshot == lastSnapshot) {
       return version;
     }
-    if (version != null && snapshot.getVersion() < version.version()) {
+    if (lastSnapshot != null && snapshot.getVersion() < lastSnapshot.getVersion()) {
       throw createViolation(
-          "P3", "version " + snapshot.getVersion() + " arrived after " + version.version());
+          "P3", "version " + snapshot.getVersion() + " arrived after " + lastSnapshot.getVersion());
     }
     lastSnapshot = snapshot;
     version = view.recordVersion(snapshot);
@@ -52,7 +53,7 @@ public final class ReadChecker {
 
   /** Checks a read at true time {@code nowNs} that found no copy. */
   public void checkMissingCopy(boolean notFound, long nowNs) {
-    if (notFound || version != null) {
+    if (notFound || lastSnapshot != null) {
       throw createViolation(
           "P4", notFound ? "the actor is reported as not found" : "the copy disappeared");
     }
@@ -68,7 +69,7 @@ public final class ReadChecker {
   /** Checks a read at true time {@code nowNs}. */
   public void checkRead(ViewSnapshot snapshot, Freshness freshness, long nowNs) {
     Version current = decodeCopy(snapshot);
-    if (freshness.ageMs() != Freshness.UNKNOWN) {
+    if (current != null && freshness.ageMs() != Freshness.UNKNOWN) {
       long claimedNs = nowNs - freshness.ageMs() * NS_PER_MS;
       provenTimeNs = claimedNs;
       checkAge(current, claimedNs, freshness);
@@ -82,9 +83,7 @@ public final class ReadChecker {
         || disruptions.mustBeStale(view.getSites(), site, nowNs)) {
       throw createViolation("P4", "the copy is cut off or has no proof, but reads " + freshness);
     }
-    if (current.meterCount() != view.getMeters().size()) {
-      throw createViolation(
-          "value", "meter_count is " + current.meterCount() + " in a copy that is not stale");
+    if (current == null || current.meterCount() != current.meters().size()) { throw createViolation("topology", "a copy that is not stale counts a meter twice or not at all: " + Arrays.toString(snapshot.copyRow()));
     }
     if (!view.isMeter()) {
       checkSilence(current, provenTimeNs, nowNs);
@@ -105,7 +104,7 @@ public final class ReadChecker {
   private void checkAge(Version current, long claimedNs, Freshness freshness) {
     long acknowledgedCount = 0;
     for (int index = 0; index < current.numbers().length; index++) {
-      MeterHistory meter = view.getMeters().get(index);
+      MeterHistory meter = current.meters().get(index);
       int heldNumber = current.numbers()[index];
       int count = meter.countAcknowledgedBefore(claimedNs);
       int requiredNumber = meter.getHighestNumber(count);
@@ -161,7 +160,7 @@ public final class ReadChecker {
     int minCount = 0;
     int maxCount = 0;
     for (int index = 0; index < current.numbers().length; index++) {
-      MeterHistory meter = view.getMeters().get(index);
+      MeterHistory meter = current.meters().get(index);
       int number = current.numbers()[index];
       long lastActiveNs =
           Math.max(

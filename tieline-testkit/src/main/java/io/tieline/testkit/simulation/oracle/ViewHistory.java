@@ -1,5 +1,9 @@
 package io.tieline.testkit.simulation.oracle;
 
+import org.jspecify.annotations.Nullable;
+import io.tieline.protocol.link.RowLayout;
+import java.util.Objects;
+import java.util.HashMap;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.link.ViewSnapshot;
@@ -13,26 +17,26 @@ public final class ViewHistory {
   /**
    * A decoded row.
    *
-   * @param numbers for each of the view's meters, the reading that the row holds; 0 for none
+   * @param numbers for each of {@code meters}, the reading that the row holds; 0 for none
    */
   record Version(
       long version,
-      long[] row,
-      int[] numbers,
+      long[] row, List<MeterHistory> meters, int[] numbers,
       long readingCount,
       long meterCount,
       long silentCount,
       long staleInputCount) {}
 
   private final ActorAddress address;
-  private final List<MeterHistory> meters;
+  private final TreeMap<Long, List<MeterHistory>> metersByTopologyVersion = new TreeMap<>();
+ private final Map<Long, long[]> rowsByVersion = new HashMap<>();
   private final List<String> sites;
   private final TreeMap<Long, Version> versions = new TreeMap<>();
 
   /** {@code sites} own the actor or anything that it links, directly or not. */
   public ViewHistory(ActorAddress address, List<MeterHistory> meters, List<String> sites) {
     this.address = address;
-    this.meters = List.copyOf(meters);
+    recordMeters(0, meters);
     this.sites = List.copyOf(sites);
   }
 
@@ -44,8 +48,14 @@ public final class ViewHistory {
     return sites;
   }
 
+  /** Returns the meters in the newest topology. */
   public List<MeterHistory> getMeters() {
-    return meters;
+    return metersByTopologyVersion.lastEntry().getValue();
+  }
+
+  /** Sets the meters that rows from {@code topologyVersion} on must count, each exactly once. */
+  public void recordMeters(long topologyVersion, List<MeterHistory> meters) {
+    metersByTopologyVersion.put(topologyVersion, List.copyOf(meters));
   }
 
   /** Returns whether every site always holds a copy. */
@@ -57,23 +67,20 @@ public final class ViewHistory {
     return address.type().equals("meter");
   }
 
-  /** Checks a copy against what was sent, and against the other versions that were seen. */
-  Version recordVersion(ViewSnapshot snapshot) {
+  /**
+   * Checks a copy against what was sent, and against the other versions that were seen. Returns null
+   * for a row that declares a mixed topology, whose sums promise nothing.
+   */
+  @Nullable Version recordVersion(ViewSnapshot snapshot) {
     long[] row = snapshot.copyRow();
-    Version version = versions.get(snapshot.getVersion());
-    if (version != null) {
-      if (!Arrays.equals(version.row(), row)) {
-        throw new Violation(
-            "P2",
-            snapshot
-                + " has two values: "
-                + Arrays.toString(version.row())
-                + " and "
-                + Arrays.toString(row));
-      }
-      return version;
+    long[] knownRow = rowsByVersion.putIfAbsent(snapshot.getVersion(), row);
+    if (knownRow != null && !Arrays.equals(knownRow, row)) {
+      throw new Violation("P2", snapshot + " has two values: " + Arrays.toString(knownRow) + " and " + Arrays.toString(row));
     }
-    version = decodeVersion(snapshot, row);
+    if (knownRow != null || RowLayout.hasMixedTopology(row)) {
+      return versions.get(snapshot.getVersion());
+    }
+    Version version = decodeVersion(snapshot, row);
     Map.Entry<Long, Version> lower = versions.lowerEntry(version.version());
     Map.Entry<Long, Version> higher = versions.higherEntry(version.version());
     if (lower != null) {
@@ -87,7 +94,8 @@ public final class ViewHistory {
   }
 
   private Version decodeVersion(ViewSnapshot snapshot, long[] row) {
-    long powerW = getSum(snapshot, "power_w");
+    List<MeterHistory> meters = Objects.requireNonNull(metersByTopologyVersion.floorEntry(row[RowLayout.TOPOLOGY_VERSION])).getValue();
+long powerW = getSum(snapshot, "power_w");
     long energyWh = getSum(snapshot, "energy_wh");
     int[] numbers =
         meters.stream().mapToInt(meter -> meter.decodeNumber(powerW, energyWh)).toArray();
@@ -130,15 +138,12 @@ public final class ViewHistory {
               + " readings");
     }
     if (isMeter()) {
-      return new Version(snapshot.getVersion(), row, numbers, readingCount, 1, 0, 0);
+      return new Version(snapshot.getVersion(), row, meters, numbers, readingCount, 1, 0, 0);
     }
     Version version =
         new Version(
             snapshot.getVersion(),
-            row,
-            numbers,
-            readingCount,
-            getSum(snapshot, "meter_count"),
+            row, meters, numbers, readingCount, getSum(snapshot, "meter_count"),
             getSum(snapshot, "silent_meter_count"),
             getSum(snapshot, "stale_input_count"));
     checkVoltages(snapshot, version);
@@ -146,7 +151,7 @@ public final class ViewHistory {
   }
 
   private void checkVoltages(ViewSnapshot snapshot, Version version) {
-    if (version.meterCount() == meters.size() && version.silentCount() == 0) {
+    if (version.meterCount() == version.meters().size() && version.silentCount() == 0) {
       var numbers = Arrays.stream(version.numbers()).summaryStatistics();
       if (snapshot.getField("min_voltage_mv") != MeterHistory.BASE_VOLTAGE_MV + numbers.getMin()
           || snapshot.getField("max_voltage_mv")
@@ -164,9 +169,10 @@ public final class ViewHistory {
 
   /** Only committed state is visible, so what one version holds is in every later one. */
   private void checkProgress(Version earlier, Version later) {
-    boolean regressed = later.readingCount() < earlier.readingCount();
-    for (int index = 0; index < meters.size(); index++) {
-      regressed |= later.numbers()[index] < earlier.numbers()[index];
+    boolean regressed = later.readingCount() < earlier.readingCount() && later.meters().containsAll(earlier.meters());
+    for (int index = 0; index < earlier.meters().size(); index++) {
+      int laterIndex = later.meters().indexOf(earlier.meters().get(index));
+      regressed |= laterIndex >= 0 && later.numbers()[laterIndex] < earlier.numbers()[index];
     }
     if (regressed) {
       throw new Violation(

@@ -21,13 +21,15 @@ import java.util.random.RandomGenerator;
 public final class GridModel {
   private final Map<String, MeterHistory> meters = new LinkedHashMap<>();
   private final Map<ActorAddress, ViewHistory> views = new LinkedHashMap<>();
-  private final Graph graph;
+  private final List<Transformer> transformers = new ArrayList<>();
+ private final Map<String, String> settings;
+ private Graph graph;
 
   /** Every site gets meters, and most regions and some substations span sites. */
   public GridModel(
       RandomGenerator random, List<String> sites, int regionCount, Map<String, String> settings) {
-    List<Transformer> transformers = new ArrayList<>();
-    for (int region = 1; region <= regionCount; region++) {
+    this.settings = settings;
+ for (int region = 1; region <= regionCount; region++) {
       int digitIndex = 0;
       while (digitIndex < MeterHistory.DIGIT_COUNT) {
         String site =
@@ -63,6 +65,35 @@ public final class GridModel {
     return List.copyOf(meters.values());
   }
 
+  /** Moves some meters and transformers within their regions, and leaves no parent empty. */
+  public void moveRandomActors(RandomGenerator random) {
+    for (int remaining = random.nextInt(1, 8); remaining > 0; remaining--) {
+      int originIndex = random.nextInt(transformers.size());
+      int targetIndex = random.nextInt(transformers.size());
+      Transformer origin = transformers.get(originIndex);
+      Transformer target = transformers.get(targetIndex);
+      if (originIndex == targetIndex || !origin.regionId().equals(target.regionId())) {
+        continue;
+      }
+      List<String> originIds = new ArrayList<>(origin.meterIds());
+      List<String> targetIds = new ArrayList<>(target.meterIds());
+      String substationId = origin.substationId();
+      if (originIds.size() > 1) {
+        targetIds.add(originIds.remove(random.nextInt(originIds.size())));
+      } else if (transformers.stream().filter(other -> other.substationId().equals(origin.substationId())).count() > 1) {
+        substationId = target.substationId();
+      }
+      transformers.set(originIndex, changeTransformer(origin, substationId, originIds));
+      transformers.set(targetIndex, changeTransformer(target, target.substationId(), targetIds));
+    }
+    graph = GridGraph.build(new Topology(transformers), settings);
+  }
+
+  /** Records that the present graph is applied as {@code topologyVersion}. */
+  public void recordTopology(long topologyVersion) {
+    graph.views().forEach(view -> getView(view.address()).recordMeters(topologyVersion, collectMeters(view)));
+  }
+
   public ViewHistory getView(ActorAddress address) {
     return Objects.requireNonNull(views.get(address));
   }
@@ -85,16 +116,19 @@ public final class GridModel {
   }
 
   private void addView(ViewDefinition definition) {
-    List<MeterHistory> viewMeters = new ArrayList<>();
     TreeSet<String> sites = new TreeSet<>(List.of(definition.site()));
+    definition.inputs().forEach(input -> sites.addAll(getView(input).getSites()));
+    views.put(definition.address(), new ViewHistory(definition.address(), collectMeters(definition), List.copyOf(sites)));
+  }
+
+  private List<MeterHistory> collectMeters(ViewDefinition definition) {
+    List<MeterHistory> viewMeters = new ArrayList<>();
     definition.sourceIds().forEach(id -> viewMeters.add(Objects.requireNonNull(meters.get(id))));
-    for (ActorAddress address : definition.inputs()) {
-      ViewHistory input = getView(address);
-      viewMeters.addAll(input.getMeters());
-      sites.addAll(input.getSites());
-    }
-    views.put(
-        definition.address(),
-        new ViewHistory(definition.address(), viewMeters, List.copyOf(sites)));
+    definition.inputs().forEach(input -> viewMeters.addAll(getView(input).getMeters()));
+    return viewMeters;
+  }
+
+  private static Transformer changeTransformer(Transformer transformer, String substationId, List<String> meterIds) {
+    return new Transformer(transformer.id(), substationId, transformer.regionId(), transformer.site(), transformer.ratingVa(), meterIds);
   }
 }

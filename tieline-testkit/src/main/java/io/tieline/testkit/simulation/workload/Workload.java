@@ -60,7 +60,11 @@ public final class Workload {
     world.schedule(0, this::checkReads);
   }
 
-  public List<SimulatedClient> getReadingClients() {
+  public GridModel getGrid() {
+ return grid;
+ }
+
+public List<SimulatedClient> getReadingClients() {
     return readingClients;
   }
 

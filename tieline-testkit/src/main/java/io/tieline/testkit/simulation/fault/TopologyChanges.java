@@ -1,0 +1,61 @@
+package io.tieline.testkit.simulation.fault;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ViewDefinition;
+import io.tieline.core.topology.ClusterTopology;
+import io.tieline.core.topology.TopologyEditor;
+import io.tieline.core.topology.TopologyPlan;
+import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.testkit.simulation.workload.GridModel;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Live changes of the topology, one at a time. Every actor exists before and after each. */
+final class TopologyChanges {
+  
+
+  private final FaultContext context;
+  private final GridModel grid;
+
+  TopologyChanges(FaultContext context, GridModel grid) {
+    this.context = context;
+    this.grid = grid;
+  }
+
+  /** Moves meters and transformers to other parents, in any site. */
+  void changeTopology(String site) {
+    applyChange(site, current -> {
+      grid.moveRandomActors(context.random);
+      TopologyPlan plan = TopologyPlanner.planChange(current, grid.getGraph());
+      if (!plan.isEmpty()) {
+        grid.recordTopology(plan.version());
+      }
+      return plan;
+    });
+  }
+
+  /** Moves a view, with its meters, to a random partition of its site. */
+  void moveView(String site) {
+    applyChange(site, current -> {
+      ActorAddress address = context.pickElement(grid.getGraph().views().stream().map(ViewDefinition::address).toList());
+      int partitionId = Objects.requireNonNull(current.locateViews().get(address));
+      List<PartitionInfo> partitions = current.map().getHomeSite(partitionId).partitions();
+      return TopologyPlanner.planMove(current, Map.of(address, context.pickElement(partitions).id()));
+    });
+  }
+
+  private void applyChange(String site, Function<ClusterTopology, TopologyPlan> planner) {
+    if (context.disruptions.isTopologyChanging() || context.hasRunningOperation(site)) {
+      return;
+    }
+    context.beginFault(site, () -> {});
+    context.disruptions.beginTopologyChange();
+    TopologyEditor editor = new TopologyEditor(context.createAdminClient(site), context.cluster.getNewestMap(site));
+    CompletableFuture<Boolean> change = editor.readTopology().thenCompose(current -> editor.applyPlan(planner.apply(current)));
+    context.trackOperation(site, change.thenRun(() -> context.disruptions.endTopologyChange(context.world.getTimeNs())));
+  }
+}
