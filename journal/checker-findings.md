@@ -14,6 +14,7 @@ Seeds refer to the commit before each fix.
 | Seed 124480 | **An understated age**: 595 ms for a copy that was 5 s old | A client woke from sleep, and a route change published its proofs again with a new wall-clock reading before the next tick had detected the sleep | A proof is anchored at the wall-clock time less any sleep that is not yet accounted for |
 | Seed 131827 | A `region_local` view read 4.8 s old for one frame during a partition | Its proof group's number was reused at once by the stale region, which lowered the proof of links that had not yet left | A number is reused only after eight others. Doing so in the caches alone, the first guess, was not enough: the owner reused it too |
 | Seed 131339 | Links lost a partition for a second during a drain | The draining node became the owner after the map had dropped it, and links dialled only the map's replicas. With the catalog down, this would have lasted | A replica also dials the leader that its group knows, and forwards for the others |
+| Seed 202300 | A planned change of owner made an HTTP feed's views stale | Each node sent its first confirmation to the former owner. A gateway behind a load balancer lost one round per node | A router sends its last confirmations again when it finds a new owner |
 
 ### Limits of the design that it showed
 

@@ -46,6 +46,10 @@ final class PartitionQueue {
   private final PriorityQueue<Batch> waitingBatches = new PriorityQueue<>();
   private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
   private final Map<String, Long> unsentConfirmations = new LinkedHashMap<>();
+  
+  /** Sent again if the next answer comes from a new owner, whose token they may well hold. */
+  private final Map<String, Long> sentConfirmations = new LinkedHashMap<>();
+
   private final Set<String> unsentQueries = new LinkedHashSet<>();
   private final Map<String, Set<TokenListener>> tokenListeners = new HashMap<>();
   private int bufferedCount;
@@ -151,7 +155,7 @@ final class PartitionQueue {
     }
     NodeChannel channel = route.findOpenChannel();
     if (channel == null) {
-      unsentConfirmations.keySet().removeIf(feed -> route.isStalled());
+      unsentConfirmations.keySet().removeIf(feed -> route.isStalled()); sentConfirmations.keySet().removeIf(feed -> route.isStalled());
       return;
     }
     unsentConfirmations.forEach((feed, token) ->
@@ -159,7 +163,8 @@ final class PartitionQueue {
             .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
             .writeString(feed)
             .writeLong(token));
-    unsentConfirmations.clear();
+ sentConfirmations.putAll(unsentConfirmations);
+ unsentConfirmations.clear();
     for (String feed : unsentQueries) {
       channel.startMessage(IngestMessage.QUERY, partitionId).writeString(feed);
     }
@@ -286,10 +291,12 @@ final class PartitionQueue {
   private void onOwner(NodeChannel source, String feed, boolean hasFeed, long token) {
     if (route.onOwner(source)) {
       requeueBatches();
+      sentConfirmations.forEach(unsentConfirmations::putIfAbsent);
     }
     if (!route.usesChannel(source)) {
       return;
     }
+    sentConfirmations.clear();
     if (bufferedCount == 0) {
       route.recordProgress(false);
     }
