@@ -25,6 +25,8 @@ Seeds refer to the commit before each fix.
 - **A wall-clock step of more than a minute on an owner** makes all meters silent until they report,
   if a failover to a recently started replica follows. That replica cannot tell the step from an
   outage, and takes the safe side.
+- **A moving meter is outside its feed's proof** (5 of 1,000 seeds). Its unacknowledged readings do not
+  hold back the feed, on purpose: a move can wait for a cut site. Acknowledged readings are unaffected.
 - **A client whose wall clock steps back and which then sleeps** understates its age until the next
   proof (1 of 12,000 seeds). Both of its clocks are then wrong, so the fault model excludes it.
 

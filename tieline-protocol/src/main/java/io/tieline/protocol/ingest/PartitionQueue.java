@@ -46,7 +46,7 @@ final class PartitionQueue {
   private final PriorityQueue<Batch> waitingBatches = new PriorityQueue<>();
   private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
   private final Map<String, Long> unsentConfirmations = new LinkedHashMap<>();
-  
+
   /** Sent again if the next answer comes from a new owner, whose token they may well hold. */
   private final Map<String, Long> sentConfirmations = new LinkedHashMap<>();
 
@@ -155,7 +155,8 @@ final class PartitionQueue {
     }
     NodeChannel channel = route.findOpenChannel();
     if (channel == null) {
-      unsentConfirmations.keySet().removeIf(feed -> route.isStalled()); sentConfirmations.keySet().removeIf(feed -> route.isStalled());
+      unsentConfirmations.keySet().removeIf(feed -> route.isStalled());
+      sentConfirmations.keySet().removeIf(feed -> route.isStalled());
       return;
     }
     unsentConfirmations.forEach((feed, token) ->
@@ -163,8 +164,8 @@ final class PartitionQueue {
             .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
             .writeString(feed)
             .writeLong(token));
- sentConfirmations.putAll(unsentConfirmations);
- unsentConfirmations.clear();
+    sentConfirmations.putAll(unsentConfirmations);
+    unsentConfirmations.clear();
     for (String feed : unsentQueries) {
       channel.startMessage(IngestMessage.QUERY, partitionId).writeString(feed);
     }

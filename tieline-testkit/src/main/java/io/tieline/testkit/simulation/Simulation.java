@@ -1,6 +1,5 @@
 package io.tieline.testkit.simulation;
 
-import java.util.Collections;
 import io.tieline.core.catalog.placement.PlacementLimits;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.RegionInputs;
@@ -16,6 +15,7 @@ import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.simulation.workload.GridModel;
 import io.tieline.testkit.simulation.workload.RuleWorkload;
 import io.tieline.testkit.simulation.workload.Workload;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -35,7 +35,8 @@ public final class Simulation {
   private static final long WARM_UP_NS = 500 * NS_PER_MS;
 
   /** The check of commands needs true wall clocks and a {@code reading_count} that never falls. */
-  private static final List<FaultKind> KINDS_WITHOUT_RULES = List.of(FaultKind.CLOCK_STEP, FaultKind.TOPOLOGY_CHANGE, FaultKind.VIEW_MOVE);
+  private static final List<FaultKind> KINDS_WITHOUT_RULES =
+      List.of(FaultKind.CLOCK_STEP, FaultKind.TOPOLOGY_CHANGE, FaultKind.VIEW_MOVE);
 
   private final SimulatedWorld world;
   private final SimulatedCluster cluster;

@@ -91,10 +91,10 @@ final class FaultContext {
   }
 
   AdminClient createAdminClient(String site) {
- return cluster.createAdminClient(site, RETRY_TIMEOUT_NS);
-}
+    return cluster.createAdminClient(site, RETRY_TIMEOUT_NS);
+  }
 
-/** Fails the simulation if the operation fails. */
+  /** Fails the simulation if the operation fails. */
   void trackOperation(String site, CompletableFuture<?> operation) {
     sitesWithOperation.add(site);
     operation.whenComplete((result, failure) ->

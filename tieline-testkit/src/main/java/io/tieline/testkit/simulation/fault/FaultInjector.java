@@ -17,7 +17,7 @@ public final class FaultInjector {
   private final NodeFaults nodeFaults;
   private final NetworkFaults networkFaults;
   private final NodeOperations operations;
- private final TopologyChanges topologyChanges;
+  private final TopologyChanges topologyChanges;
   private final Workload workload;
 
   public FaultInjector(SimulatedCluster cluster, Workload workload, Disruptions disruptions) {
@@ -25,7 +25,8 @@ public final class FaultInjector {
     context = new FaultContext(cluster, disruptions);
     nodeFaults = new NodeFaults(context);
     networkFaults = new NetworkFaults(context);
-    operations = new NodeOperations(context); topologyChanges = new TopologyChanges(context, workload.getGrid());
+    operations = new NodeOperations(context);
+    topologyChanges = new TopologyChanges(context, workload.getGrid());
   }
 
   /** Schedules the faults of the next {@code phaseNs}, on average {@code meanGapNs} apart. */
@@ -127,8 +128,8 @@ public final class FaultInjector {
       case GRACEFUL_RESTART -> operations.restartGracefully(node);
       case LEADERSHIP_TRANSFER -> operations.transferLeadership(node);
       case TOPOLOGY_CHANGE -> topologyChanges.changeTopology(site);
- case VIEW_MOVE -> topologyChanges.moveView(site);
-case ADD_NODE -> operations.addNode(site);
+      case VIEW_MOVE -> topologyChanges.moveView(site);
+      case ADD_NODE -> operations.addNode(site);
       case DRAIN_NODE -> operations.drainNode(node);
       case REMOVE_NODE -> operations.removeNode(node);
       case READER_PAUSE, READER_SLEEP, READER_RESTART, SLOW_READER -> {

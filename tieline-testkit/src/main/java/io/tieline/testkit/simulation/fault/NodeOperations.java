@@ -22,8 +22,6 @@ final class NodeOperations {
   /** Keeps one of the nodes that the site's clients were configured with. */
   private static final int MAX_OPERATIONS_PER_SITE = 2;
 
-  
-
   private final FaultContext context;
   private final SimulatedCluster cluster;
   private final Map<String, Integer> operationCounts = new HashMap<>();

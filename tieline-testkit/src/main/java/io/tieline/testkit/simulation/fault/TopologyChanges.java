@@ -16,7 +16,6 @@ import java.util.function.Function;
 
 /** Live changes of the topology, one at a time. Every actor exists before and after each. */
 final class TopologyChanges {
-  
 
   private final FaultContext context;
   private final GridModel grid;
@@ -28,24 +27,31 @@ final class TopologyChanges {
 
   /** Moves meters and transformers to other parents, in any site. */
   void changeTopology(String site) {
-    applyChange(site, current -> {
-      grid.moveRandomActors(context.random);
-      TopologyPlan plan = TopologyPlanner.planChange(current, grid.getGraph());
-      if (!plan.isEmpty()) {
-        grid.recordTopology(plan.version());
-      }
-      return plan;
-    });
+    applyChange(
+        site,
+        current -> {
+          grid.moveRandomActors(context.random);
+          TopologyPlan plan = TopologyPlanner.planChange(current, grid.getGraph());
+          if (!plan.isEmpty()) {
+            grid.recordTopology(plan.version());
+          }
+          return plan;
+        });
   }
 
   /** Moves a view, with its meters, to a random partition of its site. */
   void moveView(String site) {
-    applyChange(site, current -> {
-      ActorAddress address = context.pickElement(grid.getGraph().views().stream().map(ViewDefinition::address).toList());
-      int partitionId = Objects.requireNonNull(current.locateViews().get(address));
-      List<PartitionInfo> partitions = current.map().getHomeSite(partitionId).partitions();
-      return TopologyPlanner.planMove(current, Map.of(address, context.pickElement(partitions).id()));
-    });
+    applyChange(
+        site,
+        current -> {
+          ActorAddress address =
+              context.pickElement(
+                  grid.getGraph().views().stream().map(ViewDefinition::address).toList());
+          int partitionId = Objects.requireNonNull(current.locateViews().get(address));
+          List<PartitionInfo> partitions = current.map().getHomeSite(partitionId).partitions();
+          return TopologyPlanner.planMove(
+              current, Map.of(address, context.pickElement(partitions).id()));
+        });
   }
 
   private void applyChange(String site, Function<ClusterTopology, TopologyPlan> planner) {
@@ -54,8 +60,12 @@ final class TopologyChanges {
     }
     context.beginFault(site, () -> {});
     context.disruptions.beginTopologyChange();
-    TopologyEditor editor = new TopologyEditor(context.createAdminClient(site), context.cluster.getNewestMap(site));
-    CompletableFuture<Boolean> change = editor.readTopology().thenCompose(current -> editor.applyPlan(planner.apply(current)));
-    context.trackOperation(site, change.thenRun(() -> context.disruptions.endTopologyChange(context.world.getTimeNs())));
+    TopologyEditor editor =
+        new TopologyEditor(context.createAdminClient(site), context.cluster.getNewestMap(site));
+    CompletableFuture<Boolean> change =
+        editor.readTopology().thenCompose(current -> editor.applyPlan(planner.apply(current)));
+    context.trackOperation(
+        site,
+        change.thenRun(() -> context.disruptions.endTopologyChange(context.world.getTimeNs())));
   }
 }

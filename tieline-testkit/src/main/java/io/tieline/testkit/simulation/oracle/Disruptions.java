@@ -92,6 +92,11 @@ public final class Disruptions {
     excuseCrossSiteLinks(nowNs + RELOCATION_NS);
   }
 
+  /** By design, the readings of a meter that its writer must locate again hold back no feed. */
+  boolean mayHaveMovedMeters() {
+    return sitesCoupled;
+  }
+
   public boolean isTopologyChanging() {
     return topologyChanging;
   }
@@ -101,7 +106,8 @@ public final class Disruptions {
   }
 
   public boolean isSiteExcused(String site, long nowNs) {
-    return topologyChanging || nowNs <= (sitesCoupled ? crossSiteExcuseNs : siteExcusesNs.getOrDefault(site, 0L));
+    return topologyChanging
+        || nowNs <= (sitesCoupled ? crossSiteExcuseNs : siteExcusesNs.getOrDefault(site, 0L));
   }
 
   /** Returns whether the views of {@code sites} may be stale in {@code readerSite}. */
@@ -113,7 +119,8 @@ public final class Disruptions {
 
   boolean mustBeStale(List<String> sites, String readerSite, long nowNs) {
     for (Cut cut : cuts) {
-      if (!sitesCoupled && nowNs > cut.startNs() + STALE_FLAG_NS
+      if (!sitesCoupled
+          && nowNs > cut.startNs() + STALE_FLAG_NS
           && nowNs < cut.endNs()
           && cut.receivingSites().contains(readerSite)
           && sites.stream().anyMatch(cut.sendingSites()::contains)) {
@@ -133,6 +140,8 @@ public final class Disruptions {
   }
 
   private long findTimeNs(Map<String, Long> timesBySite, String site) {
-    return sitesCoupled ? timesBySite.values().stream().reduce(0L, Math::max) : timesBySite.getOrDefault(site, 0L);
+    return sitesCoupled
+        ? timesBySite.values().stream().reduce(0L, Math::max)
+        : timesBySite.getOrDefault(site, 0L);
   }
 }

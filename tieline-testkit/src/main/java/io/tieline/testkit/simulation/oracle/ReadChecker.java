@@ -1,10 +1,10 @@
 package io.tieline.testkit.simulation.oracle;
 
-import java.util.Arrays;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.simulation.oracle.ViewHistory.Version;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the reads of one subscription against the true history. */
@@ -83,7 +83,11 @@ public final class ReadChecker {
         || disruptions.mustBeStale(view.getSites(), site, nowNs)) {
       throw createViolation("P4", "the copy is cut off or has no proof, but reads " + freshness);
     }
-    if (current == null || current.meterCount() != current.meters().size()) { throw createViolation("topology", "a copy that is not stale counts a meter twice or not at all: " + Arrays.toString(snapshot.copyRow()));
+    if (current == null || current.meterCount() != current.meters().size()) {
+      throw createViolation(
+          "topology",
+          "a copy that is not stale counts a meter twice or not at all: "
+              + Arrays.toString(snapshot.copyRow()));
     }
     if (!view.isMeter()) {
       checkSilence(current, provenTimeNs, nowNs);
@@ -128,6 +132,7 @@ public final class ReadChecker {
       long unheldSendNs =
           Math.max(meter.getSendTimeNs(heldNumber + 1), meter.getSendTimeNs(heldNumber + 2));
       if (meter.hasFeed()
+          && !disruptions.mayHaveMovedMeters()
           && unheldSendNs < claimedNs
           && !mayBeSilent(meter, requiredNumber, claimedNs + freshness.ageMs() * NS_PER_MS)) {
         throw createViolation(

@@ -1,16 +1,16 @@
 package io.tieline.testkit.simulation.oracle;
 
-import org.jspecify.annotations.Nullable;
-import io.tieline.protocol.link.RowLayout;
-import java.util.Objects;
-import java.util.HashMap;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
+import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewSnapshot;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Every version of one actor that any reader has seen, and the checks that need no clock. */
 public final class ViewHistory {
@@ -21,7 +21,9 @@ public final class ViewHistory {
    */
   record Version(
       long version,
-      long[] row, List<MeterHistory> meters, int[] numbers,
+      long[] row,
+      List<MeterHistory> meters,
+      int[] numbers,
       long readingCount,
       long meterCount,
       long silentCount,
@@ -29,7 +31,7 @@ public final class ViewHistory {
 
   private final ActorAddress address;
   private final TreeMap<Long, List<MeterHistory>> metersByTopologyVersion = new TreeMap<>();
- private final Map<Long, long[]> rowsByVersion = new HashMap<>();
+  private final Map<Long, long[]> rowsByVersion = new HashMap<>();
   private final List<String> sites;
   private final TreeMap<Long, Version> versions = new TreeMap<>();
 
@@ -68,14 +70,20 @@ public final class ViewHistory {
   }
 
   /**
-   * Checks a copy against what was sent, and against the other versions that were seen. Returns null
-   * for a row that declares a mixed topology, whose sums promise nothing.
+   * Checks a copy against what was sent, and against the other versions that were seen. Returns
+   * null for a row that declares a mixed topology, whose sums promise nothing.
    */
   @Nullable Version recordVersion(ViewSnapshot snapshot) {
     long[] row = snapshot.copyRow();
     long[] knownRow = rowsByVersion.putIfAbsent(snapshot.getVersion(), row);
     if (knownRow != null && !Arrays.equals(knownRow, row)) {
-      throw new Violation("P2", snapshot + " has two values: " + Arrays.toString(knownRow) + " and " + Arrays.toString(row));
+      throw new Violation(
+          "P2",
+          snapshot
+              + " has two values: "
+              + Arrays.toString(knownRow)
+              + " and "
+              + Arrays.toString(row));
     }
     if (knownRow != null || RowLayout.hasMixedTopology(row)) {
       return versions.get(snapshot.getVersion());
@@ -94,8 +102,10 @@ public final class ViewHistory {
   }
 
   private Version decodeVersion(ViewSnapshot snapshot, long[] row) {
-    List<MeterHistory> meters = Objects.requireNonNull(metersByTopologyVersion.floorEntry(row[RowLayout.TOPOLOGY_VERSION])).getValue();
-long powerW = getSum(snapshot, "power_w");
+    List<MeterHistory> meters =
+        Objects.requireNonNull(metersByTopologyVersion.floorEntry(row[RowLayout.TOPOLOGY_VERSION]))
+            .getValue();
+    long powerW = getSum(snapshot, "power_w");
     long energyWh = getSum(snapshot, "energy_wh");
     int[] numbers =
         meters.stream().mapToInt(meter -> meter.decodeNumber(powerW, energyWh)).toArray();
@@ -143,7 +153,11 @@ long powerW = getSum(snapshot, "power_w");
     Version version =
         new Version(
             snapshot.getVersion(),
-            row, meters, numbers, readingCount, getSum(snapshot, "meter_count"),
+            row,
+            meters,
+            numbers,
+            readingCount,
+            getSum(snapshot, "meter_count"),
             getSum(snapshot, "silent_meter_count"),
             getSum(snapshot, "stale_input_count"));
     checkVoltages(snapshot, version);
@@ -169,7 +183,9 @@ long powerW = getSum(snapshot, "power_w");
 
   /** Only committed state is visible, so what one version holds is in every later one. */
   private void checkProgress(Version earlier, Version later) {
-    boolean regressed = later.readingCount() < earlier.readingCount() && later.meters().containsAll(earlier.meters());
+    boolean regressed =
+        later.readingCount() < earlier.readingCount()
+            && later.meters().containsAll(earlier.meters());
     for (int index = 0; index < earlier.meters().size(); index++) {
       int laterIndex = later.meters().indexOf(earlier.meters().get(index));
       regressed |= laterIndex >= 0 && later.numbers()[laterIndex] < earlier.numbers()[index];

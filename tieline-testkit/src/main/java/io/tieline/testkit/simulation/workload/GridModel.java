@@ -22,14 +22,14 @@ public final class GridModel {
   private final Map<String, MeterHistory> meters = new LinkedHashMap<>();
   private final Map<ActorAddress, ViewHistory> views = new LinkedHashMap<>();
   private final List<Transformer> transformers = new ArrayList<>();
- private final Map<String, String> settings;
- private Graph graph;
+  private final Map<String, String> settings;
+  private Graph graph;
 
   /** Every site gets meters, and most regions and some substations span sites. */
   public GridModel(
       RandomGenerator random, List<String> sites, int regionCount, Map<String, String> settings) {
     this.settings = settings;
- for (int region = 1; region <= regionCount; region++) {
+    for (int region = 1; region <= regionCount; region++) {
       int digitIndex = 0;
       while (digitIndex < MeterHistory.DIGIT_COUNT) {
         String site =
@@ -80,7 +80,10 @@ public final class GridModel {
       String substationId = origin.substationId();
       if (originIds.size() > 1) {
         targetIds.add(originIds.remove(random.nextInt(originIds.size())));
-      } else if (transformers.stream().filter(other -> other.substationId().equals(origin.substationId())).count() > 1) {
+      } else if (transformers.stream()
+              .filter(other -> other.substationId().equals(origin.substationId()))
+              .count()
+          > 1) {
         substationId = target.substationId();
       }
       transformers.set(originIndex, changeTransformer(origin, substationId, originIds));
@@ -91,7 +94,10 @@ public final class GridModel {
 
   /** Records that the present graph is applied as {@code topologyVersion}. */
   public void recordTopology(long topologyVersion) {
-    graph.views().forEach(view -> getView(view.address()).recordMeters(topologyVersion, collectMeters(view)));
+    graph
+        .views()
+        .forEach(
+            view -> getView(view.address()).recordMeters(topologyVersion, collectMeters(view)));
   }
 
   public ViewHistory getView(ActorAddress address) {
@@ -118,7 +124,9 @@ public final class GridModel {
   private void addView(ViewDefinition definition) {
     TreeSet<String> sites = new TreeSet<>(List.of(definition.site()));
     definition.inputs().forEach(input -> sites.addAll(getView(input).getSites()));
-    views.put(definition.address(), new ViewHistory(definition.address(), collectMeters(definition), List.copyOf(sites)));
+    views.put(
+        definition.address(),
+        new ViewHistory(definition.address(), collectMeters(definition), List.copyOf(sites)));
   }
 
   private List<MeterHistory> collectMeters(ViewDefinition definition) {
@@ -128,7 +136,14 @@ public final class GridModel {
     return viewMeters;
   }
 
-  private static Transformer changeTransformer(Transformer transformer, String substationId, List<String> meterIds) {
-    return new Transformer(transformer.id(), substationId, transformer.regionId(), transformer.site(), transformer.ratingVa(), meterIds);
+  private static Transformer changeTransformer(
+      Transformer transformer, String substationId, List<String> meterIds) {
+    return new Transformer(
+        transformer.id(),
+        substationId,
+        transformer.regionId(),
+        transformer.site(),
+        transformer.ratingVa(),
+        meterIds);
   }
 }

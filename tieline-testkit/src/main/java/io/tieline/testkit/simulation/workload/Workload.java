@@ -61,10 +61,10 @@ public final class Workload {
   }
 
   public GridModel getGrid() {
- return grid;
- }
+    return grid;
+  }
 
-public List<SimulatedClient> getReadingClients() {
+  public List<SimulatedClient> getReadingClients() {
     return readingClients;
   }
 
