@@ -74,7 +74,8 @@ class DerivedFieldTest {
           partition.failOver();
           cluster.runForMs(20);
         }
-        default -> {}
+        case 3 -> { partition.reelectLeader(); cluster.runForMs(20); }
+ default -> {}
       }
     }
   }

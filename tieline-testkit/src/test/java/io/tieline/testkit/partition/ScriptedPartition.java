@@ -71,6 +71,15 @@ final class ScriptedPartition {
     leader.machine().onLeadershipGained();
   }
 
+  /** Ends the leader's term and elects it again, so that the follower sees a new owner. */
+  void reelectLeader() {
+    deposeLeader();
+    Member deposed = follower;
+    follower = leader;
+    leader = deposed;
+    electLeader();
+  }
+
   void failOver() {
     deposeLeader();
     electLeader();
