@@ -97,13 +97,8 @@ public final class EventApplier {
   /** Refuses the events whose handles are invalid, and loads the rows of the others. */
   private void checkHandlesAndLoadRows(int typeIndex, int start, int end) {
     long[] handles = events.getHandles();
-    for (int index = start; index < end; index++) {
-      long handle = handles[index];
-      if (handle >= 0
-          && handle < sources.getCount()
-          && sources.acceptsEvents((int) handle, typeIndex)) {
-        sources.loadRow((int) handle);
-      } else if (results[index] == 0) {
+    sources.loadRows(handles, start, end);
+for (int index = start; index < end; index++) { long handle = handles[index]; if (results[index] == 0 && (handle < 0 || handle >= sources.getCount() || !sources.acceptsEvents((int) handle, typeIndex))) {
         setResult(index, EventResult.MOVED);
       }
     }

@@ -110,6 +110,18 @@ public final class SourceTable {
     return RowLayout.FIRST_FIELD + fieldCount;
   }
 
+  /** Loads the rows of the valid handles in a range, in as few instructions per miss as possible. */
+  void loadRows(long[] handles, int start, int end) {
+    long sum = 0;
+    for (int index = start; index < end; index++) {
+      if (handles[index] >= 0 && handles[index] < count) {
+        int offset = (int) handles[index] * stride;
+        sum += rows[offset] + rows[offset + (stride >> 1)] + rows[offset + stride - 1];
+      }
+    }
+    loader.loadedSum = sum;
+  }
+
   void loadRow(int handle) {
     loader.loadRow(rows, handle * stride, stride);
   }
