@@ -74,8 +74,12 @@ class DerivedFieldTest {
           partition.failOver();
           cluster.runForMs(20);
         }
-        case 3 -> { partition.reelectLeader(); cluster.runForMs(20); }
- default -> {}
+        case 3 -> {
+          partition.reelectLeader();
+          cluster.runForMs(20);
+          assertThat(partition.writeFollowerSnapshot()).isEqualTo(partition.writeLeaderSnapshot());
+        }
+        default -> {}
       }
     }
   }

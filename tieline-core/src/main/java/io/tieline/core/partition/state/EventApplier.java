@@ -98,7 +98,12 @@ public final class EventApplier {
   private void checkHandlesAndLoadRows(int typeIndex, int start, int end) {
     long[] handles = events.getHandles();
     sources.loadRows(handles, start, end);
-for (int index = start; index < end; index++) { long handle = handles[index]; if (results[index] == 0 && (handle < 0 || handle >= sources.getCount() || !sources.acceptsEvents((int) handle, typeIndex))) {
+    for (int index = start; index < end; index++) {
+      long handle = handles[index];
+      if (results[index] == 0
+          && (handle < 0
+              || handle >= sources.getCount()
+              || !sources.acceptsEvents((int) handle, typeIndex))) {
         setResult(index, EventResult.MOVED);
       }
     }

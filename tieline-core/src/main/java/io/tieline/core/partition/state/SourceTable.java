@@ -110,7 +110,9 @@ public final class SourceTable {
     return RowLayout.FIRST_FIELD + fieldCount;
   }
 
-  /** Loads the rows of the valid handles in a range, in as few instructions per miss as possible. */
+  /**
+   * Loads the rows of the valid handles in a range, in as few instructions per miss as possible.
+   */
   void loadRows(long[] handles, int start, int end) {
     long sum = 0;
     for (int index = start; index < end; index++) {
