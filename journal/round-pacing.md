@@ -28,14 +28,20 @@ The same benchmark and machines, before pacing, 20 s windows.
 
 | Options | Cores, median (range) | Largest RSS MiB, median | Lag p99 ms, median |
 |---|---|---|---|
-| **Serial** | 2.12 (2.07-2.37) | 352 | 16 |
+| Serial | 2.12 (2.07-2.37) | 352 | 16 |
 | Serial, transparent huge pages | 2.17 (1.64-2.44) | 348 | 17 |
 | The same, `CompileThresholdScaling=0.2` | 1.96 (1.90-2.43) | 364 | 14 |
 | G1, huge pages, 10 ms pause goal | 2.09 (1.77-2.52) | 496 | 17 |
 | Shenandoah, compact, huge pages | 2.63 (2.37-2.99) | 442 | 71 |
 
 The guess was that huge pages would matter, since the profile is mostly cache misses, and that a concurrent
-collector would keep RSS lower. Neither showed. Serial stays.
+collector would keep RSS lower. Neither showed, so Serial stayed at first.
+
+That was wrong, and 20 s windows could not show it. On JDK 25 Serial grows the old generation at each promotion
+and runs no full collection before the maximum heap, a quarter of the machine. Under `bench http` a node with
+400 MiB live reached 1,276 MiB in 40 s. Under `bench steady` the largest RSS went 432, 532, 574, 588 MiB in
+four minutes. A forced full collection took 140 ms, over half of the election timeout. The default is now G1,
+which cost the same CPU, with 2 MiB regions and free ratios that keep the heap near the live data.
 
 ## Twelve nodes on two cores
 

@@ -9,7 +9,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from tieline import Client, TielineError
+from tieline import Client, IngestResult, TielineError
 
 LAUNCHER = Path(__file__).parents[3] / "bin" / "tieline"
 
@@ -20,6 +20,15 @@ async def wait_until(subscription, condition):
         while not condition(view):
             view = await subscription.wait_for_change(view)
         return view
+
+
+async def post_until_decided(client, reading):
+    """Resends after "retry", as a gateway does."""
+    async with asyncio.timeout(60):
+        while True:
+            result = await client.post_events("readings", [reading])
+            if not any(error["result"] == "retry" for error in result.errors):
+                return result
 
 
 class ClientTest(unittest.IsolatedAsyncioTestCase):
@@ -38,10 +47,10 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         async with Client(self.nodes[0]["http_url"]) as client:
             subscription = client.subscribe("region/R2")
             reading = {"meter_id": "M2", "timestamp_ms": 1000, "power_w": 21}
-            result = await client.post_events("readings", [reading, reading])
-            self.assertEqual((result.saved_count, result.duplicate_count), (1, 1))
-            fresh = await wait_until(subscription, lambda view: view.status == "fresh")
-            self.assertEqual(fresh.value["power_w"], 21)
+            await post_until_decided(client, reading)
+            self.assertEqual(await post_until_decided(client, reading), IngestResult(0, 1, []))
+            fresh = await wait_until(subscription, lambda view: view.status != "stale" and view.value["power_w"])
+            self.assertEqual((fresh.value["power_w"], fresh.value["reading_count"]), (21, 1))
 
             os.kill(self.nodes[0]["pid"], signal.SIGSTOP)
             try:

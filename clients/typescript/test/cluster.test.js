@@ -37,6 +37,16 @@ async function waitUntil(condition) {
   }
 }
 
+/** Resends after "retry", as a gateway does. */
+async function postUntilDecided(client, reading) {
+  let result;
+  await waitUntil(async () => {
+    result = await client.postEvents("readings", [reading]);
+    return result.errors[0]?.result !== "retry";
+  });
+  return result;
+}
+
 async function saveScreenshot(name) {
   mkdirSync(join(root, "target/screenshots"), { recursive: true });
   await page.screenshot({ path: join(root, `target/screenshots/${name}.png`) });
@@ -90,9 +100,12 @@ test("the client saves a reading once, and its copy turns stale while the node i
   const subscription = client.subscribe(`meter/${HOSTILE_ID}`);
   const missing = client.subscribe("meter/missing");
   const reading = { meter_id: HOSTILE_ID, timestamp_ms: Date.now(), power_w: -79 };
-  const result = await client.postEvents("readings", [reading, reading, { ...reading, meter_id: "missing" }]);
-  assert.deepEqual([result.saved_count, result.duplicate_count, result.errors[0].reason], [1, 1, "unknown_meter"]);
+  const saved = await postUntilDecided(client, reading);
+  assert.equal(saved.saved_count + saved.duplicate_count, 1);
+  assert.deepEqual(await postUntilDecided(client, reading), { saved_count: 0, duplicate_count: 1, errors: [] });
+  assert.equal((await postUntilDecided(client, { ...reading, meter_id: "missing" })).errors[0].reason, "unknown_meter");
   await waitUntil(() => subscription.read().value?.power_w === -79 && subscription.read().status !== "stale");
+  assert.equal(subscription.read().value.reading_count, 1);
   await waitUntil(() => missing.read().reason === "not_found");
 
   process.kill(nodes[0].pid, "SIGSTOP");
