@@ -14,8 +14,10 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -97,7 +99,7 @@ public final class KafkaSource implements Source {
 
   private KafkaConsumer<byte[], byte[]> createConsumer(Map<String, Object> commonProperties) {
     Map<String, Object> properties = new HashMap<>(commonProperties);
-    properties.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    properties.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 5000);
     properties.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
     properties.put(ConsumerConfig.GROUP_ID_CONFIG, options.group());
@@ -140,11 +142,12 @@ public final class KafkaSource implements Source {
       } else {
         consumer.pause(consumer.assignment());
       }
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-      for (TopicPartition partition : records.partitions()) {
-        writeRecords(partition, records.records(partition));
-      }
       try {
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+        for (TopicPartition partition : records.partitions()) {
+          writeRecords(partition, records.records(partition));
+        }
+
         // A position also passes transaction markers and aborted records, which a poll omits.
         for (TopicPartition partition : consumer.assignment()) {
           positions.put(partition, consumer.position(partition, Duration.ZERO));
@@ -156,11 +159,24 @@ public final class KafkaSource implements Source {
         }
       } catch (TimeoutException exception) {
         LOGGER.debug("the brokers have not answered yet", exception);
+      } catch (InvalidOffsetException exception) {
+        resetPositions(consumer, exception);
       }
       if (accepting) {
         monitor.advanceFeed(positions, consumer.assignment());
       }
     }
+  }
+
+  /** Kafka's own reset would skip the records that retention has deleted without a warning. */
+  private static void resetPositions(
+      KafkaConsumer<byte[], byte[]> consumer, InvalidOffsetException cause) {
+    if (cause instanceof OffsetOutOfRangeException outOfRange) {
+      LOGGER.warn(
+          "Kafka no longer has the offsets {}, so records may be missing; continuing at the earliest record",
+          outOfRange.offsetOutOfRangePartitions());
+    }
+    consumer.seekToBeginning(cause.partitions());
   }
 
   private void writeRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records)

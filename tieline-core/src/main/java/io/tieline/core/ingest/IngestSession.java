@@ -48,10 +48,7 @@ final class IngestSession implements ConnectionListener {
       throw new MalformedDataException("writing events requires the role ingest");
     }
     while (frame.hasRemaining()) {
-      if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
-        throw new MalformedDataException(
-            "peer has more than " + MAX_QUEUED_BYTES + " bytes of unread replies");
-      }
+      connection.checkQueuedBytes(MAX_QUEUED_BYTES);
       IngestMessage type = IngestMessage.readType(frame);
       int partitionId = frame.readVarInt();
       IngestTarget target = targets.findIngestTarget(partitionId);

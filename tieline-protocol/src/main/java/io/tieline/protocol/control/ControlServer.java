@@ -5,7 +5,6 @@ import io.tieline.protocol.runtime.ConnectionListener;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Role;
 import io.tieline.protocol.runtime.Service;
-import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.HashMap;
@@ -49,10 +48,7 @@ public final class ControlServer implements ConnectionListener {
 
   @Override
   public void onFrame(Connection connection, WireReader frame) {
-    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
-      throw new MalformedDataException(
-          "peer has more than " + MAX_QUEUED_BYTES + " bytes of unread replies");
-    }
+    connection.checkQueuedBytes(MAX_QUEUED_BYTES);
     Reply reply = new Reply(connection, frame.readVarLong());
     String name = frame.readString();
     Method method = methods.get(name);

@@ -79,6 +79,11 @@ public final class EventBuffer {
     return count;
   }
 
+  /** Returns the size of the arrays, which {@link #clear} keeps. */
+  public long getCapacityBytes() {
+    return (long) Long.BYTES * rows.length + ids.getArray().length;
+  }
+
   public int getFieldCount() {
     return rowLength - FIRST_FIELD;
   }

@@ -8,7 +8,6 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
 import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,10 +36,11 @@ public final class IngestRouter {
 
   final EventLoop loop;
   final Directory directory;
+  final BatchBuilder.Pool builders = new BatchBuilder.Pool();
   private final RouterOptions options;
   private final Timer flushTimer;
   private final Timer tickTimer;
-  private final WireWriter scratchWriter = new WireWriter();
+
   private final Map<Integer, SourceTable> sourceTables = new HashMap<>();
   private final List<PartitionQueue> queues = new ArrayList<>();
   private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
@@ -212,10 +212,6 @@ public final class IngestRouter {
 
   void addBufferedEvents(int count) {
     bufferedCount += count;
-  }
-
-  WireWriter getScratchWriter() {
-    return scratchWriter.reset();
   }
 
   int countFields(int typeIndex) {

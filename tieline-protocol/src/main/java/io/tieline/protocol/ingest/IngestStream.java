@@ -88,6 +88,10 @@ public final class IngestStream {
     long[] rows = events.getRows();
     long nowNs = router.loop.getNowNs();
     for (int index = fromIndex; index < toIndex; index++) {
+      if ((index - fromIndex) % SourceTable.PREFETCH_COUNT == 0) {
+        sources.prefetchSources(
+            events, index, Math.min(toIndex, index + SourceTable.PREFETCH_COUNT));
+      }
       int offset = index * (EventBuffer.FIRST_FIELD + fieldCount);
       long tag = tagWithIndex ? index : rows[offset + EventBuffer.TAG];
       Admission admission = closed ? Admission.BUSY : offerEvent(events, offset, tag, nowNs);

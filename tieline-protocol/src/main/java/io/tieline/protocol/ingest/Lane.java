@@ -1,11 +1,11 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The events of one stream for one partition: the batch being filled, and the unanswered ones. */
 final class Lane {
@@ -13,10 +13,8 @@ final class Lane {
 
   final IngestStream stream;
   final PartitionQueue queue;
-  private final EventColumns columns = new EventColumns();
   private final Map<Long, Batch> batches = new LinkedHashMap<>();
-  private int[] sources = new int[16];
-  private long[] tags = new long[16];
+  private @Nullable BatchBuilder builder;
   private long oldestNs = Long.MAX_VALUE;
   private long feedNs = Long.MAX_VALUE;
 
@@ -32,7 +30,6 @@ final class Lane {
   Lane(IngestStream stream, PartitionQueue queue) {
     this.stream = stream;
     this.queue = queue;
-    columns.reset(stream.typeIndex, stream.fieldCount, 0);
   }
 
   /** Adds an event that holds back the feed's confirmations from {@code acceptedNs} on. */
@@ -49,47 +46,27 @@ final class Lane {
       long tag,
       long acceptedNs,
       long eventFeedNs) {
-    int index = columns.getCount();
-    if (index == tags.length) {
-      sources = Arrays.copyOf(sources, 2 * index);
-      tags = Arrays.copyOf(tags, 2 * index);
+    if (builder == null) {
+      builder = stream.router.builders.acquireBuilder(stream.typeIndex, stream.fieldCount);
     }
-    sources[index] = source;
-    tags[index] = tag;
+    int count = builder.addEvent(source, handle, rows, offset, tag);
     oldestNs = Math.min(oldestNs, acceptedNs);
     feedNs = Math.min(feedNs, eventFeedNs);
-    columns.addEvent(
-        handle,
-        rows[offset + EventBuffer.GENERATION],
-        rows[offset + EventBuffer.SEQUENCE],
-        rows[offset + EventBuffer.TIMESTAMP],
-        rows,
-        offset + EventBuffer.FIRST_FIELD);
     queue.addBufferedEvents(1, stream.isBackfill());
     if (!listed) {
       queue.addOpenLane(this);
     }
-    if (index + 1 == EventBatchCodec.MAX_EVENT_COUNT) {
+    if (count == EventBatchCodec.MAX_EVENT_COUNT) {
       sealBatch();
     }
   }
 
   /** Encodes the batch being filled, if there is one, and queues it. */
   void sealBatch() {
-    int count = columns.getCount();
-    if (count > 0) {
-      WireWriter encoded = stream.router.getScratchWriter();
-      EventBatchCodec.encode(columns, encoded);
-      Batch batch =
-          new Batch(
-              this,
-              queue.createBatchNumber(),
-              oldestNs,
-              feedNs,
-              encoded.toByteArray(),
-              Arrays.copyOf(sources, count),
-              Arrays.copyOf(tags, count));
-      columns.reset(stream.typeIndex, stream.fieldCount, 0);
+    if (builder != null) {
+      Batch batch = builder.buildBatch(this, oldestNs, feedNs);
+      stream.router.builders.releaseBuilder(builder);
+      builder = null;
       feedNs = Long.MAX_VALUE;
       oldestNs = Long.MAX_VALUE;
       batches.put(batch.number(), batch);
@@ -148,9 +125,7 @@ final class Lane {
 
   /** Drops every event without a result, and passes its tag to {@code tagConsumer}. */
   void discardEvents(LongConsumer tagConsumer) {
-    Arrays.stream(tags, 0, columns.getCount()).forEach(tagConsumer);
-    queue.addBufferedEvents(-columns.getCount(), stream.isBackfill());
-    columns.reset(stream.typeIndex, stream.fieldCount, 0);
+    sealBatch();
     for (Batch batch : batches.values()) {
       queue.addBufferedEvents(-batch.getCount(), stream.isBackfill());
       Arrays.stream(batch.tags()).forEach(tagConsumer);

@@ -11,7 +11,14 @@ final class SourceTable {
   /** The route of a source that must be located. Others are {@code queueIndex << 32 | handle}. */
   static final long NO_ROUTE = -1;
 
+  static final int PREFETCH_COUNT = 64;
+
   private final long hashSeed;
+  private final int[] staged = new int[PREFETCH_COUNT];
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchSources}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
 
   /** Open addressing; a slot is {@code hash << 32 | source + 1}, or 0. */
   private long[] slots = new long[64];
@@ -55,16 +62,59 @@ final class SourceTable {
   /** Returns the source's number, or -1. */
   int findSource(byte[] id, int offset, int length) {
     int hash = computeHash(id, offset, length);
-    int mask = slots.length - 1;
-    for (int index = hash & mask; slots[index] != 0; index = (index + 1) & mask) {
+    for (int index = hash; slots[index = findSlotIndex(hash, index)] != 0; index++) {
       int source = (int) slots[index] - 1;
-      if ((int) (slots[index] >>> 32) == hash
-          && Arrays.equals(
-              idBytes, idOffsets[source], idOffsets[source + 1], id, offset, offset + length)) {
+      if (Arrays.equals(
+          idBytes, idOffsets[source], idOffsets[source + 1], id, offset, offset + length)) {
         return source;
       }
     }
     return -1;
+  }
+
+  /**
+   * Loads what {@link #findSource} and {@link #getRoute} will read for up to {@link
+   * #PREFETCH_COUNT} events. One look-up is a chain of four cache misses; in stages, the misses of
+   * different events overlap.
+   */
+  void prefetchSources(EventBuffer events, int fromIndex, int toIndex) {
+    long[] rows = events.getRows();
+    int rowLength = EventBuffer.FIRST_FIELD + events.getFieldCount();
+    int idCount = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      long idRange = ~rows[index * rowLength + EventBuffer.SOURCE];
+      if (idRange >= 0) {
+        staged[idCount++] = computeHash(events.getIdBytes(), (int) (idRange >>> 32), (int) idRange);
+      }
+    }
+    long checksum = 0;
+    for (int index = 0; index < idCount; index++) {
+      checksum += slots[staged[index] & (slots.length - 1)];
+    }
+    for (int index = 0; index < idCount; index++) {
+      long slot = slots[findSlotIndex(staged[index], staged[index])];
+      staged[index] = Math.max(0, (int) slot - 1);
+    }
+    for (int index = 0; index < idCount; index++) {
+      checksum += routes[staged[index]];
+      staged[index] = idOffsets[staged[index]];
+    }
+    for (int index = 0; index < idCount; index++) {
+      checksum += idBytes[Math.min(staged[index], idBytes.length - 1)];
+    }
+    prefetchChecksum += checksum;
+  }
+
+  /**
+   * Returns the index of the first slot from {@code start} on that has {@code hash} or is empty.
+   */
+  private int findSlotIndex(int hash, int start) {
+    int mask = slots.length - 1;
+    int index = start & mask;
+    while (slots[index] != 0 && (int) (slots[index] >>> 32) != hash) {
+      index = (index + 1) & mask;
+    }
+    return index;
   }
 
   /** Returns the source's number, and adds it without a route if it is new. */

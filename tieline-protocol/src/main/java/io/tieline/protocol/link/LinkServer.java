@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a node's cache to other nodes and to clients, which have separate frame budgets. */
 public final class LinkServer implements ConnectionAcceptor {
+  /** Credit keeps the output far below this, unless a peer answers requests that it never read. */
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
   private final LinkCache cache;
   private final PublisherPool nodePool;
   private final PublisherPool clientPool;
@@ -53,6 +56,7 @@ public final class LinkServer implements ConnectionAcceptor {
       @Override
       public void onFrame(Connection connection, WireReader frame) {
         if (session != null) {
+          connection.checkQueuedBytes(MAX_QUEUED_BYTES);
           session.onFrame(connection, frame);
         }
       }

@@ -1,5 +1,6 @@
 package io.tieline.protocol.runtime;
 
+import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireWriter;
 
 /** An ordered, reliable stream of frames, like TCP: it can stall without closing. */
@@ -18,6 +19,16 @@ public interface Connection {
    * queues.
    */
   long getQueuedBytes();
+
+  /**
+   * Call it while handling a frame: it closes the connection of a peer that sends without reading.
+   */
+  default void checkQueuedBytes(long maxBytes) {
+    if (getQueuedBytes() > maxBytes) {
+      throw new MalformedDataException(
+          "peer has more than " + maxBytes + " bytes of unread replies");
+    }
+  }
 
   /** Returns who is at the other end. Valid from {@code onOpen}. */
   Peer getPeer();

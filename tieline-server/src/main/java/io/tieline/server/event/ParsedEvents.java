@@ -21,23 +21,23 @@ public final class ParsedEvents {
   private final IntArrayList invalidLineNumbers = new IntArrayList();
   private final List<String> messages = new ArrayList<>();
 
-  private ParsedEvents(EventSchema schema) {
-    validEvents = new EventBuffer(schema.fields().size());
+  private ParsedEvents(EventBuffer validEvents) {
+    this.validEvents = validEvents;
   }
 
   /**
    * Reads {@code input} to its end, or until it has more than {@code maxCount} events. A valid
    * event's tag is its line number.
    *
-   * @param expectedCount an estimate that sizes the buffer; 0 for none
+   * @param buffer empty; it receives the valid events
    * @throws MalformedInputException if the input as a whole cannot be read
    */
   public static ParsedEvents parse(
-      EventFormat format, InputStream input, EventSchema schema, int expectedCount, int maxCount)
+      EventFormat format, InputStream input, EventSchema schema, EventBuffer buffer, int maxCount)
       throws IOException {
-    ParsedEvents events = new ParsedEvents(schema);
+    ParsedEvents events = new ParsedEvents(buffer);
     EventReader reader = format.openReader(input, schema);
-    events.validEvents.reserveEvents(Math.min(expectedCount, maxCount));
+
     while (events.getCount() <= maxCount && reader.readEvent()) {
       String error = reader.getError();
       if (error == null) {

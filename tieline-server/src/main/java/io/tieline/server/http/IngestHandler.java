@@ -4,6 +4,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.client.transport.NettyLoop;
 import io.tieline.csv.CsvException;
+import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
@@ -47,6 +48,9 @@ final class IngestHandler {
   private static final long MARGIN_PER_EVENT_NS = 250;
   private static final long MIN_OWNER_TIMEOUT_NS = 300_000_000;
 
+  /** A larger body is counted first, so that its buffer is allocated once. */
+  private static final int MAX_UNSIZED_BYTES = 4 << 20;
+
   /** Keeps a body of blank lines from reserving room for an event per byte. */
   private static final int MIN_EXPECTED_EVENT_BYTES = 16;
 
@@ -63,6 +67,7 @@ final class IngestHandler {
   private final IngestRouter router;
   private final ServerMetrics metrics;
   private final BodyReader bodies = new BodyReader();
+  private final EventBufferPool buffers = new EventBufferPool();
 
   IngestHandler(NodeBridge node, IngestRouter router, ServerMetrics metrics) {
     this.node = node;
@@ -76,21 +81,32 @@ final class IngestHandler {
         request,
         body -> {
           long deadlineNs = NettyLoop.readClockNs() + REPLY_TIMEOUT_NS;
+          EventBuffer buffer = buffers.acquireBuffer(submission.schema().fields().size());
           Future<ParsedEvents> parsed =
               body.getLength() <= MAX_INLINE_BYTES
-                  ? Future.succeededFuture(parseBody(submission, body))
-                  : request.vertx().executeBlocking(() -> parseBody(submission, body), false);
+                  ? Future.succeededFuture(parseBody(submission, body, buffer))
+                  : request
+                      .vertx()
+                      .executeBlocking(() -> parseBody(submission, body, buffer), false);
           return parsed.compose(events ->
               submitEvents(submission, events, deadlineNs)
-                  .compose(reply -> {
-                    IngestResponse response =
-                        new IngestResponse(request, submission.source(), events, reply);
-                    for (EventResult result : EventResult.values()) {
-                      metrics.countEvents(submission.source(), result, response.getCount(result));
-                    }
-                    return response.send();
-                  }));
+                  .compose(
+                      reply ->
+                          sendReply(request, submission, events, reply)
+                              .andThen(ignored -> buffers.releaseBuffer(buffer)),
+                      // The node may still read the buffer, so it is not reused.
+                      timeout ->
+                          sendReply(request, submission, events, createOverloadedReply(events))));
         });
+  }
+
+  private Future<Void> sendReply(
+      RoutingContext request, Submission submission, ParsedEvents events, IngestReply reply) {
+    IngestResponse response = new IngestResponse(request, submission.source(), events, reply);
+    for (EventResult result : EventResult.values()) {
+      metrics.countEvents(submission.source(), result, response.getCount(result));
+    }
+    return response.send();
   }
 
   private Submission parseHead(RoutingContext request) {
@@ -152,11 +168,14 @@ final class IngestHandler {
     }
   }
 
-  private static ParsedEvents parseBody(Submission submission, Body body) {
-    int expectedCount =
-        Math.min(
-            body.getLength() / MIN_EXPECTED_EVENT_BYTES,
-            1 + body.countCharacter(submission.format() == EventFormat.JSON ? '{' : '\n'));
+  private static ParsedEvents parseBody(Submission submission, Body body, EventBuffer buffer) {
+    if (body.getLength() > MAX_UNSIZED_BYTES) {
+      int expectedCount =
+          Math.min(
+              body.getLength() / MIN_EXPECTED_EVENT_BYTES,
+              1 + body.countCharacter(submission.format() == EventFormat.JSON ? '{' : '\n'));
+      buffer.reserveEvents(Math.min(expectedCount, MAX_EVENT_COUNT));
+    }
     boolean isHeartbeat = body.getLength() == 0 && !submission.feed().isEmpty();
     try {
       ParsedEvents events =
@@ -164,7 +183,7 @@ final class IngestHandler {
               isHeartbeat ? EventFormat.JSON_LINES : submission.format(),
               body.openStream(),
               submission.schema(),
-              expectedCount,
+              buffer,
               MAX_EVENT_COUNT);
       if (events.getCount() > MAX_EVENT_COUNT) {
         throw new HttpProblem(
@@ -186,21 +205,22 @@ final class IngestHandler {
     long marginNs = MARGIN_NS + MARGIN_PER_EVENT_NS * events.getCount();
     long ownerDeadlineNs = Math.max(nowNs + MIN_OWNER_TIMEOUT_NS, deadlineNs - marginNs);
     return node.<IngestReply>callNode(
-            (ownerDeadlineNs + marginNs - nowNs) / NS_PER_MS,
-            reply ->
-                router.submit(
-                    new IngestRequest(
-                        submission.typeIndex(),
-                        events.getValidEvents(),
-                        submission.feed(),
-                        submission.backfill(),
-                        submission.feedToken(),
-                        ownerDeadlineNs - node.getLoop().getNowNs()),
-                    reply))
-        .otherwise(timeout -> {
-          byte[] results = new byte[events.getValidEvents().getCount()];
-          Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
-          return new IngestReply(results, null);
-        });
+        (ownerDeadlineNs + marginNs - nowNs) / NS_PER_MS,
+        reply ->
+            router.submit(
+                new IngestRequest(
+                    submission.typeIndex(),
+                    events.getValidEvents(),
+                    submission.feed(),
+                    submission.backfill(),
+                    submission.feedToken(),
+                    ownerDeadlineNs - node.getLoop().getNowNs()),
+                reply));
+  }
+
+  private static IngestReply createOverloadedReply(ParsedEvents events) {
+    byte[] results = new byte[events.getValidEvents().getCount()];
+    Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
+    return new IngestReply(results, null);
   }
 }

@@ -70,7 +70,8 @@ final class LinkSocket {
   /** Vert.x queues a pong for every ping, so the input must stop when the output is not read. */
   private void checkOutput(WebSocketFrame frame) {
     if (!frame.isClose() && (socket.isClosed() || socket.writeQueueFull())) {
-      socket.pause();
+      // Vert.x undoes a pause from within the handler of a ping.
+      context.runOnContext(ignored -> socket.pause());
       close(UNREAD_OUTPUT_REASON);
     }
   }
