@@ -80,6 +80,21 @@ Load is events a second plus 2,000 for each partition. Without the constant, an 
 It does not count the rows that a wide view receives over links; the initial placement estimates those at 16 sources per
 link, which is a guess and gives a 7,000-link region a partition of its own.
 
+## Splitting
+
+A split is an ordinary topology change into empty partitions, so it has no move protocol of its own. Creating the group is
+the delicate part. Taking the next free id without recording it would let a repeated run give the same id to other nodes,
+and listing the partition before it exists would stop every confirmation of absence. The catalog therefore reserves the id
+with its replicas first, and lists it last.
+
+An operator starts the split, not the catalog: planning reads the topology of all sites, which no node may hold, and the
+change needs every site to be reachable.
+
+Simulated, with 6,000 meters and 5,000 readings a second, one site grew from 3 to 250 nodes in 10 s of `add-node` and 3 s
+of `split`, 2 s of which measure the load. Each node ended as the owner of one partition and a replica of three, with at
+most 5 replication peers. The slowest acknowledgement took 70 ms, and every reading was counted once. The pause for a
+partition of 100,000 meters on real machines was not measured.
+
 ## `cluster init`
 
 The cluster id is random, and a checksum of the input decides whether a repeated run may continue. Deriving the id from
