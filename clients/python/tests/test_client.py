@@ -51,6 +51,11 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(await post_until_decided(client, reading), IngestResult(0, 1, []))
             fresh = await wait_until(subscription, lambda view: view.status != "stale" and view.value["power_w"])
             self.assertEqual((fresh.value["power_w"], fresh.value["reading_count"]), (21, 1))
+            # The meter turns silent 6 s after a reading, so a slow machine needs newer ones.
+            async with asyncio.timeout(60):
+                while subscription.read().status != "fresh":
+                    reading["timestamp_ms"] += 1
+                    await post_until_decided(client, reading)
 
             os.kill(self.nodes[0]["pid"], signal.SIGSTOP)
             try:

@@ -38,11 +38,11 @@ async function waitUntil(condition) {
 }
 
 /** Resends after "retry", as a gateway does. */
-async function postUntilDecided(client, reading) {
+async function postUntilDecided(client, ...readings) {
   let result;
   await waitUntil(async () => {
-    result = await client.postEvents("readings", [reading]);
-    return result.errors[0]?.result !== "retry";
+    result = await client.postEvents("readings", readings);
+    return result.errors.every((error) => error.result !== "retry");
   });
   return result;
 }
@@ -100,10 +100,13 @@ test("the client saves a reading once, and its copy turns stale while the node i
   const subscription = client.subscribe(`meter/${HOSTILE_ID}`);
   const missing = client.subscribe("meter/missing");
   const reading = { meter_id: HOSTILE_ID, timestamp_ms: Date.now(), power_w: -79 };
-  const saved = await postUntilDecided(client, reading);
-  assert.equal(saved.saved_count + saved.duplicate_count, 1);
+  const result = await postUntilDecided(client, reading, reading, { ...reading, meter_id: "missing" });
+  assert.equal(result.saved_count + result.duplicate_count, 2);
+  assert.deepEqual(
+    result.errors.map(({ index, reason }) => [index, reason]),
+    [[2, "unknown_meter"]],
+  );
   assert.deepEqual(await postUntilDecided(client, reading), { saved_count: 0, duplicate_count: 1, errors: [] });
-  assert.equal((await postUntilDecided(client, { ...reading, meter_id: "missing" })).errors[0].reason, "unknown_meter");
   await waitUntil(() => subscription.read().value?.power_w === -79 && subscription.read().status !== "stale");
   assert.equal(subscription.read().value.reading_count, 1);
   await waitUntil(() => missing.read().reason === "not_found");
