@@ -12,6 +12,9 @@ final class PendingRequest {
   /** Bounds the work of one callback, so that a large request does not delay heartbeats. */
   private static final int MAX_EVENTS_PER_STEP = 8192;
 
+  /** The caller lists every event that is not acknowledged, so each advances the deadline. */
+  private static final long ERROR_RESERVE_NS = 400;
+
   private static final long BUSY_DELAY_NS = 5_000_000L;
   private static final long FEED_STEP_NS = 20_000_000L;
 
@@ -28,7 +31,9 @@ final class PendingRequest {
   private final @Nullable RequestFeed feed;
   private final Timer timer;
   private final byte[] results;
-  private long deadlineNs;
+  private final long startNs;
+  private long feedDeadlineNs = Long.MAX_VALUE;
+  private int acknowledgedCount;
   private int offeredCount;
   private int resultCount;
   private long tokenRequestNs;
@@ -39,7 +44,7 @@ final class PendingRequest {
     this.callback = callback;
     loop = router.loop;
     timer = loop.createTimer(this::advanceRequest);
-    deadlineNs = loop.getNowNs() + request.timeoutNs();
+    startNs = loop.getNowNs();
     results = new byte[request.events().getCount()];
     Arrays.fill(results, (byte) EventResult.OWNER_UNREACHABLE.ordinal());
     stream =
@@ -57,13 +62,21 @@ final class PendingRequest {
 
   private void onResult(long index, EventResult result) {
     results[(int) index] = (byte) result.ordinal();
+    acknowledgedCount += result.isAcknowledged() ? 1 : 0;
     if (++resultCount == results.length) {
       scheduleStep();
     }
   }
 
+  private long computeDeadlineNs() {
+    long reserveNs =
+        Math.min(request.timeoutNs() / 2, ERROR_RESERVE_NS * (results.length - acknowledgedCount));
+    return Math.min(feedDeadlineNs, startNs + request.timeoutNs() - reserveNs);
+  }
+
   private void advanceRequest() {
     long nowNs = loop.getNowNs();
+    long deadlineNs = computeDeadlineNs();
     if (offeredCount < results.length && nowNs < deadlineNs) {
       int toIndex = Math.min(results.length, offeredCount + MAX_EVENTS_PER_STEP);
       offeredCount = stream.offerRange(request.events(), offeredCount, toIndex, true);
@@ -80,7 +93,9 @@ final class PendingRequest {
           ? tokenRequestNs == 0
           : nowNs >= Math.max(deadlineNs - TOKEN_TIMEOUT_NS, tokenRequestNs + TOKEN_RENEWAL_NS)) {
         tokenRequestNs = nowNs;
-        deadlineNs = Math.min(deadlineNs, nowNs + TOKEN_TIMEOUT_NS);
+        if (complete) {
+          feedDeadlineNs = nowNs + TOKEN_TIMEOUT_NS;
+        }
         feed.requestTokens();
       }
       complete &= feed.hasTokens(nowNs - tokenRequestNs);

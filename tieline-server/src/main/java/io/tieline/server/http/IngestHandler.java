@@ -36,17 +36,22 @@ final class IngestHandler {
   private static final int MAX_EVENT_COUNT = 1_000_000;
   private static final long NS_PER_MS = 1_000_000;
 
-  /** From the end of the body; the rest of the promised 1.5 s is for the network. */
-  private static final long REPLY_TIMEOUT_NS = 1_420_000_000;
+  /**
+   * The owners' time, from the end of the body. The rest of the promised 1.5 s is for a busy loop,
+   * garbage collection and the network.
+   */
+  private static final long OWNER_TIMEOUT_NS = 1_100_000_000;
+
+  /** After slow parsing the owners still get this, so that every attempt saves something. */
+  private static final long MIN_OWNER_TIMEOUT_NS = 150_000_000;
+
+  /** How much longer the HTTP thread waits for the node, before it answers without results. */
+  private static final long NODE_GRACE_NS = 200_000_000;
 
   /**
-   * Owners get the reply's timeout less the time to cancel and list every event, but at least the
-   * minimum.
+   * A body that waited longer for a worker is refused unparsed, because its reply would be late.
    */
-  private static final long MARGIN_NS = 120_000_000;
-
-  private static final long MARGIN_PER_EVENT_NS = 250;
-  private static final long MIN_OWNER_TIMEOUT_NS = 300_000_000;
+  private static final long MAX_WORKER_DELAY_NS = 600_000_000;
 
   /** A larger body is counted first, so that its buffer is allocated once. */
   private static final int MAX_UNSIZED_BYTES = 4 << 20;
@@ -80,16 +85,21 @@ final class IngestHandler {
     return bodies.readBody(
         request,
         body -> {
-          long deadlineNs = NettyLoop.readClockNs() + REPLY_TIMEOUT_NS;
+          long startNs = NettyLoop.readClockNs();
           EventBuffer buffer = buffers.acquireBuffer(submission.schema().fields().size());
           Future<ParsedEvents> parsed =
               body.getLength() <= MAX_INLINE_BYTES
                   ? Future.succeededFuture(parseBody(submission, body, buffer))
                   : request
                       .vertx()
-                      .executeBlocking(() -> parseBody(submission, body, buffer), false);
+                      .executeBlocking(
+                          () -> {
+                            checkWorkerDelay(startNs);
+                            return parseBody(submission, body, buffer);
+                          },
+                          false);
           return parsed.compose(events ->
-              submitEvents(submission, events, deadlineNs)
+              submitEvents(submission, events, startNs)
                   .compose(
                       reply ->
                           sendReply(request, submission, events, reply)
@@ -168,6 +178,13 @@ final class IngestHandler {
     }
   }
 
+  private static void checkWorkerDelay(long startNs) {
+    if (NettyLoop.readClockNs() - startNs > MAX_WORKER_DELAY_NS) {
+      throw new HttpProblem(
+          503, "overloaded", "the node is parsing other bodies; nothing of this one was saved");
+    }
+  }
+
   private static ParsedEvents parseBody(Submission submission, Body body, EventBuffer buffer) {
     if (body.getLength() > MAX_UNSIZED_BYTES) {
       int expectedCount =
@@ -200,12 +217,11 @@ final class IngestHandler {
   }
 
   private Future<IngestReply> submitEvents(
-      Submission submission, ParsedEvents events, long deadlineNs) {
+      Submission submission, ParsedEvents events, long startNs) {
     long nowNs = NettyLoop.readClockNs();
-    long marginNs = MARGIN_NS + MARGIN_PER_EVENT_NS * events.getCount();
-    long ownerDeadlineNs = Math.max(nowNs + MIN_OWNER_TIMEOUT_NS, deadlineNs - marginNs);
-    return node.<IngestReply>callNode(
-        (ownerDeadlineNs + marginNs - nowNs) / NS_PER_MS,
+    long ownerDeadlineNs = Math.max(nowNs + MIN_OWNER_TIMEOUT_NS, startNs + OWNER_TIMEOUT_NS);
+    return node.callNode(
+        (ownerDeadlineNs + NODE_GRACE_NS - nowNs) / NS_PER_MS,
         reply ->
             router.submit(
                 new IngestRequest(
