@@ -81,6 +81,10 @@ median and 770 ms at p99. Over 3,000 simulated seconds, 0.14% of reads were stal
 after 560 ms, and 0.03% when after 280 ms. (The credit rule also changed between those two runs, but neither version
 shrinks such a small flow.) The old connection is kept if it delivers first, so an early dial costs only a handshake.
 
+On real processes (400,000 meters, 80 ms between all sites, the emulator's 1% loss, 50 s) no read was stale, and lag was
+124 ms at the median and 515 ms at p99. The emulator delays a lost segment by two round trips, and a region waits for its
+slowest input and then crosses again, so two such stalls explain most of that tail.
+
 ## Routes
 
 The plan was a redirect: a replica answers "not the owner" with a hint, and the subscriber polls. It needed separate
@@ -119,3 +123,22 @@ The second change did not show in the cluster's total (8.5 and 8.7 cores), which
 both, `perf` put about 0.8 of 8.9 cores in link code. The frames' system calls come on top. The roofline is about 0.2 cores:
 2.3M row transfers a second, of nine cache lines each, at 10 ns per overlapped miss. What remains is the size of a copy. Keeping
 the encoded delta in place of the base row would cut it to five lines; that was not tried.
+
+## 10,000 WebSocket subscribers
+
+Clients have their own frame budget, so they cannot delay links between nodes, and a row's JSON is encoded once per version.
+Above the budget, one setting decides: the longest wait for a frame. `bench websocket` at fleet load:
+
+| Longest wait | Frames/s | Server cores | Lag p50 / p99 |
+|---|---|---|---|
+| 80 ms (kept) | 121,000 | 8.7 | 135 / 194 ms |
+| 80 ms, two earlier runs on a busier machine | 119,000; 115,000 | 9.6; 9.1 | 146 / 325; 156 / 289 ms |
+| 50 ms | 186,000 | 9.8 | 122 / 220 ms |
+
+The shorter wait gains 13 ms at the median for one more core, and no tail. The second of the earlier runs logged young
+collections of up to 169 ms. The subscribers add about 3 cores, or 25 µs per frame, which is the known cost of a message.
+
+## Bugs that the whole-system simulator found
+
+The link tests missed three, which `checker-findings.md` describes: an understated age on a client that changed its route just
+after sleeping, a false stale read from a reused group number, and an owner that the map no longer listed.
