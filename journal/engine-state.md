@@ -44,7 +44,8 @@ A new owner continues the owner time by its own clock. Two gaps in that rule nee
   from when it last applied a time. The remaining case is a leader whose only command was an administrative one, followed
   by a node that has just restarted. For that, an owner that has not followed the owner time for 6 s marks all meters
   silent if the last logged wall-clock time is over 60 s old. A wrong wall clock can thus cause a false `degraded`, and a
-  shorter outage with exactly these faults can leave old power `fresh` for up to 6 s.
+  shorter outage with exactly these faults could still leave old power `fresh` for up to 6 s. That case was closed at its
+  cause: an owner now logs its first tick before any administrative command.
 
 ## Proof groups
 

@@ -91,7 +91,9 @@ final class Partition implements StateMachine {
               + " pending commands");
       return;
     }
-    long index = leading ? replica.propose(command) : -1;
+    // Successors take any command of a term as evidence that its owner time was logged.
+    boolean timeLogged = owner == null || owner.proposeFirstTick();
+    long index = leading && timeLogged ? replica.propose(command) : -1;
     if (index < 0) {
       callback.onFailure("this node does not own partition " + replica.getGroupId());
     } else {

@@ -75,6 +75,17 @@ class DefinitionTest {
         .hasSize(3);
   }
 
+  @Test
+  void newOwnerLogsItsTimeBeforeAnAdministrativeCommand() {
+    List<byte[]> commands = encode(createTransformer("T", 0, "M"));
+    assertThat(submit(commands)).isEmpty();
+    partition.failOver();
+    assertThat(partition.getHost().findOwnedTable(0)).isNull();
+    // No timer has run, so only the command can have caused the tick that makes the owner serve.
+    assertThat(submit(commands)).isEmpty();
+    assertThat(partition.getHost().findOwnedTable(0)).isNotNull();
+  }
+
   private List<byte[]> encode(ViewDefinition... views) {
     return TopologyCommands.encodeDefinition(cluster.settings, 1, List.of(views), address -> 7);
   }

@@ -94,6 +94,14 @@ public final class PartitionOwner implements IngestTarget {
     return ready;
   }
 
+  /** Proposes the first tick if that is still due, and returns whether it is in the log. */
+  public boolean proposeFirstTick() {
+    if (tickIndex == 0) {
+      checkExpiry();
+    }
+    return tickIndex > 0;
+  }
+
   public RowTable getTable() {
     return table;
   }
