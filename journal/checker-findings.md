@@ -15,6 +15,8 @@ Seeds refer to the commit before each fix.
 | Seed 131827 | A `region_local` view read 4.8 s old for one frame during a partition | Its proof group's number was reused at once by the stale region, which lowered the proof of links that had not yet left | A number is reused only after eight others. Doing so in the caches alone, the first guess, was not enough: the owner reused it too |
 | Seed 131339 | Links lost a partition for a second during a drain | The draining node became the owner after the map had dropped it, and links dialled only the map's replicas. With the catalog down, this would have lasted | A replica also dials the leader that its group knows, and forwards for the others |
 | Seed 202300 | A planned change of owner made an HTTP feed's views stale | Each node sent its first confirmation to the former owner. A gateway behind a load balancer lost one round per node | A router sends its last confirmations again when it finds a new owner |
+| About 60 of 100,000 seeds, such as 1062187 | **Wrong sums and minimums** in an aggregate after a view had moved and its old partition had failed over | A view that leaves becomes a remote input, whose row is the base of later differences. The owner had published that row and the followers had not, so they added the differences to another base | Every replica publishes before it applies an edit |
+| About 25 of the same seeds, such as 1006789 | An operator's command never reached a catalog | The catalog's leader was a node that the command's map did not have yet | The command refreshes its map between attempts |
 
 ### Limits of the design that it showed
 

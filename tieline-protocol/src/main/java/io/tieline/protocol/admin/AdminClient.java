@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -212,18 +213,31 @@ public final class AdminClient {
    * result. A change whose reply was lost is applied again, so it must be idempotent.
    */
   public CompletableFuture<SiteMap> updateSite(SiteMap known, UnaryOperator<SiteMap> change) {
-    List<String> replicas = known.catalog().replicas();
+    AtomicReference<SiteMap> newest = new AtomicReference<>(known);
     return retryStep(
         "reach the catalog of site " + known.name(),
         attempt -> {
-          // The catalog may have left the nodes that the known map names, so try the others in
-          // turn.
+          // The catalog may have left the nodes that the map names, so try the others in turn.
+          SiteMap site = Objects.requireNonNull(newest.get());
+          List<String> replicas = site.catalog().replicas();
           int position = attempt % (replicas.size() + 1);
           int nodeIndex =
               position < replicas.size()
-                  ? known.findNodeIndex(replicas.get(position))
-                  : attempt / (replicas.size() + 1) % known.nodes().size();
-          return updateSiteOnce(known.nodes().get(nodeIndex), change);
+                  ? site.findNodeIndex(replicas.get(position))
+                  : attempt / (replicas.size() + 1) % site.nodes().size();
+          NodeInfo node = site.nodes().get(nodeIndex);
+          if (position == replicas.size()) {
+            // Its leader may also be a node that was added since.
+            getMap(node.endpoint())
+                .thenAccept(map ->
+                    newest.accumulateAndGet(
+                        map.findSite(known.name()),
+                        (held, fetched) ->
+                            fetched != null && fetched.version() > held.version()
+                                ? fetched
+                                : held));
+          }
+          return updateSiteOnce(node, change);
         });
   }
 

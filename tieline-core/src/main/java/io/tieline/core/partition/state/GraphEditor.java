@@ -136,6 +136,10 @@ final class GraphEditor {
 
   /** Applies the validated edit at the log index {@code index}. The old graph becomes invalid. */
   ActorGraph applyEdit(Map<ActorAddress, ActorState> imports, long index) {
+    // A view that leaves becomes a remote input, whose row is the base of later differences. It
+    // must
+    // be the same on every replica, however recently each has published.
+    graph.publishViews();
     ActorGraph edited = graph.createSuccessor(views, edit.minimumVersion(), index);
     long version = edited.getVersion(index);
     editSources(edited, imports, version);

@@ -54,7 +54,9 @@ final class RequestWriter implements ReadingWriter {
     // A feed is expected to stay fresh, so it avoids faulty nodes as a load balancer would.
     List<SimulatedNode> candidates =
         nodes.stream()
-            .filter(node -> feed.isEmpty() || !disruptions.isHostExcused(node.getName(), nowNs))
+            .filter(node ->
+                feed.isEmpty()
+                    || (node.isReady() && !disruptions.isHostExcused(node.getName(), nowNs)))
             .toList();
     candidates = candidates.isEmpty() ? nodes : candidates;
     SimulatedNode node = candidates.get(world.getRandom().nextInt(candidates.size()));
