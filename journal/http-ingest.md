@@ -13,8 +13,20 @@ All figures are from a shared 32-core AMD EPYC machine with a load average of 27
 | One parser per line, no line breaks in cells | Isolates rows, but refuses a spreadsheet's multi-line notes |
 | Per line, joining lines only in an extra column and only if the enclosed text cannot be a row | Chosen. Lines without a quote skip the parser |
 
-A seeded test corrupts lines at random and checks that their neighbours are unchanged. The cost is an exception per
-malformed row: 900,000 rows with an unbalanced quote took 5.6 s on a worker thread, well past the reply's deadline.
+A seeded test corrupts lines at random and checks that their neighbours are unchanged. The first version paid an exception per
+malformed row, and missed the reply's deadline. Seconds from the end of a body with 1,000,000 bad rows to the reply's head and
+end, on a cold node of a 12-node cluster, one run each:
+
+| Rows | Before | After | Change |
+|---|---|---|---|
+| CSV, unbalanced quote | 5.61; 6.50 | 0.43; 1.00 | A scan finds cells and malformed quotes. FastCSV only unescapes, and is the test's oracle |
+| CSV, text for a number | 1.00; 1.76 | 0.90; 1.57 | No stream in the message |
+| JSON Lines, truncated | 6.03; 6.81 | 0.45; 1.17 | After 1,000 syntax errors, a check without exceptions precedes Jackson |
+| CSV sent as JSON Lines | 6.54; 7.37 | 0.41; 0.98 | The same |
+| JSON, a fraction | 2.13; 2.90 | 0.46; 1.11 | No exception for an inexact number |
+
+Leaving out the message after 10,000 rejections cut these replies from 134 to 72 MiB. A 400 above some number of bad rows would
+have been simpler, but lets bad rows block good ones.
 
 An empty surplus cell looks harmless, but `M1,7,1,234,` under `meter_id,timestamp_ms,power_w,voltage_mv` would save 1 W at
 234 mV. Surplus cells are therefore accepted only after a required last column.
@@ -26,10 +38,42 @@ rejected with their cause. One of those, `1.4E+01`, is exact, but cannot be told
 
 Owners first got a fixed 1,200 ms, and the HTTP thread gave up 100 to 120 ms later. The first body with 480,000 new meters
 took 1.97 s and listed the first events as `overloaded` with none saved: the node's answer missed that margin, so the
-fallback reply had no results. The margin now grows by 0.5 µs per event and counts from an absolute deadline; this was not
-timed again. That body needed three attempts, and later ones took 0.45 s.
+fallback reply had no results. Six such bodies at once gave two 200s and four immediate 503s, and the slowest GET beside them
+took 82 ms.
 
-Six such bodies at once gave two 200s and four immediate 503s, and the slowest GET beside them took 82 ms.
+A margin of 0.5 µs per event then left a body of 1,000,000 readings half a second, whether or not they were acknowledged, while
+small bodies had only 80 ms of slack: the fault checker saw them answered after up to 2.4 s. Owners now get 1.1 s, less 0.4 µs
+for each event that is still unacknowledged, and the HTTP thread answers by itself 200 ms later.
+
+Bodies of 16 MiB on a cold 12-node cluster with 1,000,000 meters; seconds to the reply's end, one run each:
+
+| Body | Before | After |
+|---|---|---|
+| CSV, 648,000 new meters | 1.55 | 1.27, and 200 at the sixth attempt |
+| JSON; JSON Lines, 263,000 new meters | 1.44; 1.49 | 1.31; 1.24 |
+| CSV, 704,000 unknown meters | 1.60 | 1.27 |
+| CSV, 702,000 new meters, two sites cut off | 1.62 | 1.19 |
+
+Resending showed three ways to make no progress:
+
+| Cause | Change | Its effect |
+|---|---|---|
+| Look-ups that finished after the deadline were dropped | They enter the cache | Not timed by itself |
+| 131,072 look-ups in a cut site blocked the events behind them for 900 ms | Events are taken while their look-ups can start | Of 702,000 mostly cached meters, 46,938 were never offered; now none |
+| The second round for unknown ids queued behind new first rounds | It passes the queue | The second attempt rejects 78,000 to 143,000, not 53,000 |
+
+Unknown ids are not cached, because a topology change may add them. A body with more of them than one request can look up
+finishes only if the gateway drops the rejected rows.
+
+## Overload
+
+45 clients posted bodies of 60,000 readings without pause to three nodes of that cluster, for 20 s. 3.25M readings/s were saved
+and 113 of 1,164 requests got `retry`. None of 346 reads of a region was stale (age: median 452 ms, maximum 999). Replies took
+0.70 s at the median, but 1.61 s at p99 and 1.97 s at most, counted from the client's last write. A repeat had a p99 of
+1.36 s and 2 of 342 reads stale. Its 3 late replies of 1,112 (up to 1.61 s) all came from one cold node in the first 2 s.
+
+The three nodes reached 1.4 to 1.9 GB of RSS with G1 and no heap limit. That is garbage: under `-Xmx700m` and the serial
+collector, a like run completed with at most 276 MiB live and 908 MiB of RSS, but with full collections, and 12 of 288 reads stale.
 
 ## The cold first request
 
@@ -73,3 +117,22 @@ and the loops' 2.9 µs does not, so a faster parser could not reach the target. 
 
 The benchmark reads 200 views per second with the JDK's client and counts from the scheduled time. `wrk` with four
 connections on a cached region measured 41,000 GETs per second, a median of 82 µs and a p99 of 1.5 ms.
+
+## The router's share
+
+The same benchmark after the engine's speed-ups, one 10 s run each at raised priority, on the loaded machine. Every run was
+correct. Differences below about 10% are noise.
+
+| Step | Per CPU-second | GET p99 | Largest RSS | Its own effect |
+|---|---|---|---|---|
+| CSV, before | 303,000 | 13.6 ms | 1,450 MiB | |
+| Id look-ups in stages of 64 | 352,000 | 16.5 ms | 1,442 MiB | Look-up and offer fell from 8.9% of the profile to 4.9%, so only part of this gain is theirs |
+| Reused event buffers and batch columns | 343,000 | 16.0 ms | 1,144 MiB | No CPU gain; 300 MiB less garbage in the old generation |
+| G1, and a warm-up of 25 s, not 12 | 312,000 | 7.1 ms | 1,055 MiB | The backlog of the first look-ups is gone (lag p99 205 ms), so bodies are smaller |
+| JSON, as the last row | 293,000 | 7.4 ms | 1,156 MiB | |
+
+JSON meets its target; CSV and the GET p99 do not. Of 3.2 cores for CSV, the loops take 1.95, the parser 0.41, the compiler
+0.30 and the HTTP threads 0.21. Without parser and HTTP threads the figure would be about 390,000, so the rest must come from
+the engine. Parsing bytes without a string per line is untried: it could save part of the 0.41, and makes the young collections
+rarer, which we suspect of setting the GET p99. Each node here holds all 2M meters, four times what the 512 MiB target assumes;
+about 400 MiB are live.
