@@ -74,6 +74,7 @@ and 113 of 1,164 requests got `retry`. None of 346 reads of a region was stale (
 
 The three nodes reached 1.4 to 1.9 GB of RSS with G1 and no heap limit. That is garbage: under `-Xmx700m` and the serial
 collector, a like run completed with at most 276 MiB live and 908 MiB of RSS, but with full collections, and 12 of 288 reads stale.
+With G1 and `-XX:GCTimeRatio=2`, the two nodes that got no 16 MiB body stayed at 950 MB, and the slowest reply took 1.88 s.
 
 ## The cold first request
 
