@@ -16,7 +16,8 @@ Seeds refer to the commit before each fix.
 | Seed 131339 | Links lost a partition for a second during a drain | The draining node became the owner after the map had dropped it, and links dialled only the map's replicas. With the catalog down, this would have lasted | A replica also dials the leader that its group knows, and forwards for the others |
 | Seed 202300 | A planned change of owner made an HTTP feed's views stale | Each node sent its first confirmation to the former owner. A gateway behind a load balancer lost one round per node | A router sends its last confirmations again when it finds a new owner |
 | About 60 of 100,000 seeds, such as 1062187 | **Wrong sums and minimums** in an aggregate after a view had moved and its old partition had failed over | A view that leaves becomes a remote input, whose row is the base of later differences. The owner had published that row and the followers had not, so they added the differences to another base | Every replica publishes before it applies an edit |
-| About 25 of the same seeds, such as 1006789 | An operator's command never reached a catalog | The catalog's leader was a node that the command's map did not have yet | The command refreshes its map between attempts |
+| About 25 of the same seeds, such as 1006789 | An operator's command never reached a catalog | The catalog's leader was a node that the command's map did not have yet | The command refreshes its map between attempts, also when it looks for a partition's owner |
+| Seeds 1004571 and 1002436 | A moved aggregate went back by one reading, at a higher version | Its new owner built the first row from input copies that were older than the former owner's | It is stale until it has a proof from after its arrival |
 
 ### Limits of the design that it showed
 

@@ -171,6 +171,22 @@ public final class AdminClient {
    * does.
    */
   public CompletableFuture<NodeInfo> findOwner(ClusterMap map, PartitionInfo group) {
+    return askReplicasForOwner(map, group)
+        .exceptionallyCompose(failure -> {
+          // The group may have moved since the map was read.
+          List<NodeInfo> nodes = map.getHomeSite(group.id()).nodes();
+          return getMap(nodes.get(loop.getRandom().nextInt(nodes.size())).endpoint())
+              .exceptionally(unreachable -> map)
+              .thenCompose(newer -> {
+                PartitionInfo moved = newer.findPartition(group.id());
+                return moved == null || group.replicas().containsAll(moved.replicas())
+                    ? CompletableFuture.failedFuture(failure)
+                    : askReplicasForOwner(newer, moved);
+              });
+        });
+  }
+
+  private CompletableFuture<NodeInfo> askReplicasForOwner(ClusterMap map, PartitionInfo group) {
     CompletableFuture<NodeInfo> result = new CompletableFuture<>();
     List<String> reasons = new ArrayList<>();
     for (String name : group.replicas()) {

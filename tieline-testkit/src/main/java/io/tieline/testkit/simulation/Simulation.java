@@ -36,7 +36,11 @@ public final class Simulation {
 
   /** The check of commands needs true wall clocks and a {@code reading_count} that never falls. */
   private static final List<FaultKind> KINDS_WITHOUT_RULES =
-      List.of(FaultKind.CLOCK_STEP, FaultKind.TOPOLOGY_CHANGE, FaultKind.VIEW_MOVE);
+      List.of(
+          FaultKind.CLOCK_STEP,
+          FaultKind.TOPOLOGY_CHANGE,
+          FaultKind.VIEW_MOVE,
+          FaultKind.PARTITION_SPLIT);
 
   private final SimulatedWorld world;
   private final SimulatedCluster cluster;

@@ -151,7 +151,10 @@ final class GraphEditor {
       } else {
         copyDerivedFields(view, imports.get(node.address()));
         views.silenceDeadlinesMs[view] = 0;
-        views.unprovenViews.set(view, hasUnprovenInput(node));
+        // The inputs of a view that arrives may be older here than those that its readers have
+        // seen.
+        boolean arrivesWithInputs = imports.containsKey(node.address()) && !node.inputs().isEmpty();
+        views.unprovenViews.set(view, arrivesWithInputs || hasUnprovenInput(node));
       }
       edited.evaluator.initializeView(view, version);
     }

@@ -129,6 +129,7 @@ public final class FaultInjector {
       case LEADERSHIP_TRANSFER -> operations.transferLeadership(node);
       case TOPOLOGY_CHANGE -> topologyChanges.changeTopology(site);
       case VIEW_MOVE -> topologyChanges.moveView(site);
+      case PARTITION_SPLIT -> topologyChanges.splitPartitions(site);
       case ADD_NODE -> operations.addNode(site);
       case DRAIN_NODE -> operations.drainNode(node);
       case REMOVE_NODE -> operations.removeNode(node);

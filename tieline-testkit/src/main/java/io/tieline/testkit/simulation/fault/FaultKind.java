@@ -39,5 +39,6 @@ public enum FaultKind {
   DRAIN_NODE,
   REMOVE_NODE,
   TOPOLOGY_CHANGE,
-  VIEW_MOVE
+  VIEW_MOVE,
+  PARTITION_SPLIT
 }

@@ -3,15 +3,19 @@ package io.tieline.testkit.simulation.fault;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
 import io.tieline.core.topology.ClusterTopology;
+import io.tieline.core.topology.PartitionSplitter;
 import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlan;
 import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.testkit.simulation.workload.GridModel;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Live changes of the topology, one at a time. Every actor exists before and after each. */
@@ -54,16 +58,32 @@ final class TopologyChanges {
         });
   }
 
+  /** Splits partitions until the site has one for each node. */
+  void splitPartitions(String site) {
+    startChange(
+        site, (admin, map) -> new PartitionSplitter(admin, map, message -> {}).splitSite(site));
+  }
+
   private void applyChange(String site, Function<ClusterTopology, TopologyPlan> planner) {
+    startChange(
+        site,
+        (admin, map) -> {
+          TopologyEditor editor = new TopologyEditor(admin, map);
+          return editor
+              .readTopology()
+              .thenCompose(current -> editor.applyPlan(planner.apply(current)));
+        });
+  }
+
+  private void startChange(
+      String site, BiFunction<AdminClient, ClusterMap, CompletableFuture<?>> command) {
     if (context.disruptions.isTopologyChanging() || context.hasRunningOperation(site)) {
       return;
     }
     context.beginFault(site, () -> {});
     context.disruptions.beginTopologyChange();
-    TopologyEditor editor =
-        new TopologyEditor(context.createAdminClient(site), context.cluster.getNewestMap(site));
-    CompletableFuture<Boolean> change =
-        editor.readTopology().thenCompose(current -> editor.applyPlan(planner.apply(current)));
+    CompletableFuture<?> change =
+        command.apply(context.createAdminClient(site), context.cluster.getNewestMap(site));
     context.trackOperation(
         site,
         change.thenRun(() -> context.disruptions.endTopologyChange(context.world.getTimeNs())));
