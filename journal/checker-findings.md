@@ -39,3 +39,14 @@ Seeds refer to the commit before each fix.
   after the heal, and a node seemed stuck for 12 s. A capped path now sends one segment at a time.
 - With 16 meters, every sweep fitted in one frame, so the order of rows and proofs could not matter.
   The simulator now lowers the frame limit to as little as 16 bytes.
+
+## Real processes
+
+[The promise check](promise-check.md) has the runs and the details.
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| `verify cluster --tls`, seed 121, and 16 machines | A site stayed down after a power loss; a local cluster never came up | Abandoned attempts each cost a TLS handshake on the event loop, and made the next attempt slow | One handshake per target at a time, off the loop, and reused |
+| The next local runs with TLS | Nodes stopped with an exception | That fix started a handshake on a socket that had just closed | Such attempts are skipped |
+| 14 of the first 15 runs | Refusals took over 1.5 s | The timeout left 80 ms of slack | Owners get 1.1 s |
+| Seed 326 | A restarted local node could not bind its port | The machine's ephemeral range was lower than assumed | The range is read from the kernel |

@@ -50,7 +50,11 @@ final class SocketConnection extends AbstractConnection {
     this.target = target;
     inbound = target == null;
     handshakeTimer = loop.createTimer(() -> fail("connect timeout"));
-    handshakeTimer.scheduleBy(NettyLoop.readClockNs() + HANDSHAKE_TIMEOUT_NS);
+    long timeoutNs =
+        inbound && loop.getOptions().credentials().usesTls()
+            ? TlsDialer.HANDSHAKE_TIMEOUT_MS * 1_000_000
+            : HANDSHAKE_TIMEOUT_NS;
+    handshakeTimer.scheduleBy(NettyLoop.readClockNs() + timeoutNs);
   }
 
   static SocketConnection createOutbound(

@@ -30,7 +30,8 @@ final class TlsDialer {
   /** Runs the key exchanges and signatures, which would delay a loop's heartbeats. */
   static final Executor HANDSHAKE_EXECUTOR = createExecutor();
 
-  private static final long HANDSHAKE_TIMEOUT_MS = 2_000;
+  /** Long, because a handshake that times out at a busy target adds to its load. */
+  static final long HANDSHAKE_TIMEOUT_MS = 5_000;
 
   private record Attempt(SocketConnection connection, Channel socket) {
     /** A socket's close reaches its connection only in a later task. */

@@ -162,7 +162,7 @@ class TransportSecurityTest {
         socket.close();
       }
     }
-    long timeoutCount = (System.nanoTime() - startNs) / SECONDS.toNanos(2);
+    long timeoutCount = (System.nanoTime() - startNs) / SECONDS.toNanos(5);
     assertThat((long) handshakeCount).isBetween(1L, 1 + timeoutCount);
   }
 

@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
  * node has an HTTP reader. One more WebSocket reader is slow.
  */
 public final class Clients implements AutoCloseable {
-  private static final int HTTP_READ_INTERVAL_MS = 20;
+
   private static final int REFUSED_COMMAND_PERIOD = 7;
 
   private interface Task {
@@ -86,7 +86,9 @@ public final class Clients implements AutoCloseable {
     }
     startSocketReader(new Reader("slow_websocket", sites.getFirst(), "", true), random.split());
     for (NodeInfo node : nodes.nodes()) {
-      repeatTask(HTTP_READ_INTERVAL_MS, new HttpReader(recorder, nodes, node)::readNextView);
+      for (HttpReader reader : HttpReader.createReaders(recorder, nodes, node)) {
+        repeatTask(Workload.TICK_MS, reader::readNextView);
+      }
     }
     gateways.removeIf(gateway -> gateway.meters.isEmpty());
     for (Gateway gateway : gateways) {

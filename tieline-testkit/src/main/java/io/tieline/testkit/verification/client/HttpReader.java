@@ -17,10 +17,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Reads the watched views in turn from one node. After a failed request the node may have
+ * Reads some of the watched views in turn from one node. After a failed request the node may have
  * restarted, so the next read of each view passes {@code min_version}.
  */
 final class HttpReader {
@@ -28,20 +30,46 @@ final class HttpReader {
   private final NodeAccess nodes;
   private final NodeInfo node;
   private final List<Copy> copies;
+  private final List<Integer> viewIndexes;
   private final long[] versions;
   private final BitSet needsMinVersion = new BitSet();
+  private int position;
   private int index;
 
-  HttpReader(Recorder recorder, NodeAccess nodes, NodeInfo node) {
+  private HttpReader(
+      Recorder recorder,
+      NodeAccess nodes,
+      NodeInfo node,
+      List<Copy> copies,
+      List<Integer> viewIndexes) {
     this.recorder = recorder;
     this.nodes = nodes;
     this.node = node;
-    copies = recorder.addReader(new Reader("http@" + node.name(), node.site(), node.name(), false));
+    this.copies = copies;
+    this.viewIndexes = viewIndexes;
     versions = new long[copies.size()];
   }
 
+  /**
+   * Returns one reader for each set of input sites. A read of an unreachable view waits for a
+   * second, and must not delay those of reachable ones.
+   */
+  static List<HttpReader> createReaders(Recorder recorder, NodeAccess nodes, NodeInfo node) {
+    List<Copy> copies =
+        recorder.addReader(new Reader("http@" + node.name(), node.site(), node.name(), false));
+    List<WatchedView> views = recorder.getWorkload().getViews();
+    return IntStream.range(0, views.size())
+        .boxed()
+        .collect(Collectors.groupingBy(viewIndex -> views.get(viewIndex).sites()))
+        .values()
+        .stream()
+        .map(viewIndexes -> new HttpReader(recorder, nodes, node, copies, viewIndexes))
+        .toList();
+  }
+
   void readNextView() throws InterruptedException {
-    index = (index + 1) % copies.size();
+    position = (position + 1) % viewIndexes.size();
+    index = viewIndexes.get(position);
     WatchedView view = recorder.getWorkload().getViews().get(index);
     String address =
         URLEncoder.encode(view.address(), StandardCharsets.UTF_8)
@@ -81,6 +109,6 @@ final class HttpReader {
             recorder.readClockMs(),
             ViewStatus.valueOf(reply.required("status").asString().toUpperCase(Locale.ROOT)),
             reply.required("age_ms").isNull() ? Read.NO_PROOF : reply.required("age_ms").asInt(),
-            value));
+            reply.path("reason").asString("").equals("topology_changing") ? null : value));
   }
 }

@@ -5,6 +5,7 @@ import io.tieline.client.Subscription;
 import io.tieline.client.TielineClient;
 import io.tieline.client.View;
 import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.testkit.verification.history.History.Copy;
 import io.tieline.testkit.verification.history.History.Reader;
 import io.tieline.testkit.verification.history.Read;
@@ -52,6 +53,6 @@ final class JavaReader {
             recorder.readClockMs(),
             freshness.status(),
             freshness.ageMs() == Freshness.UNKNOWN ? Read.NO_PROOF : (int) freshness.ageMs(),
-            value));
+            freshness.reason() == StaleReason.TOPOLOGY_CHANGING ? null : value));
   }
 }

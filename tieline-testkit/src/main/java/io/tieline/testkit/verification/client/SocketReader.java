@@ -211,6 +211,8 @@ final class SocketReader {
       status = ViewStatus.STALE;
     }
     recorder.recordRead(
-        copies.get(id), new Read((int) nowMs, (int) nowMs, status, ageMs, link.value));
+        copies.get(id),
+        new Read(
+            (int) nowMs, (int) nowMs, status, ageMs, link.topologyChanging ? null : link.value));
   }
 }

@@ -41,6 +41,7 @@ public final class FaultInjector implements AutoCloseable {
   private final FaultScope scope;
   private final NetworkFaults network;
   private final NodeFaults nodes;
+  private final TopologyFaults topology;
 
   public FaultInjector(
       LocalCluster cluster,
@@ -58,6 +59,10 @@ public final class FaultInjector implements AutoCloseable {
     HttpClient http = cluster.getCredentials().createHttpClient();
     AdminSession admin = new AdminSession(cluster.getCredentials(), Duration.ofSeconds(60));
     nodes = new NodeFaults(cluster, scope, admin, http);
+    List<String> urls = cluster.getNodes().stream().map(LocalNode::httpUrl).toList();
+    topology =
+        new TopologyFaults(
+            admin, urls, recorder.getTopology(), recorder.getWorkload().getViews(), random.split());
   }
 
   /** Starts faults for {@code seconds}, at least two, and returns once the last has healed. */
@@ -81,7 +86,7 @@ public final class FaultInjector implements AutoCloseable {
       Step wait = () -> Thread.sleep(durationMs);
       if (kind.isBetweenSites()) {
         injectBetweenSites(kind, wait);
-      } else if (random.nextInt(3) == 0 && !outerKinds.isEmpty() && kind != FaultKind.DRAIN_NODE) {
+      } else if (random.nextInt(3) == 0 && !outerKinds.isEmpty() && !kind.isOperation()) {
         injectBetweenSites(shuffleList(outerKinds).getFirst(), () -> injectInSite(kind, wait));
       } else {
         injectInSite(kind, wait);
@@ -166,6 +171,9 @@ public final class FaultInjector implements AutoCloseable {
           nodes.runDrain(node);
         }
       }
+      case MOVE_METERS -> scope.runFault(name, Target.NONE, NO_STEP, topology::moveMeters, NO_STEP);
+      case SPLIT_PARTITION ->
+          scope.runFault(name, Target.NONE, NO_STEP, () -> topology.splitPartition(site), NO_STEP);
       case GATEWAY_OUTAGE -> {
         String feed = shuffleList(clients.listFeeds()).getFirst();
         scope.runFault(

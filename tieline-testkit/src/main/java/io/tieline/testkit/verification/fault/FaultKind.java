@@ -16,8 +16,10 @@ public enum FaultKind {
   ISOLATE_NODE,
   ONE_WAY_NODE,
   CUT_NODE_PAIR,
-  DRAIN_NODE,
   GATEWAY_OUTAGE,
+  DRAIN_NODE,
+  MOVE_METERS,
+  SPLIT_PARTITION,
   SPLIT_SITES,
   ISOLATE_SITE,
   ONE_WAY_SITE,
@@ -30,6 +32,11 @@ public enum FaultKind {
   /** Returns whether it hits only the paths between sites. */
   boolean isBetweenSites() {
     return compareTo(SPLIT_SITES) >= 0;
+  }
+
+  /** Returns whether it is an operator's command, which needs to reach its sites. */
+  boolean isOperation() {
+    return compareTo(DRAIN_NODE) >= 0 && !isBetweenSites();
   }
 
   String formatName() {

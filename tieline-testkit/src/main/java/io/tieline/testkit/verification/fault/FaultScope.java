@@ -39,21 +39,28 @@ record FaultScope(Recorder recorder, Consumer<String> log) {
     int startMs = recorder.readClockMs();
     apply.run();
     int activeMs = recorder.readClockMs() + 1;
-    during.run();
-    int undoMs = Math.max(activeMs, recorder.readClockMs());
-    undo.run();
-    Fault fault =
-        new Fault(
-            kind,
-            startMs,
-            activeMs,
-            undoMs,
-            Math.max(undoMs, recorder.readClockMs()),
-            target.blocks(),
-            target.stoppedNodes(),
-            target.gateways(),
-            target.slowNetwork());
-    recorder.recordFault(fault);
-    log.accept(fault.formatSummary() + ", undone at " + fault.endMs());
+    int undoMs = activeMs;
+    try {
+      try {
+        during.run();
+      } finally {
+        undoMs = Math.max(activeMs, recorder.readClockMs());
+        undo.run();
+      }
+    } finally {
+      Fault fault =
+          new Fault(
+              kind,
+              startMs,
+              activeMs,
+              undoMs,
+              Math.max(undoMs, recorder.readClockMs()),
+              target.blocks(),
+              target.stoppedNodes(),
+              target.gateways(),
+              target.slowNetwork());
+      recorder.recordFault(fault);
+      log.accept(fault.formatSummary() + ", undone at " + fault.endMs());
+    }
   }
 }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * One read of a copy, which took effect between {@code startMs} and {@code endMs}.
  *
  * @param ageMs {@link #NO_PROOF} without a proof
- * @param value null if no copy could be had
+ * @param value null if no copy could be had, or if it is flagged {@code topology_changing}, since
+ *     its sums then promise nothing
  */
 public record Read(int startMs, int endMs, ViewStatus status, int ageMs, @Nullable Value value) {
   public static final int NO_PROOF = -1;

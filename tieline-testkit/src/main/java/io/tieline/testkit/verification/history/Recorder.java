@@ -45,6 +45,10 @@ public final class Recorder {
     }
   }
 
+  public Topology getTopology() {
+    return topology;
+  }
+
   public Workload getWorkload() {
     return workload;
   }
@@ -130,7 +134,8 @@ public final class Recorder {
   /** Returns whether all readings are acknowledged, and every copy claims to include them. */
   public synchronized boolean isDrained() {
     return pendingCount == 0
-        && matchLatestReads((copy, read) -> read.computeProofMs() >= lastAcknowledgedMs);
+        && matchLatestReads(
+            (copy, read) -> read.value() != null && read.computeProofMs() >= lastAcknowledgedMs);
   }
 
   private synchronized boolean matchLatestReads(BiPredicate<Copy, Read> condition) {

@@ -1,0 +1,95 @@
+# An independent check of the promises
+
+The simulator's checker was written with knowledge of the implementation, and the simulator has no TLS, no JIT and no
+kernel. `verify cluster` was designed from the design page and the user documents alone. Transport code was read only
+afterwards, to fix what it found.
+
+## What is promised
+
+| Source | Promise | Check |
+|---|---|---|
+| P1, HTTP API, Java client | A reading that is saved, a duplicate, or absent from `errors` survives a crash, a power loss and one empty, old or corrupt disk | `MISSING_READING`, `NO_RECOVERY` |
+| P2 | One version has one value, at every node and through every interface | `TWO_VALUES` |
+| P2 | A side without ownership refuses with `retry` | `ACKNOWLEDGED_ACROSS_CUT` |
+| HTTP API | The reply comes within 1.5 s; 200 only if all is saved; 503 has `Retry-After` | `SLOW_REPLY`, `WRONG_REPLY` |
+| P3, link format | Versions increase on a link, across reconnection and with `min_version`; content never goes back | `VERSION_REGRESSION` |
+| P3 | Only committed state is visible | `TWO_VALUES`, `VERSION_REGRESSION` |
+| P4, links | A copy includes every event acknowledged more than its age ago, for slow readers too | `MISSING_READING` |
+| P4 | A cut is flagged within 2 s, transitively and one way | `UNFLAGGED_CUT` |
+| P4, interfaces | Stale means older than 1 s or without a proof; degraded means over 10% silent | `WRONG_STATUS` |
+| P4 | A connected view lags under 1 s at p99 | `FALSE_STALE`, since the ages are checked |
+| Feeds | A gateway that is cut off or behind makes its views stale; backfill counts once and replaces no newer value | `UNFLAGGED_CUT`, both bounds |
+| P5 | Copies match within 10 s of a heal; nothing counts twice; resending is always safe | `SLOW_HEAL`, `EXTRA_READING` |
+| P6 | Each side of a split keeps saving its meters, and its own views stay live | `SLOW_WRITE`, `FALSE_STALE` |
+| HTTP API | 404 and `unknown_meter` only when every site has confirmed them | `WRONG_REPLY` |
+| Rules | No command on a view that is not fresh; a stable id per decision | `STALE_COMMAND`, `DUPLICATE_COMMAND` |
+| Operations, topology | The cluster serves during a drain, a split and a move; no fresh view counts a moved meter twice or not at all | all, with no allowance |
+| Operations | A node rejoins from any directory; a site resumes from its own disks | `NO_RECOVERY` |
+| P2, operations, rules | Clock steps; full disks; forced recovery; holds above 0; the audit log; `explain` | not checked here |
+
+## The oracle
+
+| Option | Verdict |
+|---|---|
+| Read meters only, whose rows name their sequence | Exact, but blind to links between views |
+| Bound each view's totals by what was acknowledged and what was sent | Covers every meter, but a late site hides behind three early ones |
+| Bounds, plus one marker meter per site as a 9-bit digit of `energy_wh` | Chosen. `findsLateSiteThatTheSumsHide` fails with the bounds alone |
+
+All clients share one process, so the age check needs no clock error. The cost is that no client is ever cut off.
+
+## Can it fail?
+
+`VerdictTest` doctors an ideal history once for each check. Five of the simulator's planted bugs were also run on real
+processes, for 100 s each with seed 7 and the fault kinds that should expose them. Acknowledging before fsync was not run:
+it needs a power loss, and a killed process keeps its page cache.
+
+| Planted bug | Faults | Violations, without the speed checks |
+|---|---|---|
+| No deduplication | kill, split | 993,793 `EXTRA_READING` |
+| Age from arrival time | delay, cap | 96,486 `MISSING_READING`, 1 `STALE_COMMAND` |
+| A proof before its rows | cap, split | 779 `MISSING_READING` |
+| No join barrier | old disk with a lagging peer | 9,309 `MISSING_READING`, 1,680 `TWO_VALUES`, 94 `VERSION_REGRESSION` |
+| Publishing before commit | isolated node | 267,809 `MISSING_READING`, 1,150 `TWO_VALUES`, 11 `ACKNOWLEDGED_ACROSS_CUT` |
+
+## Runs
+
+"Local" is 12 or 16 nodes, the emulator and all clients on one 8-core virtual machine, which is too few: every restart
+brings a JIT compiler. No run below lost, doubled or forked a value, understated an age or missed a cut.
+
+| Commit | Where | Seeds | Faults | Result |
+|---|---|---|---|---|
+| 859bfc7 | local, 15 x 270 s | 117-130, 132 | 652 | Flag at most 994 ms. Every run had speed violations: late replies in 14, and four of the seven with TLS stalled for 13% to 97% of the healthy time. Seed 131 was stopped unfinished |
+| 859bfc7 | 16 machines, TLS, 560 s | 200 | 11 | 49.8M operations, flag 772 ms, heal 2.3 s after a partition of 225 s. A site took up to 39 s, and the whole cluster 65 s, to be fresh after a power loss. With 1% loss copies were stale 0.23% of the time, against a target of 0.1% |
+| before 50f18bb | local, 11 x 200 s | as above | | Without TLS, 3 runs had 5 speed violations. With TLS the nodes crashed; see below |
+| before 50f18bb | 16 machines, TLS, 375 s | 201 | 7 | 33.9M operations, flag 835 ms, heal 1.5 s after 200 s. 23 late replies, and 10 `SLOW_HEAL` that were the reader's own fault |
+| 1b8e7db | local, TLS, 16 x 100 s | 317-332 | 235 | Flag at most 985 ms. 3 runs clean, 11 with late replies or short stalls, one overloaded (16 nodes, 40,000 meters), one lost a port. With 1% loss, 12 runs were stale under 0.1% of the time |
+
+## Findings
+
+**A TLS redial storm that never ended.** The protocols abandon a slow attempt and dial again several times a second, as P5
+needs. With TLS each attempt cost the target a handshake on its event loop, which made the next attempt slow too. Four
+restarted two-core nodes each logged up to 130 abandoned handshakes a second and were not ready after 20 s, and a local
+cluster of 16 nodes logged 119,000 and never came up. The simulator cannot see this, since its handshakes are free.
+`TlsDialer` now runs one handshake per target at a time, off the loop, and gives the socket of an abandoned attempt to the
+next. The same site was then ready in 13.6 s, the JVM's start included, and the whole cluster was fresh 7 s after it was
+ready instead of 65 s. The two parts of the change were not measured separately.
+
+- The first version of the fix crashed nodes: a waiting socket can close one task before its connection learns of it. The
+  unit tests and the 16 machines passed; the next local runs all failed. It was on main for five minutes.
+- With a timeout of 2 s, twelve nodes on 8 cores still timed out handshakes for 20 s at start. It is now 5 s.
+
+**Refusals had no slack.** A POST gave its owners 1.42 s, so any pause of 80 ms broke the promise of 1.5 s. Owners now get
+1.1 s, and the HTTP thread answers by itself at 1.3 s.
+
+**A restarted local node could not bind its port** (seed 326). The allocator assumed that ephemeral ports start at 32768.
+It now reads the range from the kernel.
+
+### Faults of the checker
+
+Each was replaced by a check that is as strict about what the cluster did.
+
+- A copy counted as stale since its previous read, although a slow HTTP reader took 2 s between two reads. The read's age
+  now says when it turned stale.
+- One thread per node read all views, and waited a second for each view across a cut. After a restart during a partition
+  it reached the node's own views 10 s late. There is now one thread for each set of input sites.
+- A fault whose recovery failed was neither recorded nor undone, so one cause gave thousands of violations.

@@ -1,0 +1,105 @@
+package io.tieline.testkit.verification.fault;
+
+import io.tieline.core.topology.PartitionSplitter;
+import io.tieline.core.topology.TopologyEditor;
+import io.tieline.core.topology.TopologyPlan;
+import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.server.admin.AdminSession;
+import io.tieline.testkit.verification.history.Workload.WatchedView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Topology changes that leave the meters of every watched view the same. The checks therefore stay
+ * as they are, and find a moved meter that a view counts twice or not at all.
+ */
+final class TopologyFaults {
+  private final AdminSession admin;
+  private final List<String> urls;
+  private final List<Transformer> transformers;
+  private final Set<String> watchedAddresses;
+  private final SplittableRandom random;
+
+  TopologyFaults(
+      AdminSession admin,
+      List<String> urls,
+      Topology topology,
+      List<WatchedView> views,
+      SplittableRandom random) {
+    this.admin = admin;
+    this.urls = urls;
+    this.random = random;
+    transformers = new ArrayList<>(topology.transformers());
+    watchedAddresses = views.stream().map(WatchedView::address).collect(Collectors.toSet());
+  }
+
+  /** Exchanges the meters of random pairs of transformers that feed the same watched views. */
+  void moveMeters() throws IOException, InterruptedException {
+    Collections.shuffle(transformers, random);
+    Map<List<String>, Integer> unpairedIndexes = new HashMap<>();
+    for (int index = 0; index < transformers.size(); index++) {
+      Transformer transformer = transformers.get(index);
+      List<String> key =
+          List.of(
+              transformer.site(),
+              transformer.regionId(),
+              keepIfWatched("substation/" + transformer.substationId()),
+              keepIfWatched("transformer/" + transformer.id()));
+      Integer otherIndex = unpairedIndexes.remove(key);
+      if (otherIndex == null) {
+        unpairedIndexes.put(key, index);
+      } else {
+        transformers.set(index, replaceMeters(transformer, transformers.get(otherIndex)));
+        transformers.set(otherIndex, replaceMeters(transformers.get(otherIndex), transformer));
+      }
+    }
+    ClusterMap map = admin.fetchMap(urls);
+    TopologyEditor editor =
+        admin.runOperation(
+            client -> CompletableFuture.completedFuture(new TopologyEditor(client, map)));
+    TopologyPlan plan =
+        TopologyPlanner.planChange(
+            admin.runOperation(client -> editor.readTopology()),
+            GridGraph.build(new Topology(transformers)));
+    admin.runOperation(client -> editor.applyPlan(plan));
+  }
+
+  private String keepIfWatched(String address) {
+    return watchedAddresses.contains(address) ? address : "";
+  }
+
+  private static Transformer replaceMeters(Transformer target, Transformer source) {
+    return new Transformer(
+        target.id(),
+        target.substationId(),
+        target.regionId(),
+        target.site(),
+        target.ratingVa(),
+        source.meterIds());
+  }
+
+  /** Splits the site's first partition, unless the site has more partitions than nodes. */
+  void splitPartition(String site) throws IOException, InterruptedException {
+    ClusterMap map = admin.fetchMap(urls);
+    List<PartitionInfo> partitions = Objects.requireNonNull(map.findSite(site)).partitions();
+    if (partitions.size() <= Objects.requireNonNull(map.findSite(site)).nodes().size()) {
+      admin.runOperation(client ->
+          new PartitionSplitter(client, map, line -> {})
+              .splitPartition(partitions.getFirst().id(), 2));
+    }
+  }
+}
