@@ -30,6 +30,7 @@ Seeds refer to the commit before each fix.
   outage, and takes the safe side.
 - **A moving meter is outside its feed's proof** (5 of 1,000 seeds). Its unacknowledged readings do not
   hold back the feed, on purpose: a move can wait for a cut site. Acknowledged readings are unaffected.
+  Its silence is also flagged late by the time that its state took to travel (1 of 100,000 seeds).
 - **A client whose wall clock steps back and which then sleeps** understates its age until the next
   proof (1 of 12,000 seeds). Both of its clocks are then wrong, so the fault model excludes it.
 
@@ -37,6 +38,8 @@ Seeds refer to the commit before each fix.
 
 - A bandwidth cap scheduled its whole backlog at once, so the backlog still drained at the capped rate
   after the heal, and a node seemed stuck for 12 s. A capped path now sends one segment at a time.
+- The simulated HTTP gateway sent requests to nodes that were not ready, and its feed went stale
+  (4 of 100,000 seeds). It now chooses as a load balancer with a readiness check does.
 - With 16 meters, every sweep fitted in one frame, so the order of rows and proofs could not matter.
   The simulator now lowers the frame limit to as little as 16 bytes.
 
