@@ -33,7 +33,7 @@ public final class Disruptions {
   private final List<Cut> cuts = new ArrayList<>();
   private long crossSiteExcuseNs;
   private boolean topologyChanging;
- private long topologyChangeEndNs;
+  private long topologyChangeEndNs;
 
   /** After a change, a meter and its writer may be in any site, so no site stands alone. */
   private boolean sitesCoupled;
@@ -80,7 +80,9 @@ public final class Disruptions {
 
   /** A moving meter carries the age that it had at its export, so it loses the transfer's time. */
   long getOwnerTimeDelayEndNs(String site) {
-    return topologyChanging ? Long.MAX_VALUE : Math.max(topologyChangeEndNs, findTimeNs(ownerTimeDelaysNs, site));
+    return topologyChanging
+        ? Long.MAX_VALUE
+        : Math.max(topologyChangeEndNs, findTimeNs(ownerTimeDelaysNs, site));
   }
 
   /** Excuses every site until {@link #endTopologyChange}. */
@@ -91,7 +93,7 @@ public final class Disruptions {
 
   public void endTopologyChange(long nowNs) {
     topologyChanging = false;
- topologyChangeEndNs = nowNs;
+    topologyChangeEndNs = nowNs;
     excuseCrossSiteLinks(nowNs + RELOCATION_NS);
   }
 
