@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.client.ClientOptions;
 import io.tieline.client.TielineClient;
 import io.tieline.client.transport.Credentials;
+import io.tieline.client.transport.HttpFailures;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.ProtocolException;
@@ -76,14 +77,8 @@ public final class JsonClient {
             throw new IllegalArgumentException(detail);
           }
           failures.add(url + ": " + detail);
-        } catch (ConnectException exception) {
-          failures.add(url + ": cannot connect; is a node running there?");
-        } catch (ProtocolException exception) {
-          failures.add(
-              url
-                  + ": the answer is not HTTP; use the port of http_address, not of listen_address");
         } catch (IOException exception) {
-          failures.add(url + ": " + exception.getMessage());
+ failures.add(HttpFailures.describeFailure(url, exception));
         } catch (JacksonException exception) {
           failures.add(url + ": the response is not JSON; expected the HTTP URL of a node");
         }

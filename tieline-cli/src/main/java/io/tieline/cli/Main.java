@@ -1,5 +1,14 @@
 package io.tieline.cli;
 
+import io.tieline.cli.cluster.ClusterCommand;
+import io.tieline.cli.local.LocalCommand;
+import io.tieline.cli.topology.TopologyCommand;
+import io.tieline.cli.bench.LoadCommand;
+import io.tieline.cli.bench.BenchCommand;
+import io.tieline.cli.local.DemoCommand;
+import io.tieline.cli.verify.VerifyCommand;
+import io.tieline.cli.source.SourceCommand;
+import io.tieline.cli.rule.RulesCommand;
 import io.tieline.cli.ingest.IngestCommand;
 import io.tieline.cli.node.ServerCommand;
 import io.tieline.cli.security.SecurityCommand;
@@ -8,8 +17,13 @@ import io.tieline.cli.view.GetCommand;
 import io.tieline.cli.view.WatchCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point. A failed command prints its cause without a stack trace and exits with 1. */
@@ -17,26 +31,36 @@ import picocli.CommandLine.ScopeType;
     name = "tieline",
     description = "A streaming actor graph whose views stay coherent while the network splits.",
     mixinStandardHelpOptions = true,
+    versionProvider = Main.ManifestVersion.class,
     scope = ScopeType.INHERIT,
     subcommands = {
-      io.tieline.cli.cluster.ClusterCommand.class,
-      io.tieline.cli.local.LocalCommand.class,
-      io.tieline.cli.topology.TopologyCommand.class,
-      io.tieline.cli.bench.LoadCommand.class,
-      io.tieline.cli.bench.BenchCommand.class,
-      ServerCommand.class,
+      DemoCommand.class,
+      LocalCommand.class,
+      TopologyCommand.class,
+      IngestCommand.class,
       GetCommand.class,
       WatchCommand.class,
       ExplainCommand.class,
-      IngestCommand.class,
+      SourceCommand.class,
+      RulesCommand.class,
+      ServerCommand.class,
+      ClusterCommand.class,
       SecurityCommand.class,
-      io.tieline.cli.local.DemoCommand.class,
-      io.tieline.cli.verify.VerifyCommand.class,
-      io.tieline.cli.source.SourceCommand.class,
-      io.tieline.cli.rule.RulesCommand.class,
+      LoadCommand.class,
+      BenchCommand.class,
+      VerifyCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {
+  /** Reads the version from the jar's manifest, which a directory of classes lacks. */
+  static final class ManifestVersion implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"tieline " + Objects.requireNonNullElse(version, "(not packaged)")};
+    }
+  }
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -60,8 +84,9 @@ public final class Main {
 
   private static String describeFailure(Throwable failure) {
     return switch (failure) {
-      case java.nio.file.NoSuchFileException missing -> "file not found: " + missing.getFile();
-      case java.nio.file.AccessDeniedException denied -> "permission denied: " + denied.getFile();
+      case NoSuchFileException missing -> "file not found: " + missing.getFile();
+      case AccessDeniedException denied -> "permission denied: " + denied.getFile();
+      case FileAlreadyExistsException existing -> "a file already exists at " + existing.getFile();
       default -> {
         Throwable cause = failure.getCause();
         String message = failure.getMessage();

@@ -1,6 +1,7 @@
 package io.tieline.client;
 
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.client.transport.HttpFailures;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -39,9 +40,7 @@ final class SeedResolver {
         seeds.addAll(readEndpoints(cluster));
         break;
       } catch (IOException | JacksonException | IllegalArgumentException exception) {
-        String message = exception.getMessage();
-        failures.add(
-            url + ": " + (message == null ? exception.getClass().getSimpleName() : message));
+        failures.add(HttpFailures.describeFailure(url, exception));
       }
     }
     if (seeds.isEmpty()) {

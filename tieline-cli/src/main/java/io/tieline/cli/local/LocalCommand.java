@@ -156,7 +156,10 @@ public final class LocalCommand {
         throw new IllegalArgumentException(
             "--topology is required, because " + directory + " holds no initialized cluster");
       }
-      return Application.find(applicationName).readTopology(topology, List.of(), settings);
+      Application application = Application.find(applicationName);
+      // Validates the settings before they are saved, because a later start reuses the saved ones.
+      application.createTypes(settings);
+      return application.readTopology(topology, List.of(), settings);
     }
   }
 

@@ -10,7 +10,9 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.client.transport.HttpFailures;
 import java.io.IOException;
+import java.util.Objects;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
@@ -121,7 +123,7 @@ public final class AdminSession implements AutoCloseable {
           node.required("http_url").asString());
     } catch (ExecutionException exception) {
       throw new IOException(
-          "cannot reach a node at " + url + ": " + exception.getCause(), exception);
+          HttpFailures.describeFailure(url, Objects.requireNonNullElse(exception.getCause(), exception)), exception);
     } catch (JacksonException exception) {
       throw new IOException("the server at " + url + " is not a Tieline node", exception);
     }

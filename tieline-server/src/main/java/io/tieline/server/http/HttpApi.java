@@ -37,8 +37,10 @@ public final class HttpApi {
 
   private static final long DRAIN_TIMEOUT_MS = 1_500;
   private static final long TOKEN_RELOAD_INTERVAL_MS = 2_000;
+  private static final long NO_TIMER_ID = -1;
 
   private final Vertx vertx;
+  private final long tokenReloadTimerId;
   private final HttpServer server;
   private final ServerMetrics metrics;
   private final RequestGuard guard;
@@ -94,11 +96,9 @@ public final class HttpApi {
           exception);
     }
     NodeSecurity security = configuration.security();
-    if (security != null) {
-      vertx.setPeriodic(
+    tokenReloadTimerId = security == null ? NO_TIMER_ID : vertx.setPeriodic(
           TOKEN_RELOAD_INTERVAL_MS,
           ignored -> vertx.executeBlocking(Executors.callable(security.tokens()::reloadTokens)));
-    }
   }
 
   private static Vertx createVertx() {
@@ -186,6 +186,8 @@ public final class HttpApi {
 
   /** Stops accepting connections, and gives the requests in progress time for their replies. */
   public void stop() {
+    // Closing Vert.x ends its worker pool before its timers.
+    vertx.cancelTimer(tokenReloadTimerId);
     try {
       server
           .shutdown(DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
