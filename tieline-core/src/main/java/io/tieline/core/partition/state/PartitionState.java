@@ -26,7 +26,7 @@ public final class PartitionState {
   /** Starts the message about a command that was logged and had no effect. */
   public static final String REFUSAL_PREFIX = "command refused: ";
 
-  private static final int SNAPSHOT_VERSION = 2;
+  private static final int SNAPSHOT_VERSION = 1;
 
   private final Application application;
   private final EventColumns scratch;
