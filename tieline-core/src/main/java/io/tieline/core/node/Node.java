@@ -115,10 +115,6 @@ public final class Node {
     return replicationHost;
   }
 
-  public CatalogService getCatalogService() {
-    return catalogService;
-  }
-
   public LinkService getLinkService() {
     return linkService;
   }

@@ -7,6 +7,7 @@ import io.tieline.testkit.load.ClusterAccess;
 import io.tieline.testkit.local.LocalCluster;
 import io.tieline.testkit.local.LocalClusterOptions;
 import io.tieline.testkit.local.LocalNode;
+import io.tieline.testkit.process.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -102,24 +103,14 @@ final class LocalTestbed implements AutoCloseable {
     try {
       if (temporary && keepsLogs) {
         for (LocalNode node : cluster.getNodes()) {
-          deleteTree(Path.of(node.dataDirectory()));
+          FileTrees.deleteTree(Path.of(node.dataDirectory()));
         }
         options.progress().accept("the logs are in " + cluster.getDirectory());
       } else if (temporary) {
-        deleteTree(cluster.getDirectory());
+        FileTrees.deleteTree(cluster.getDirectory());
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
-    }
-  }
-
-  private static void deleteTree(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
     }
   }
 }

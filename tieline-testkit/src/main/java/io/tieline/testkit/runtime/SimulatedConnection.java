@@ -120,7 +120,6 @@ final class SimulatedConnection implements Connection {
   private void transmitFrame(byte[] sentFrame) {
     byte[] frame = local.world.filterFrame(local, remote, service, sentFrame);
     local.sentFrameCount++;
-    local.sentByteCount += frame.length;
     transmit(
         frame.length,
         () -> {

@@ -55,11 +55,6 @@ public final class SimulatedDisk {
     };
   }
 
-  /** Returns direct access to the files. */
-  public FileOperations getFiles() {
-    return directory;
-  }
-
   /** Sets the range from which the duration of each sync is drawn. */
   public void setSyncLatency(long minNs, long maxNs) {
     minSyncNs = minNs;

@@ -30,7 +30,6 @@ public final class SimulatedLoop implements EventLoop, EventLog {
   final Map<String, Long> pathIdleTimesNs = new HashMap<>();
 
   long sentFrameCount;
-  long sentByteCount;
   boolean poweredOff;
 
   private final String host;
@@ -78,10 +77,6 @@ public final class SimulatedLoop implements EventLoop, EventLog {
 
   public long getSentFrameCount() {
     return sentFrameCount;
-  }
-
-  public long getSentByteCount() {
-    return sentByteCount;
   }
 
   /** Runs {@code task} in this process now, after a pause ends, or never if it has crashed. */

@@ -4,15 +4,8 @@ package io.tieline.testkit.simulation.oracle;
 public final class Violation extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final String promise;
-
   /** {@code promise} is P1 to P6, or the name of another property. */
   public Violation(String promise, String message) {
     super(promise + ": " + message);
-    this.promise = promise;
-  }
-
-  public String getPromise() {
-    return promise;
   }
 }
