@@ -18,7 +18,7 @@ that restarts from an old disk would move its group back to nodes that had been 
 
 ## Distribution
 
-DESIGN.md suggests carrying catalog copies over links. Links need the map to find an owner, and a node with an empty disk
+The first design carried catalog copies over links. Links need the map to find an owner, and a node with an empty disk
 has nobody to subscribe to, so the map uses version-compared gossip instead.
 
 | Overlay in a site | Peers per node | Steps for 250 nodes | |

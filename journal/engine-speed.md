@@ -36,7 +36,7 @@ the same time, at a load average of about 40. Each line includes those above it.
 
 - **Accumulator.** With a single `add`, every call site carried the code for sums and for extremes.
 - **Staged loads** cost about 12 ns when the readings are in order.
-- **The follower's regression** from 87 to 105 ns came from moving the loads into a general helper: more instructions between
+- **The follower's regression** from 87 to 105 ns came from moving the loads into a general method: more instructions between
   two misses leave fewer in flight. A loop of its own gave 81 (65-100) against 100 (83-133) in six runs each.
 - **Slots** show no gain here, because the benchmark has no subscriber. The change was not measured alone on a cluster.
 - A tag byte per bucket of the id index took a look-up that misses from 500 to 185 ns, in a separate measurement.

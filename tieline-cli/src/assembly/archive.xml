@@ -24,6 +24,9 @@
         <include>*.md</include>
         <include>docs/**</include>
         <include>deploy/**</include>
+        <include>journal/**</include>
+        <include>examples/*/*.csv</include>
+        <include>examples/*/src/main/**</include>
       </includes>
     </fileSet>
   </fileSets>

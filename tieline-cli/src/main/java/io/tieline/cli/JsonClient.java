@@ -6,8 +6,6 @@ import io.tieline.client.TielineClient;
 import io.tieline.client.transport.Credentials;
 import io.tieline.client.transport.HttpFailures;
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.ProtocolException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -78,7 +76,7 @@ public final class JsonClient {
           }
           failures.add(url + ": " + detail);
         } catch (IOException exception) {
- failures.add(HttpFailures.describeFailure(url, exception));
+          failures.add(HttpFailures.describeFailure(url, exception));
         } catch (JacksonException exception) {
           failures.add(url + ": the response is not JSON; expected the HTTP URL of a node");
         }

@@ -1,17 +1,17 @@
 package io.tieline.cli;
 
-import io.tieline.cli.cluster.ClusterCommand;
-import io.tieline.cli.local.LocalCommand;
-import io.tieline.cli.topology.TopologyCommand;
-import io.tieline.cli.bench.LoadCommand;
 import io.tieline.cli.bench.BenchCommand;
-import io.tieline.cli.local.DemoCommand;
-import io.tieline.cli.verify.VerifyCommand;
-import io.tieline.cli.source.SourceCommand;
-import io.tieline.cli.rule.RulesCommand;
+import io.tieline.cli.bench.LoadCommand;
+import io.tieline.cli.cluster.ClusterCommand;
 import io.tieline.cli.ingest.IngestCommand;
+import io.tieline.cli.local.DemoCommand;
+import io.tieline.cli.local.LocalCommand;
 import io.tieline.cli.node.ServerCommand;
+import io.tieline.cli.rule.RulesCommand;
 import io.tieline.cli.security.SecurityCommand;
+import io.tieline.cli.source.SourceCommand;
+import io.tieline.cli.topology.TopologyCommand;
+import io.tieline.cli.verify.VerifyCommand;
 import io.tieline.cli.view.ExplainCommand;
 import io.tieline.cli.view.GetCommand;
 import io.tieline.cli.view.WatchCommand;

@@ -39,7 +39,11 @@ class MainTest {
     Path cluster = directory.resolve("cluster");
     var result =
         runCommand(
-            "local", "start", "--directory=" + cluster, "--topology=" + topologyFile, "--setting=a=b");
+            "local",
+            "start",
+            "--directory=" + cluster,
+            "--topology=" + topologyFile,
+            "--setting=a=b");
     assertThat(result.errors()).contains("unknown setting 'a'");
     assertThat(cluster).doesNotExist();
   }

@@ -4,7 +4,9 @@ import java.net.ConnectException;
 import java.net.ProtocolException;
 import java.security.cert.CertPathBuilderException;
 
-/** Messages for failed HTTP requests to a node. The JDK's own are often null or name its internals. */
+/**
+ * Messages for failed HTTP requests to a node. The JDK's own are often null or name its internals.
+ */
 public final class HttpFailures {
   private static final int MAX_CAUSE_COUNT = 8;
 

@@ -1,6 +1,7 @@
 package io.tieline.server.admin;
 
 import io.tieline.client.transport.Credentials;
+import io.tieline.client.transport.HttpFailures;
 import io.tieline.client.transport.NettyLoop;
 import io.tieline.client.transport.TransportOptions;
 import io.tieline.core.catalog.operation.ClusterDefinition;
@@ -10,15 +11,14 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.runtime.Endpoint;
-import io.tieline.client.transport.HttpFailures;
 import java.io.IOException;
-import java.util.Objects;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -123,7 +123,9 @@ public final class AdminSession implements AutoCloseable {
           node.required("http_url").asString());
     } catch (ExecutionException exception) {
       throw new IOException(
-          HttpFailures.describeFailure(url, Objects.requireNonNullElse(exception.getCause(), exception)), exception);
+          HttpFailures.describeFailure(
+              url, Objects.requireNonNullElse(exception.getCause(), exception)),
+          exception);
     } catch (JacksonException exception) {
       throw new IOException("the server at " + url + " is not a Tieline node", exception);
     }

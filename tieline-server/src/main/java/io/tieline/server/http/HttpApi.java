@@ -96,9 +96,13 @@ public final class HttpApi {
           exception);
     }
     NodeSecurity security = configuration.security();
-    tokenReloadTimerId = security == null ? NO_TIMER_ID : vertx.setPeriodic(
-          TOKEN_RELOAD_INTERVAL_MS,
-          ignored -> vertx.executeBlocking(Executors.callable(security.tokens()::reloadTokens)));
+    tokenReloadTimerId =
+        security == null
+            ? NO_TIMER_ID
+            : vertx.setPeriodic(
+                TOKEN_RELOAD_INTERVAL_MS,
+                ignored ->
+                    vertx.executeBlocking(Executors.callable(security.tokens()::reloadTokens)));
   }
 
   private static Vertx createVertx() {

@@ -13,9 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A local cluster that exists for one benchmark. A failed run leaves the logs behind. */
 final class LocalTestbed implements AutoCloseable {

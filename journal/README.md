@@ -1,0 +1,28 @@
+# Design journal
+
+Each page records one decision: the problem, the options with their numbers, and what failed. Figures here belong to the
+commit at which they were taken; [Performance](../docs/performance.md) has the current ones.
+
+| Area | Page | Subject |
+|---|---|---|
+| Ownership | [Site-local ownership](site-local-ownership.md) | Why a partition's replicas are all in one site, and what that costs |
+| | [Consensus](consensus.md) | Raft without a library, the join barrier and failover |
+| | [Storage](storage.md) | One log per node, and the cost of a commit |
+| | [Replication rounds](round-pacing.md) | Paced rounds and the choice of garbage collector |
+| | [Catalog](catalog.md) | Map distribution, look-ups, balancing and splits |
+| Writing | [Ingest path](ingest-path.md) | The batch format, routing, and isolation from a cut site |
+| | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence are kept |
+| | [Feeds](feeds.md) | Extending a view's age to the gateway |
+| | [HTTP](http-ingest.md) | Malformed rows, the reply deadline, overload and cost per reading |
+| Views | [Engine state](engine-state.md) | The view API, versions, silence and proof groups |
+| | [Engine speed](engine-speed.md) | The roofline per reading, and each change's gain |
+| | [Remote inputs](view-inputs.md) | View inputs in the log or beside it, and fan-in |
+| | [Region inputs](region-inputs.md) | A region that links transformers against one that links substations |
+| | [Links](links.md) | Conflation, resume, proofs, credit and routes |
+| Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
+| | [Security](security.md) | Certificates for nodes, tokens for clients |
+| Evidence | [Simulation](simulation.md) | The simulator's oracle |
+| | [Checker findings](checker-findings.md) | The bugs that the checkers found |
+| | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
+| | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
+| | [Baseline](baseline.md) | The first complete version, against which later ones are measured |
