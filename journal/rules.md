@@ -28,3 +28,7 @@ also resets when the previous proof that it saw is too old by now.
 If an expired `shed` left the rule in the state "shed", a webhook that was down for 5 s would leave an overload
 unanswered for ever. If it went back to "restored", a receiver that acted but whose reply was lost would never be
 restored. The state after an expiry is "unknown", from which either action follows.
+
+The simulator found one early expiry in about 80,000 seeds. A decision was stamped with the last logged owner time,
+which in an idle partition is up to a second old, so a command with `expiry_ms: 1000` expired after 260 ms and was
+decided again under a new id. The owner-time check now allows for that second.

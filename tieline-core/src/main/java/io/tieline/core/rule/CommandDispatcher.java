@@ -22,6 +22,9 @@ final class CommandDispatcher {
    */
   private static final long MAX_PROOF_AGE_NS = 250_000_000;
 
+  /** A decision carries the last logged owner time, and an idle owner logs it once a second. */
+  private static final long MAX_OWNER_TIME_LAG_MS = 1_100;
+
   private static final class Delivery {
     long sequence;
     long nextAttemptNs;
@@ -94,7 +97,8 @@ final class CommandDispatcher {
     // Owner time still advances if this node's wall clock is behind that of the node that decided.
     boolean expired =
         loop.getWallClockMs() >= command.getExpiresUnixMs()
-            || graph.getTimeMs() - command.ownerTimeMs() >= command.expiryMs();
+            || graph.getTimeMs() - command.ownerTimeMs()
+                >= command.expiryMs() + MAX_OWNER_TIME_LAG_MS;
     if (delivery.acknowledged || expired) {
       delivery.outcomeProposed =
           replica.propose(
