@@ -22,6 +22,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |
 | Evidence | [Simulation](simulation.md) | The simulator's oracle |
+| | [Promise check](promise-check.md) | The independent check on real processes, and each of its runs |
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
 | | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
