@@ -2,7 +2,6 @@ package io.tieline.core.partition.state;
 
 import io.tieline.core.sequence.SequenceTracker;
 import io.tieline.protocol.link.RowLayout;
-import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -200,19 +199,7 @@ public final class SourceTable {
 
   /** Fills an empty table. */
   void restoreSnapshot(WireReader input) {
-    count = input.readCount();
-    int storedStride = input.readVarInt();
-    if (storedStride != stride || (long) count * stride * Long.BYTES > input.getRemaining()) {
-      throw new MalformedDataException(
-          "snapshot claims "
-              + count
-              + " source rows of "
-              + storedStride
-              + " values in "
-              + input.getRemaining()
-              + " bytes; expected rows of "
-              + stride);
-    }
+    count = SnapshotRows.readRowCount(input, "source", stride);
     ensureCapacity(count);
     input.readLongs(rows, 0, count * stride);
     ids.restoreSnapshot(input);

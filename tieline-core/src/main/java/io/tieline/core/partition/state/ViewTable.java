@@ -4,7 +4,6 @@ import static io.tieline.api.ActorSchema.NULL;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.link.RowLayout;
-import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -336,19 +335,7 @@ public final class ViewTable {
 
   /** Fills an empty table. The caller restores the lists of sources. */
   void restoreSnapshot(WireReader input) {
-    int count = input.readCount();
-    int storedStride = input.readVarInt();
-    if (storedStride != stride || (long) count * stride * Long.BYTES > input.getRemaining()) {
-      throw new MalformedDataException(
-          "snapshot claims "
-              + count
-              + " view rows of "
-              + storedStride
-              + " values in "
-              + input.getRemaining()
-              + " bytes; expected rows of "
-              + stride);
-    }
+    int count = SnapshotRows.readRowCount(input, "view", stride);
     ensureCapacity(count);
     for (int view = 0; view < count; view++) {
       addView(input);
