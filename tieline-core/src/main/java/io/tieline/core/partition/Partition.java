@@ -197,7 +197,13 @@ final class Partition implements StateMachine {
     if (owner == null) {
       graph.getEntries().setOwned(true);
       owner =
-          new PartitionOwner(loop, replica, graph, host.getRowTables(), estimateElapsedMs(graph));
+          new PartitionOwner(
+              loop,
+              replica,
+              graph,
+              state.getChange(),
+              host.getRowTables(),
+              estimateElapsedMs(graph));
     }
     owner.onProgress();
     if (!serving && owner.isReady()) {

@@ -167,7 +167,9 @@ public final class RuleBook {
             action,
             evidence,
             wallClockMs,
-            graph.getTimeMs(),
+            // An idle partition logs its time only once a second, which must not shorten the
+            // expiry.
+            graph.getTimeMs() + Math.clamp(wallClockMs - graph.getWallClockMs(), 0, 1_000),
             rule.expiryMs(),
             outcome));
     if (decisions.size() > MAX_DECISION_COUNT) {

@@ -73,20 +73,22 @@ final class Feed implements PartitionQueue.TokenListener {
     }
   }
 
+  void addPartition(PartitionQueue queue) {
+    tokens.computeIfAbsent(queue, key -> new ArrayDeque<>());
+  }
+
   private void updatePartitions(long nowNs) {
     ClusterMap map = router.directory.getMap();
     if (map != null && map != discoveredMap && nowNs >= nextDiscoveryNs) {
       discoveredMap = map;
       nextDiscoveryNs = nowNs + DISCOVERY_INTERVAL_NS;
       tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
-      router
-          .listQueues(map)
-          .forEach(queue -> tokens.computeIfAbsent(queue, key -> new ArrayDeque<>()));
+      router.listQueues(map).forEach(this::addPartition);
     }
     for (IngestStream stream : streams) {
       for (Lane lane : stream.getLanes()) {
         if (lane.appliedNs > nowNs - RECENT_WRITE_NS) {
-          tokens.computeIfAbsent(lane.queue, key -> new ArrayDeque<>());
+          addPartition(lane.queue);
         }
       }
     }

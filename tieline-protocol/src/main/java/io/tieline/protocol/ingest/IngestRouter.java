@@ -195,6 +195,16 @@ public final class IngestRouter {
     queues.forEach(queue -> queue.onChannelClosed(channel));
   }
 
+  /**
+   * A backfilled event can be its source's newest, and the source's views then wait for the feed.
+   */
+  void onBackfillApplied(String feedName, PartitionQueue queue) {
+    Feed feed = feeds.get(feedName);
+    if (feed != null) {
+      feed.addPartition(queue);
+    }
+  }
+
   void onStreamClosed(IngestStream stream) {
     Feed feed = feeds.get(stream.feed);
     if (feed != null && feed.streams.remove(stream)) {

@@ -261,6 +261,9 @@ final class PartitionQueue {
         router.scheduleFlush(this);
       }
       batch.lane().appliedNs = router.loop.getNowNs();
+      if (batch.isBackfill()) {
+        router.onBackfillApplied(batch.lane().stream.feed, this);
+      }
       if (resultCount == 0) {
         batch.lane().completeBatch(batch, ALL_SAVED, 0, 0);
       } else {

@@ -46,6 +46,9 @@ public final class SiteController {
 
   private static final long MAX_TRANSFER_INTERVAL_NS = 128_000_000_000L;
 
+  /** An operator waits for a drain, so its transfers are repeated sooner. */
+  private static final long MAX_URGENT_INTERVAL_NS = 8_000_000_000L;
+
   /** The catalog, as the controller uses it. */
   public interface Catalog {
     /** Returns the committed map while this node leads the catalog, otherwise null. */
@@ -184,7 +187,8 @@ public final class SiteController {
     long intervalNs = MIN_TRANSFER_INTERVAL_NS;
     if (last != null && last.target().equals(preferred)) {
       long elapsedNs = loop.getNowNs() - last.timeNs();
-      if (elapsedNs < last.intervalNs()) {
+      if (elapsedNs
+          < Math.min(last.intervalNs(), urgent ? MAX_URGENT_INTERVAL_NS : Long.MAX_VALUE)) {
         return false;
       }
       intervalNs =

@@ -1,9 +1,11 @@
 package io.tieline.core.partition.owner;
 
+import io.tieline.core.partition.state.ChangeState;
 import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.InputCodec;
 import io.tieline.core.partition.state.ViewTable;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.BitSet;
 
 /**
  * Logs when a view that a topology change gave new inputs may stop being stale.
@@ -15,12 +17,23 @@ final class NewLinkMonitor {
   private final OwnerLog log;
   private final ViewTable views;
   private final ProofGroups groups;
+  private final ChangeState change;
+
+  /** Views that have moved here. They need a proof from after their former owners stopped. */
+  private final BitSet arrivedViews = new BitSet();
+
+  private long releaseNs = Long.MAX_VALUE;
   private long entryIndex;
 
-  NewLinkMonitor(OwnerLog log, ViewTable views, ProofGroups groups) {
+  NewLinkMonitor(OwnerLog log, ViewTable views, ProofGroups groups, ChangeState change) {
     this.log = log;
     this.views = views;
     this.groups = groups;
+    this.change = change;
+    change.listUnreleasedArrivals().stream()
+        .mapToInt(views::findOwnedView)
+        .filter(view -> view >= 0)
+        .forEach(arrivedViews::set);
   }
 
   /** Call this after the proofs were renewed. */
@@ -28,10 +41,14 @@ final class NewLinkMonitor {
     if (views.findUnprovenView(0) < 0 || !log.isApplied(entryIndex)) {
       return;
     }
+    if (releaseNs == Long.MAX_VALUE && change.listUnreleasedArrivals().isEmpty()) {
+      releaseNs = log.getNowNs();
+    }
     InputCodec codec = new InputCodec(views);
     WireWriter records = new WireWriter();
     for (int view = views.findUnprovenView(0); view >= 0; view = views.findUnprovenView(view + 1)) {
-      if (groups.getProof(groups.getViewGroup(view).getNumber()).timeNs() >= log.getStartNs()) {
+      if (groups.getProof(groups.getViewGroup(view).getNumber()).timeNs()
+          >= (arrivedViews.get(view) ? releaseNs : log.getStartNs())) {
         codec.addProven(view);
         codec.writeBlock(records);
       }

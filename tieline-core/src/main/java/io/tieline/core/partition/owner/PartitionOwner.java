@@ -3,6 +3,7 @@ package io.tieline.core.partition.owner;
 import io.tieline.api.ActorAddress;
 import io.tieline.core.partition.explain.Explanation;
 import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.ChangeState;
 import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.EventApplier;
 import io.tieline.core.partition.state.GraphObserver;
@@ -67,7 +68,12 @@ public final class PartitionOwner implements IngestTarget {
 
   /** {@code elapsedMs} is the time since the logged owner time. */
   public PartitionOwner(
-      EventLoop loop, Replica replica, ActorGraph graph, RowTables rowTables, long elapsedMs) {
+      EventLoop loop,
+      Replica replica,
+      ActorGraph graph,
+      ChangeState change,
+      RowTables rowTables,
+      long elapsedMs) {
     this.loop = loop;
     this.replica = replica;
     this.graph = graph;
@@ -81,7 +87,7 @@ public final class PartitionOwner implements IngestTarget {
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
     inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
-    newLinks = new NewLinkMonitor(log, graph.getViews(), groups);
+    newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
     table = new OwnedRowTable(graph, groups);
     graph.setObserver(table);
     progressTimer = loop.createTimer(this::onProgress);

@@ -150,6 +150,11 @@ public final class ChangeState {
     status = status.withPhase(phase);
   }
 
+  /** Returns the actors that have arrived, while their former owners may still publish them. */
+  public List<ActorAddress> listUnreleasedArrivals() {
+    return status.phase() == Phase.ACTIVATED ? getEdit().arrivals() : List.of();
+  }
+
   /** Applies {@link EntryType#CHANGE_ACTIVATION}, and returns the graph after it. */
   ActorGraph activateEdit(ActorGraph graph, long index) {
     if (status.phase() != Phase.SEALED) {

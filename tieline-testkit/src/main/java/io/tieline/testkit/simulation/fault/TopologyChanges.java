@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -61,7 +62,18 @@ final class TopologyChanges {
   /** Splits partitions until the site has one for each node. */
   void splitPartitions(String site) {
     startChange(
-        site, (admin, map) -> new PartitionSplitter(admin, map, message -> {}).splitSite(site));
+        site,
+        (admin, map) ->
+            new PartitionSplitter(admin, map, message -> {})
+                .splitSite(site)
+                .handle((result, failure) -> {
+                  // A split is refused, before it changes anything, while too few nodes are ready.
+                  if (failure != null
+                      && !String.valueOf(failure.getMessage()).contains("ready nodes")) {
+                    throw new CompletionException(failure);
+                  }
+                  return true;
+                }));
   }
 
   private void applyChange(String site, Function<ClusterTopology, TopologyPlan> planner) {
