@@ -56,3 +56,4 @@ Seeds refer to the commit before each fix.
 | The next local runs with TLS | Nodes stopped with an exception | That fix started a handshake on a socket that had just closed | Such attempts are skipped |
 | 14 of the first 15 runs | Refusals took over 1.5 s | The timeout left 80 ms of slack | Owners get 1.1 s |
 | Seed 326 | A restarted local node could not bind its port | The machine's ephemeral range was lower than assumed | The range is read from the kernel |
+| Seed 401 | A stale view lost a third of its readings after a move, without the reason `topology_changing` | A missing proof took precedence over the row's mark | The row's reason comes first |

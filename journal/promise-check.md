@@ -54,15 +54,16 @@ it needs a power loss, and a killed process keeps its page cache.
 ## Runs
 
 "Local" is 12 or 16 nodes, the emulator and all clients on one 8-core virtual machine, which is too few: every restart
-brings a JIT compiler. No run below lost, doubled or forked a value, understated an age or missed a cut.
+brings a JIT compiler. No run below lost or doubled a reading, forked a value, understated an age or missed a cut.
 
 | Commit | Where | Seeds | Faults | Result |
 |---|---|---|---|---|
-| 859bfc7 | local, 15 x 270 s | 117-130, 132 | 652 | Flag at most 994 ms. Every run had speed violations: late replies in 14, and four of the seven with TLS stalled for 13% to 97% of the healthy time. Seed 131 was stopped unfinished |
-| 859bfc7 | 16 machines, TLS, 560 s | 200 | 11 | 49.8M operations, flag 772 ms, heal 2.3 s after a partition of 225 s. A site took up to 39 s, and the whole cluster 65 s, to be fresh after a power loss. With 1% loss copies were stale 0.23% of the time, against a target of 0.1% |
+| 859bfc7 | local, 15 x 270 s | 117-130, 132 | 652 | Flag at most 994 ms. Every run had speed violations: late replies in 14, and four of the seven with TLS stalled for 13% to 97% of the healthy time. The result of seed 131 was not collected |
+| 859bfc7 | 16 machines, TLS, 560 s | 200 | 11 | 49.8M operations, flag 772 ms, heal 2.3 s after a partition of 225 s. A site took up to 39 s, and the whole cluster 65 s, to be fresh after a power loss, counted from estimated ready times. With 1% loss copies were stale 0.23% of the time, against a target of 0.1% |
 | before 50f18bb | local, 11 x 200 s | as above | | Without TLS, 3 runs had 5 speed violations. With TLS the nodes crashed; see below |
 | before 50f18bb | 16 machines, TLS, 375 s | 201 | 7 | 33.9M operations, flag 835 ms, heal 1.5 s after 200 s. 23 late replies, and 10 `SLOW_HEAL` that were the reader's own fault |
-| 1b8e7db | local, TLS, 16 x 100 s | 317-332 | 235 | Flag at most 985 ms. 3 runs clean, 11 with late replies or short stalls, one overloaded (16 nodes, 40,000 meters), one lost a port. With 1% loss, 12 runs were stale under 0.1% of the time |
+| 1b8e7db | local, TLS, 16 x 100 s | 317-332 | 235 | Flag at most 985 ms. 3 runs clean, 11 with late replies or short stalls, one overloaded (16 nodes, 40,000 meters), one lost a port. With 1% loss, 13 runs were stale under 0.1% of the time |
+| 0d4b648 | a shared machine at load 80, TLS, 80 s | 401 | 9 | With moves and splits: 1 `VERSION_REGRESSION` (below), and 1,597 speed violations |
 
 ## Findings
 
@@ -77,6 +78,11 @@ ready instead of 65 s. The two parts of the change were not measured separately.
 - The first version of the fix crashed nodes: a waiting socket can close one task before its connection learns of it. The
   unit tests and the 16 machines passed; the next local runs all failed. It was on main for five minutes.
 - With a timeout of 2 s, twelve nodes on 8 cores still timed out handshakes for 20 s at start. It is now 5 s.
+
+**A partial sum looked like a last known value** (seed 401). After a move, a substation had 39 of its 53 meters and a lower
+`reading_count` at a higher version. The row was marked as mixed and the copy was stale, but a missing or old proof took
+precedence in `reason`, so the reader could not tell it from an ordinary cut. `topology_changing` now comes first in every
+client. The partial row is still published: during a change, "content never goes back" holds only for other reasons.
 
 **Refusals had no slack.** A POST gave its owners 1.42 s, so any pause of 80 ms broke the promise of 1.5 s. Owners now get
 1.1 s, and the HTTP thread answers by itself at 1.3 s.

@@ -76,12 +76,13 @@ class Subscription:
         age_ms = None if proof.time_ms is None else math.ceil((self._clock.read_ms() - proof.time_ms) * DRIFT_FACTOR)
         expired = age_ms is None or age_ms > self.stale_after_ms
         changing = row is not None and row.topology_changing
+        row_reason = "topology_changing" if changing else None
         estimate_ms = proof.estimated_unix_ms
         return View(
             view=self.view,
             version=row.version if row else None,
             status="stale" if expired or changing else "degraded" if row and row.degraded else "fresh",
-            reason=(self.refusal or proof.reason) if expired else "topology_changing" if changing else None,
+            reason=(self.refusal or row_reason or proof.reason) if expired else row_reason,
             age_ms=age_ms,
             estimated_age_ms=max(0, int(time.time() * 1000) - estimate_ms) if estimate_ms else None,
             value=row.value if row else None,

@@ -115,7 +115,7 @@ export class Client {
             view,
             version: row?.version ?? null,
             status: expired || rowReason ? "stale" : row?.degraded ? "degraded" : "fresh",
-            reason: expired ? (refusal ?? (this.isConnected() ? proof.reason : NO_PROOF.reason)) : rowReason,
+            reason: expired ? (refusal ?? rowReason ?? (this.isConnected() ? proof.reason : NO_PROOF.reason)) : rowReason,
             age_ms: ageMs,
             estimated_age_ms: proof.estimated_unix_ms ? Math.max(0, Date.now() - proof.estimated_unix_ms) : null,
             value: row?.value ?? null,

@@ -86,20 +86,19 @@ public final class ViewSnapshot {
    */
   public Freshness getFreshness(long nowNs, long wallClockMs) {
     Proof proof = timedProof.proof();
+    // This reason comes first, because it says that the sums may be partial and not merely old.
+    boolean hasMixedTopology = RowLayout.hasMixedTopology(row);
+    StaleReason reason = hasMixedTopology ? StaleReason.TOPOLOGY_CHANGING : proof.reason();
     if (!proof.hasTime()) {
       long estimatedAgeMs =
           proof.estimatedWallClockMs() == 0
               ? Freshness.UNKNOWN
               : Math.max(0, wallClockMs - proof.estimatedWallClockMs());
-      return new Freshness(ViewStatus.STALE, proof.reason(), Freshness.UNKNOWN, estimatedAgeMs);
+      return new Freshness(ViewStatus.STALE, reason, Freshness.UNKNOWN, estimatedAgeMs);
     }
     long ageMs = timedProof.getAgeMs(nowNs, wallClockMs);
-    if (ageMs > timedProof.staleAfterMs()) {
-      return new Freshness(ViewStatus.STALE, proof.reason(), ageMs, Freshness.UNKNOWN);
-    }
-    if (RowLayout.hasMixedTopology(row)) {
-      return new Freshness(
-          ViewStatus.STALE, StaleReason.TOPOLOGY_CHANGING, ageMs, Freshness.UNKNOWN);
+    if (ageMs > timedProof.staleAfterMs() || hasMixedTopology) {
+      return new Freshness(ViewStatus.STALE, reason, ageMs, Freshness.UNKNOWN);
     }
     boolean degraded = (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
     return new Freshness(
