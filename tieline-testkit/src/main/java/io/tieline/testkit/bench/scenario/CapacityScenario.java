@@ -12,15 +12,19 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Finds the highest rate whose p99 lag is under a second. Short steps double the rate and then
+ * Finds the highest rate whose p99 lag is under a second. Short steps raise the rate and then
  * bisect it; the result is a full window at that rate, or at the first lower one that passes.
  */
 final class CapacityScenario implements Scenario {
   private static final double MAX_LAG_P99_MS = 1_000;
   private static final double MIN_SAVED_SHARE = 0.97;
   private static final double SEARCH_PRECISION = 1.2;
+
+  /** Far above capacity, the client refuses readings, and the next steps measure the recovery. */
+  private static final double GROWTH_FACTOR = 1.4;
+
   private static final double BACKOFF_FACTOR = 0.85;
-  private static final int MAX_STEP_COUNT = 16;
+  private static final int MAX_STEP_COUNT = 24;
   private static final int MAX_WINDOW_COUNT = 6;
   private static final int GATEWAY_COUNT = 6;
   private static final Duration STEP_DURATION = Duration.ofSeconds(3);
@@ -70,7 +74,9 @@ final class CapacityScenario implements Scenario {
       }
       rate =
           Math.clamp(
-              Double.isInfinite(failedRate) ? 2 * rate : (passedRate + failedRate) / 2, 10, 1e9);
+              Double.isInfinite(failedRate) ? GROWTH_FACTOR * rate : (passedRate + failedRate) / 2,
+              10,
+              1e9);
     }
     return passedRate > 0 ? passedRate : rate;
   }
