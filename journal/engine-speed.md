@@ -76,3 +76,41 @@ of 213 ns is missed. The engine had about half of the samples:
 
 Not tried: keeping the runner-up of each extreme, and rows aligned to cache lines, each estimated at 3-4% of the total.
 Meeting the target needs followers that do not apply, at the price of failover time.
+
+## Memory under overload
+
+`bench capacity --sites 1` left 4.6 GiB of RSS per node. The suspects were the sequence gaps, queues and snapshot copies.
+A class histogram of a node 4 s behind showed about 450 MB live, with 3.6 GB committed. The cause is G1's sizing: it scales
+its pause-time threshold by the ratio of the heap to its maximum, down to 1%, and then doubles the heap. With a maximum
+of 30 GB it committed 10.9 GB, and started no marking cycle while old log entries accumulated.
+
+`-XX:G1ExpandByPercentOfAvailable=0` limits that step to one region. The heap still grows for live data and by
+`MinHeapFreeRatio`. The price is a marking cycle of about 0.23 s on one thread every 5 s under overload.
+
+Three runs of `bench steady --sites 1 --rate 3500000`, which overloaded the busy machine. The variants of a run ran at the
+same time. In some runs of every variant, readings ended as `overloaded`, and the count check reported missing readings.
+
+| Variant | Largest RSS, MiB | Thousand readings per CPU-second |
+|---|---|---|
+| Before | 2,278, 2,778, 2,614 | 664, 1,056, 914 |
+| Growth by one region | 1,222, 1,163, 1,162 | 828, 1,044, 953 |
+| The same, with one reused snapshot buffer (two runs; not kept) | 1,126, 1,156 | 726, 1,083 |
+| The same, with transparent huge pages (one run; not kept) | 1,192 | 692 |
+
+With four sites at 1M readings/s, in one run each, RSS went from 440 to 400 MiB and lag p99 from 152 to 161 ms, at the same CPU.
+
+## Attempts without a gain
+
+`PartitionBenchmark readings random 400`, in ns per reading at the owner. None differs from its control beyond the noise.
+
+| Attempt | Control | Attempt |
+|---|---|---|
+| Rescans load 128 rows ahead, in a loop of their own | 632, 667 | 730, 736 |
+| A loop instead of `System.arraycopy` for a view's copy | 632, 667 | 662, 700 |
+| Transparent huge pages | 500, 712 | 664, 746 |
+| `InlineSmallCode=8000` and `FreqInlineSize=600`; median (range) of six | 617 (500-789) | 563 (453-681) |
+
+A cluster profile at about 950 ns per reading is flat: loading rows 15%, the kernel 15%, applying events 9%, rescans and
+rebuilds at least 6%. Loading rows alone is about 140 ns over three replicas, against a roofline of 63 ns and a whole budget
+of 213 ns. Sorting a run of entries by handle was not tried: it changes the order in which `overload_count` sees readings,
+unless the sort is stable within each transformer.
