@@ -31,3 +31,14 @@ A seed simulates about 12 s, with 15 faults and 8,500 checked operations, in abo
 The profile is flat: the event queue takes 17% and no product method more than 2%, so nothing was
 optimized. Each seed enables a random subset of the fault kinds, because with all of them a site is
 rarely up for long enough to commit anything that a bug could lose.
+
+## Large runs
+
+| Commit | Seeds | Failed | |
+|---|---|---|---|
+| b6a8423 | 12,000 | 1 | Crashes, disks, clocks and networks only. The failure was outside the fault model |
+| 33b996b | 100,000 | 98 | The first large run with live topology changes: 16 machines of 8 cores, about 2.5 minutes, 1.3 million faults, 950 million checked operations. Recovery after the last repair: p50 0.4 s, p99 1.9 s, at most 3.8 s |
+| e7bb083 | about 77,000 | 5 | Besides 170 splits that were rightly refused while nodes were down, which the simulator now accepts |
+
+Most bugs needed thousands of seeds, so the 40 in the test suite only guard against gross mistakes.
+[checker-findings.md](checker-findings.md) has each cause.
