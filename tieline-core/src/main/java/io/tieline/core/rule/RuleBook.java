@@ -169,7 +169,7 @@ public final class RuleBook {
             wallClockMs,
             // An idle partition logs its time only once a second, which must not shorten the
             // expiry.
-            graph.getTimeMs() + Math.clamp(wallClockMs - graph.getWallClockMs(), 0, 1_000),
+            graph.getTimeMs(),
             rule.expiryMs(),
             outcome));
     if (decisions.size() > MAX_DECISION_COUNT) {
