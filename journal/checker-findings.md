@@ -18,7 +18,7 @@ Seeds refer to the commit before each fix.
 | About 60 of 100,000 seeds, such as 1062187 | **Wrong sums and minimums** in an aggregate after a view had moved and its old partition had failed over | A view that leaves becomes a remote input, whose row is the base of later differences. The owner had published that row and the followers had not, so they added the differences to another base | Every replica publishes before it applies an edit |
 | About 25 of the same seeds, such as 1006789 | An operator's command never reached a catalog | The catalog's leader was a node that the command's map did not have yet | The command refreshes its map between attempts, also when it looks for a partition's owner |
 | Seeds 1004571 and 1002436 | A moved aggregate went back by one reading, at a higher version | Its new owner built the first row from input copies that were older than the former owner's | It is stale until it has a proof from after its arrival. Seed 2098541 then showed a former owner in another site that activated later, so the proof must be from after the release |
-| Seed 2057068 | **One overload got two command ids**, 259 ms apart | A decision took the last logged owner time, which an idle partition logs once a second, so the command expired up to 950 ms early | The decision adds the wall-clock time since that entry, at most 1 s |
+| Seed 2057068 | **One overload got two command ids**, 259 ms apart | A decision took the last logged owner time, which an idle partition logs once a second, so the command expired up to 950 ms early | The check in owner time allows for that second |
 | Seeds 2098185 and 2020851 | After a split, views were stale for up to 6 s | A feed confirmed only to partitions that its current stream had written to. A backfilled reading that was its meter's newest tied the meter to the feed elsewhere | Backfill adds its partition to the feed too |
 | Seed 2040035 | A drain had not finished 30 s after the last fault | Transfers to a node with a stalled disk had raised the retry interval, which reaches 128 s | A drain's transfers are repeated every 8 s at most |
 

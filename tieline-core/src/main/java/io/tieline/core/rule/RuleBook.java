@@ -167,8 +167,6 @@ public final class RuleBook {
             action,
             evidence,
             wallClockMs,
-            // An idle partition logs its time only once a second, which must not shorten the
-            // expiry.
             graph.getTimeMs(),
             rule.expiryMs(),
             outcome));
