@@ -27,3 +27,4 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
 | | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
 | | [Baseline](baseline.md) | The first complete version, against which later ones are measured |
+| | [Scale runs](scale-runs.md) | 12 and 120 machines, and the long run |
