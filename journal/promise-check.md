@@ -54,7 +54,7 @@ it needs a power loss, and a killed process keeps its page cache.
 ## Runs
 
 "Local" is 12 or 16 nodes, the emulator and all clients on one 8-core virtual machine, which is too few: every restart
-brings a JIT compiler. No run below lost or doubled a reading, forked a value, understated an age or missed a cut.
+brings a JIT compiler. No run below lost or doubled a reading, forked a value, showed a wrong value as fresh or missed a cut.
 
 | Commit | Where | Seeds | Faults | Result |
 |---|---|---|---|---|
@@ -64,6 +64,8 @@ brings a JIT compiler. No run below lost or doubled a reading, forked a value, u
 | before 50f18bb | 16 machines, TLS, 375 s | 201 | 7 | 33.9M operations, flag 835 ms, heal 1.5 s after 200 s. 23 late replies, and 10 `SLOW_HEAL` that were the reader's own fault |
 | 1b8e7db | local, TLS, 16 x 100 s | 317-332 | 235 | Flag at most 985 ms. 3 runs clean, 11 with late replies or short stalls, one overloaded (16 nodes, 40,000 meters), one lost a port. With 1% loss, 13 runs were stale under 0.1% of the time |
 | 0d4b648 | a shared machine at load 80, TLS, 80 s | 401 | 9 | With moves and splits: 1 `VERSION_REGRESSION` (below), and 1,597 speed violations |
+| 0d4b648 | local, TLS, 12 x 120 s | 644-655 | 220 | Flag at most 991 ms. Seeds 645 and 653 had 16 violations on stale partial sums (below). Every run had speed violations, and seed 648 gave no result |
+| 259a3bd | a shared machine at load 25, TLS, 64 s and 102 s | 401, 402 | 24 | 3.2M operations and no violation. Flag 978 ms, replies 1,303 ms, commands p99 134 and 206 ms, stale under 0.03% with 1% loss |
 
 ## Findings
 
@@ -78,8 +80,10 @@ ready instead of 65 s. The two parts of the change were not measured separately.
 - The first version of the fix crashed nodes: a waiting socket can close one task before its connection learns of it. The
   unit tests and the 16 machines passed; the next local runs all failed. It was on main for five minutes.
 - With a timeout of 2 s, twelve nodes on 8 cores still timed out handshakes for 20 s at start. It is now 5 s.
+- Still open: 16 nodes with TLS on 8 cores needed over 60 s to be fresh for the first time (seeds 644, 648 and 652). The
+  cause was not isolated; those runs also had a different garbage collector and timeout than seeds 321 and 327.
 
-**A partial sum looked like a last known value** (seed 401). After a move, a substation had 39 of its 53 meters and a lower
+**A partial sum looked like a last known value** (seeds 401, 645 and 653). After a move, a substation had 39 of its 53 meters and a lower
 `reading_count` at a higher version. The row was marked as mixed and the copy was stale, but a missing or old proof took
 precedence in `reason`, so the reader could not tell it from an ordinary cut. `topology_changing` now comes first in every
 client. The partial row is still published: during a change, "content never goes back" holds only for other reasons.
