@@ -21,6 +21,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Links](links.md) | Conflation, resume, proofs, credit and routes |
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |
+| | [Topology changes](topology-changes.md) | Moving actors without a wrong fresh view |
 | Evidence | [Simulation](simulation.md) | The simulator's oracle |
 | | [Promise check](promise-check.md) | The independent check on real processes, and each of its runs |
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |
