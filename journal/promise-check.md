@@ -64,8 +64,9 @@ brings a JIT compiler. No run below lost or doubled a reading, forked a value, s
 | before 50f18bb | 16 machines, TLS, 375 s | 201 | 7 | 33.9M operations, flag 835 ms, heal 1.5 s after 200 s. 23 late replies, and 10 `SLOW_HEAL` that were the reader's own fault |
 | 1b8e7db | local, TLS, 16 x 100 s | 317-332 | 235 | Flag at most 985 ms. 3 runs clean, 11 with late replies or short stalls, one overloaded (16 nodes, 40,000 meters), one lost a port. With 1% loss, 13 runs were stale under 0.1% of the time |
 | 0d4b648 | a shared machine at load 80, TLS, 80 s | 401 | 9 | With moves and splits: 1 `VERSION_REGRESSION` (below), and 1,597 speed violations |
-| 0d4b648 | local, TLS, 12 x 120 s | 644-655 | 220 | Flag at most 991 ms. Seeds 645 and 653 had 16 violations on stale partial sums (below). Every run had speed violations, and seed 648 gave no result |
+| 0d4b648 | local, TLS, 12 x 120 s | 644-655 | 223 | Flag at most 991 ms. Seeds 645 and 653 had 16 violations on stale partial sums (below). Every run had speed violations |
 | 259a3bd | a shared machine at load 25, TLS, 64 s and 102 s | 401, 402 | 24 | 3.2M operations and no violation. Flag 978 ms, replies 1,303 ms, commands p99 134 and 206 ms, stale under 0.03% with 1% loss |
+| 570ce2a | local, TLS, 12 runs, 1514 s in all | 744-755 | 159 | 32.4M operations, flag at most 984 ms; the partial sums did not recur. Only speed checks failed, in 10 runs. Two of the three with 16 nodes were not fresh for 18% and 45% of the healthy time |
 
 ## Findings
 
