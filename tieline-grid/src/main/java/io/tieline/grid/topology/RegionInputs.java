@@ -8,9 +8,9 @@ public enum RegionInputs {
   /** The default: a region links each of its transformers. */
   TRANSFORMERS,
   /**
-   * A region links its substations, which needs 44 times fewer links across sites. It is off
-   * because a substation that spans sites adds a hop, and {@code stale_input_count} then counts
-   * substations. Turn it on where bandwidth between sites is scarce. See journal/region-inputs.md.
+   * A region links its substations, which saves 27% of the CPU and 80% of the traffic between
+   * sites. It is off because {@code stale_input_count} and {@code stale_power_w} then describe
+   * whole substations. Turn it on where that is precise enough. See journal/region-inputs.md.
    */
   SUBSTATIONS;
 
