@@ -21,6 +21,14 @@ Seeds refer to the commit before each fix.
 | Seed 2057068 | **One overload got two command ids**, 259 ms apart | A decision took the last logged owner time, which an idle partition logs once a second, so the command expired up to 950 ms early | The check in owner time allows for that second |
 | Seeds 2098185 and 2020851 | After a split, views were stale for up to 6 s | A feed confirmed only to partitions that its current stream had written to. A backfilled reading that was its meter's newest tied the meter to the feed elsewhere | Backfill adds its partition to the feed too |
 | Seed 2040035 | A drain had not finished 30 s after the last fault | Transfers to a node with a stalled disk had raised the retry interval, which reaches 128 s | A drain's transfers are repeated every 8 s at most |
+| Seed 3685191 | A partition stayed unreachable after `remove-node` | The command took a group without an owner for drained. The removed node was still its voter and became its owner, which no client could address | A drain waits until every group of the site has an owner |
+
+### Open
+
+- **An HTTP feed's views can be stale until a meter turns silent** (seeds 3140039 and 3710618, 2 of
+  100,710). A backfill request has no token. If its reading is a meter's newest, in a partition where
+  the feed has no other source, as after a split, the feed does not learn of that partition until its
+  next current reading there or the next change of the map. Values and ages stay right.
 
 ### Limits of the design that it showed
 
@@ -36,6 +44,9 @@ Seeds refer to the commit before each fix.
   Its silence is also flagged late by the time that its state took to travel (1 of 100,000 seeds).
 - **A client whose wall clock steps back and which then sleeps** understates its age until the next
   proof (1 of 12,000 seeds). Both of its clocks are then wrong, so the fault model excludes it.
+  Seed 3445174 showed the other order: a step back 11 ms after waking, before any tick had seen the
+  sleep. It understated a stale copy's age. The fault model now excludes both orders; the product is
+  unchanged.
 
 ### Faults of the simulator itself
 

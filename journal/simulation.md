@@ -39,6 +39,7 @@ rarely up for long enough to commit anything that a bug could lose.
 | b6a8423 | 12,000 | 1 | Crashes, disks, clocks and networks only. The failure was outside the fault model |
 | 33b996b | 100,000 | 98 | The first large run with live topology changes: 16 machines of 8 cores, about 2.5 minutes, 1.3 million faults, 950 million checked operations. Recovery after the last repair: p50 0.4 s, p99 1.9 s, at most 3.8 s |
 | e7bb083 | about 77,000 | 5 | Besides 170 splits that were rightly refused while nodes were down, which the simulator now accepts |
+| 570ce2a | 100,710 | 4 | One bug, fixed afterwards; one case outside the fault model; two of one open bug that only makes views stale |
 
 Most bugs needed thousands of seeds, so the 40 in the test suite only guard against gross mistakes.
 [checker-findings.md](checker-findings.md) has each cause.

@@ -43,6 +43,7 @@ public final class SimulatedLoop implements EventLoop, EventLog {
   private boolean alive = true;
   private boolean paused;
   private boolean asleep;
+  private boolean hasSlept;
   private boolean steppedBack;
   private long resumeTimeNs = -1;
 
@@ -109,6 +110,11 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     pause();
     setClockRate(clockRate);
     asleep = true;
+    hasSlept = true;
+  }
+
+  public boolean hasSlept() {
+    return hasSlept;
   }
 
   public boolean isAsleep() {

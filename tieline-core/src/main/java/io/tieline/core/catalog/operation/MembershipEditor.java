@@ -183,10 +183,12 @@ public final class MembershipEditor {
                     throw new IllegalStateException(
                         "node " + nodeName + " was added again during its drain");
                   }
+                  // Only an owner knows its voters, so a group without one may still need the node.
                   List<Integer> groupIds =
                       status.groups().stream()
                           .filter(group ->
-                              group.replicas().contains(nodeName)
+                              group.owner() == null
+                                  || group.replicas().contains(nodeName)
                                   || group.voters().contains(nodeName))
                           .map(ClusterStatus.Group::id)
                           .toList();
@@ -194,7 +196,11 @@ public final class MembershipEditor {
                     return site;
                   }
                   String progress =
-                      "node " + nodeName + " is still a member of " + groupIds.size() + " groups";
+                      "node "
+                          + nodeName
+                          + " may still be a member of "
+                          + groupIds.size()
+                          + " groups";
                   if (!progress.equals(lastProgress)) {
                     lastProgress = progress;
                     progressListener.accept(progress);
