@@ -68,3 +68,12 @@ Seeds refer to the commit before each fix.
 | 14 of the first 15 runs | Refusals took over 1.5 s | The timeout left 80 ms of slack | Owners get 1.1 s |
 | Seed 326 | A restarted local node could not bind its port | The machine's ephemeral range was lower than assumed | The range is read from the kernel |
 | Seed 401 | A stale view lost a third of its readings after a move, without the reason `topology_changing` | A missing proof took precedence over the row's mark | The row's reason comes first |
+
+## Checks that were relaxed and await an independent review
+
+- The simulator no longer steps a client's wall clock back once that client has slept. Only a step between the sleep and
+  the next read is undetectable, so the exclusion is wider than the assumption in the guarantees.
+- Its allowances for silence after delaying faults, clock steps and moves; for repeated leadership transfers; and for
+  feeds, P6 and the stale flag after a topology change. A split that is refused for too few ready nodes is accepted.
+- In `verify cluster`: the three corrections in the [promise check](promise-check.md), and the exemption of copies that
+  are flagged `topology_changing`.
