@@ -50,3 +50,10 @@ and the result states the bound on the error.
 The first version had only that start barrier, and its test reported infinite lag: shard 0 opens its window later,
 after reading every node's metrics, and by its end shard 1 had stopped sending markers. A second barrier now keeps
 all load running until every shard has measured.
+
+## Overloaded runs that were not `correct`
+
+Runs far above capacity ended with missing readings. The client had answered `overloaded` for some, the generator never
+resent them, and they stayed in the expected totals. A real loss could have hidden among them. The generator now resends
+them, as a gateway must, from the meter and sequence in the tag. At 6M readings/s on eight cores, with two of three nodes
+paused for 3 s, it resent 68M times, and all 41,912 views were exact.

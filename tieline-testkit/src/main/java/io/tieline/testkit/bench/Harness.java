@@ -4,6 +4,7 @@ import io.tieline.client.TielineClient;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyGenerator;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.ingest.EventResult;
 import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.load.ClusterAccess;
 import io.tieline.testkit.load.LoadCheck;
@@ -173,7 +174,8 @@ public final class Harness implements AutoCloseable {
     LoadCheck.Outcome outcome = check.checkViews(driver);
     report
         .addErrors(outcome.mismatches())
-        .putNumber("checked_view_count", outcome.checkedViewCount());
+        .putNumber("checked_view_count", outcome.checkedViewCount())
+        .putNumber("resent_reading_count", driver.countResults(EventResult.OVERLOADED));
     if (testbed != null) {
       report
           .addErrors(testbed.describeStoppedNodes())

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A named feed that sends the readings of some of one site's transformers when they are due. If the
  * client blocks, readings and markers queue up in the order of their schedule, and the wait counts
- * toward their latency. One thread at a time may use it.
+ * toward their latency. Readings that the client refuses are resent, at most at the rate of the
+ * traffic. One thread at a time may use it.
  */
 final class Gateway implements AutoCloseable {
   private static final long TICK_NS = 1_000_000;
@@ -47,7 +48,7 @@ final class Gateway implements AutoCloseable {
   private final ReadingGenerator generator;
   private final ReadingSink sink;
   private final long wallClockOffsetMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
-  private long nextTag = ResultCounters.NOT_SAMPLED;
+  private long nextSampleBits;
 
   Gateway(
       ClusterAccess cluster,
@@ -61,6 +62,14 @@ final class Gateway implements AutoCloseable {
     String firstId = transformers.getFirst().id();
     SplittableRandom random = new SplittableRandom(seed * 31 + firstId.hashCode());
     states = new MeterStates(transformers, random);
+    if (states.count > ReadingTag.MAX_METER_COUNT) {
+      throw new IllegalArgumentException(
+          "a gateway has "
+              + states.count
+              + " meters; the limit is "
+              + ReadingTag.MAX_METER_COUNT
+              + ", so raise --gateways-per-site");
+    }
     counters = new ResultCounters(latenciesUs);
     List<String> meterIds = states.listIds();
     for (int meter = 0; meter < states.count; meter++) {
@@ -84,8 +93,24 @@ final class Gateway implements AutoCloseable {
 
   private void writeReading(int meter, long sequence, long timestampMs, long[] fields)
       throws InterruptedException {
-    sink.writeReading(meter, sequence, timestampMs, fields, nextTag);
-    nextTag = ResultCounters.NOT_SAMPLED;
+    long tag = ReadingTag.createTag(meter, sequence) | nextSampleBits;
+    nextSampleBits = 0;
+    sink.writeReading(meter, sequence, timestampMs, fields, tag);
+  }
+
+  /** Resends up to {@code maxCount} refused readings, and returns whether there was any. */
+  private boolean resendReadings(long maxCount) throws InterruptedException {
+    for (long count = 0; count < maxCount; count++) {
+      long tag = counters.pollRefusedTag();
+      if (tag == ResultCounters.NO_TAG) {
+        return count > 0;
+      }
+      int meter = ReadingTag.extractMeter(tag);
+      // The tag keeps the scheduled send time, so the wait counts toward the latency.
+      nextSampleBits = tag;
+      generator.resendReading(meter, ReadingTag.extractSequence(tag, states.sequences[meter]));
+    }
+    return true;
   }
 
   /** Sends one reading for every meter, as fast as the cluster takes them. */
@@ -127,9 +152,10 @@ final class Gateway implements AutoCloseable {
       }
       long dueCount = schedule.countDueEvents(tickNs);
       long sampleStride = 1 + (dueCount - sentCount) / MAX_LATENCY_SAMPLES_PER_TICK;
+      resendReadings(dueCount - sentCount);
       for (long nextSample = sentCount; sentCount < dueCount; sentCount++) {
         if (sentCount == nextSample) {
-          nextTag = schedule.getDueTimeNs(sentCount);
+          nextSampleBits = ReadingTag.createSampleBits(schedule.getDueTimeNs(sentCount));
           nextSample += sampleStride;
         }
         generator.sendNextReading();
@@ -174,7 +200,14 @@ final class Gateway implements AutoCloseable {
 
   /** Returns whether every reading had its result within {@code timeout}. */
   boolean flush(Duration timeout) throws InterruptedException {
-    return sink.flush(timeout);
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (System.nanoTime() < deadlineNs
+        && sink.flush(Duration.ofNanos(deadlineNs - System.nanoTime()))) {
+      if (!resendReadings(states.count)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   MeterStates getStates() {

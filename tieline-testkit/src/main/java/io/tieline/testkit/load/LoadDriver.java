@@ -158,11 +158,11 @@ public final class LoadDriver implements AutoCloseable {
     return gateways.stream().mapToLong(gateway -> gateway.getCounters().getCount(result)).sum();
   }
 
-  /** Returns the numbers of readings that were neither saved nor duplicates, by result. */
+  /** Returns the numbers of rejected readings, by result. */
   public Map<String, Long> countFailures() {
     Map<String, Long> counts = new TreeMap<>();
     for (EventResult result : EventResult.values()) {
-      if (!result.isAcknowledged() && countResults(result) > 0) {
+      if (!result.isAcknowledged() && !result.isRetryable() && countResults(result) > 0) {
         counts.put(result.name().toLowerCase(Locale.ROOT), countResults(result));
       }
     }

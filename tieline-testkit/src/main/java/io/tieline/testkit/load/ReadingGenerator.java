@@ -156,9 +156,22 @@ final class ReadingGenerator {
 
   private void sendState(int meter) throws InterruptedException {
     states.readingCounts[meter]++;
+    sendState(meter, ++states.sequences[meter], timestampMs);
+  }
+
+  /**
+   * Sends a sequence again, with the meter's latest values: those of any lower sequence do not
+   * count. Its timestamp is 0, so that a duplicate is no conflict.
+   */
+  void resendReading(int meter, long sequence) throws InterruptedException {
+    sendState(meter, sequence, 0);
+  }
+
+  private void sendState(int meter, long sequence, long readingTimestampMs)
+      throws InterruptedException {
     fields[0] = states.powersW[meter];
     fields[1] = states.voltagesMv[meter];
     fields[2] = states.energiesWh[meter];
-    sink.sendReading(meter, ++states.sequences[meter], timestampMs, fields);
+    sink.sendReading(meter, sequence, readingTimestampMs, fields);
   }
 }

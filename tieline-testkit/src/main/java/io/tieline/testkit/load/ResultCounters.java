@@ -4,11 +4,17 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.ResultListener;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.HdrHistogram.Recorder;
+import org.agrona.collections.LongArrayQueue;
 
-/** Counts one gateway's results on its client's thread. Any thread may read the counts. */
+/**
+ * Counts one gateway's results on its client's thread, and queues the {@link ReadingTag} of each
+ * reading that must be resent. Any thread may read the counts.
+ */
 final class ResultCounters implements ResultListener {
-  /** The tag of a reading whose latency is not sampled. Any other tag is a scheduled send time. */
-  static final long NOT_SAMPLED = 0;
+  static final long NO_TAG = -1;
+
+  /** Holds each sent reading at most once. */
+  private final LongArrayQueue refusedTags = new LongArrayQueue(NO_TAG);
 
   private final AtomicLongArray counts = new AtomicLongArray(EventResult.values().length);
   private final Recorder latenciesUs;
@@ -20,8 +26,19 @@ final class ResultCounters implements ResultListener {
   @Override
   public void onResult(long tag, EventResult result) {
     counts.setRelease(result.ordinal(), counts.getPlain(result.ordinal()) + 1);
-    if (tag != NOT_SAMPLED) {
-      latenciesUs.recordValue(Math.max(0, System.nanoTime() - tag) / 1_000);
+    if (result.isRetryable()) {
+      synchronized (refusedTags) {
+        refusedTags.addLong(tag);
+      }
+    } else if (ReadingTag.isSampled(tag)) {
+      latenciesUs.recordValue(ReadingTag.computeLatencyNs(tag, System.nanoTime()) / 1_000);
+    }
+  }
+
+  /** Returns the tag of the oldest reading that must be resent, or {@link #NO_TAG}. */
+  long pollRefusedTag() {
+    synchronized (refusedTags) {
+      return refusedTags.pollLong();
     }
   }
 
