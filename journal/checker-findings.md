@@ -22,6 +22,7 @@ Seeds refer to the commit before each fix.
 | Seeds 2098185 and 2020851 | After a split, views were stale for up to 6 s | A feed confirmed only to partitions that its current stream had written to. A backfilled reading that was its meter's newest tied the meter to the feed elsewhere | Backfill adds its partition to the feed too |
 | Seed 2040035 | A drain had not finished 30 s after the last fault | Transfers to a node with a stalled disk had raised the retry interval, which reaches 128 s | A drain's transfers are repeated every 8 s at most |
 | Seed 3685191 | A partition stayed unreachable after `remove-node` | The command took a group without an owner for drained. The removed node was still its voter and became its owner, which no client could address | A drain waits until every group of the site has an owner |
+| Seed 3445174, and 1 of an earlier 12,000 | **An understated age** after a client slept and its wall clock stepped back 11 ms after waking | Only the event loop remembered a sleep, at its next tick, and a snapshot that the application kept never did. The first response was wrong: the fault model excluded every client that had both faults at any time | `SleepDetector`: any thread's read records the sleep, every snapshot refers to that total, and Linux's boot clock counts too. The TypeScript and Python clients already recorded at each read, and now use a boot clock as well |
 
 ### Open
 
@@ -42,11 +43,10 @@ Seeds refer to the commit before each fix.
 - **A moving meter is outside its feed's proof** (5 of 1,000 seeds). Its unacknowledged readings do not
   hold back the feed, on purpose: a move can wait for a cut site. Acknowledged readings are unaffected.
   Its silence is also flagged late by the time that its state took to travel (1 of 100,000 seeds).
-- **A client whose wall clock steps back and which then sleeps** understates its age until the next
-  proof (1 of 12,000 seeds). Both of its clocks are then wrong, so the fault model excludes it.
-  Seed 3445174 showed the other order: a step back 11 ms after waking, before any tick had seen the
-  sleep. It understated a stale copy's age. The fault model now excludes both orders; the product is
-  unchanged.
+- **Without a boot clock, a sleep and a backward step of the wall clock between the same two
+  readings** offset each other. The two clocks give only their difference, so the fault model
+  excludes exactly that. Voiding all proofs at every jump of the wall clock would cover all but an
+  exact offset, but a laptop that wakes would then never show an age.
 
 ### Faults of the simulator itself
 
@@ -71,9 +71,7 @@ Seeds refer to the commit before each fix.
 
 ## Checks that were relaxed and await an independent review
 
-- The simulator no longer steps a client's wall clock back once that client has slept. Only a step between the sleep and
-  the next read is undetectable, so the exclusion is wider than the assumption in the guarantees.
-- Its allowances for silence after delaying faults, clock steps and moves; for repeated leadership transfers; and for
+- The simulator's allowances for silence after delaying faults, clock steps and moves; for repeated leadership transfers; and for
   feeds, P6 and the stale flag after a topology change. A split that is refused for too few ready nodes is accepted.
 - In `verify cluster`: the three corrections in the [promise check](promise-check.md), and the exemption of copies that
   are flagged `topology_changing`.

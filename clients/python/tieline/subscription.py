@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import sys
 import time
 from dataclasses import dataclass
 from typing import Literal, Mapping
@@ -9,16 +10,26 @@ from typing import Literal, Mapping
 DRIFT_FACTOR = 1.002
 
 
+def read_elapsed_s() -> float:
+    """Reads the system's monotonic clock that also runs during sleep, as time.monotonic does on Windows."""
+    if sys.platform == "linux":
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+    if sys.platform == "darwin":
+        return time.clock_gettime(time.CLOCK_MONOTONIC)
+    return time.monotonic()
+
+
 class Clock:
     """Never goes back, and includes the time that the machine slept."""
 
     def __init__(self) -> None:
-        self._monotonic_s = time.monotonic()
+        self._monotonic_s = read_elapsed_s()
         self._wall_s = time.time()
         self._skipped_s = 0.0
 
     def read_ms(self) -> float:
-        monotonic_s, wall_s = time.monotonic(), time.time()
+        monotonic_s, wall_s = read_elapsed_s(), time.time()
+        # A suspended virtual machine stops every monotonic clock, so the wall clock counts too.
         excess_s = wall_s - self._wall_s - (monotonic_s - self._monotonic_s)
         # A smaller excess comes from reading the two clocks at different moments.
         if excess_s > 0.002:

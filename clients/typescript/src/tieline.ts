@@ -59,20 +59,48 @@ export interface Subscription {
 
 const NO_PROOF: Proof = { time_ms: null, reason: "owner_unreachable" };
 const DRIFT_FACTOR = 1.002;
+const UPTIME_RESOLUTION_MS = 10;
 const SILENCE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
+
+interface NodeProcess {
+  platform: string;
+  getBuiltinModule?(name: string): { uptime(): number };
+}
+
+/** Linux's uptime includes sleep and never steps. A browser has no such clock. */
+const nodeProcess = (globalThis as { process?: NodeProcess }).process;
+const operatingSystem = nodeProcess?.platform === "linux" ? nodeProcess.getBuiltinModule?.("node:os") : undefined;
 
 /** Never goes back, and includes the time that the machine slept. */
 class Clock {
   private monotonicMs = performance.now();
   private skippedMs = 0;
   private wallMs = Date.now();
+  private uptimeOffsetMs = this.readUptimeOffsetMs();
+  private uptimeReadMs = this.monotonicMs;
+
+  private readUptimeOffsetMs(): number {
+    return operatingSystem ? operatingSystem.uptime() * 1000 - performance.now() : 0;
+  }
+
+  /** Returns an upper bound of the sleep that the uptime has gained since the last nonzero result. */
+  private measureSleepMs(): number {
+    const gainMs = this.readUptimeOffsetMs() - this.uptimeOffsetMs;
+    if (gainMs <= 2 * UPTIME_RESOLUTION_MS) return 0;
+    this.uptimeOffsetMs += gainMs;
+    return gainMs + UPTIME_RESOLUTION_MS;
+  }
 
   readMs(): number {
     const monotonicMs = performance.now();
     const wallMs = Date.now();
-    const excessMs = wallMs - this.wallMs - (monotonicMs - this.monotonicMs);
+    let excessMs = wallMs - this.wallMs - (monotonicMs - this.monotonicMs);
+    if (Math.abs(excessMs) > 2 || monotonicMs - this.uptimeReadMs >= UPTIME_RESOLUTION_MS) {
+      this.uptimeReadMs = monotonicMs;
+      excessMs = Math.max(excessMs, this.measureSleepMs());
+    }
     // The wall clock has whole milliseconds, so a smaller excess is rounding.
     this.skippedMs += excessMs > 2 ? excessMs : 0;
     this.monotonicMs = monotonicMs;

@@ -1,18 +1,39 @@
 // The Tieline client for browsers and Node.js. The console's tieline.js is compiled from src/tieline.ts by `npm run build`.
 const NO_PROOF = { time_ms: null, reason: "owner_unreachable" };
 const DRIFT_FACTOR = 1.002;
+const UPTIME_RESOLUTION_MS = 10;
 const SILENCE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
+/** Linux's uptime includes sleep and never steps. A browser has no such clock. */
+const nodeProcess = globalThis.process;
+const operatingSystem = nodeProcess?.platform === "linux" ? nodeProcess.getBuiltinModule?.("node:os") : undefined;
 /** Never goes back, and includes the time that the machine slept. */
 class Clock {
     monotonicMs = performance.now();
     skippedMs = 0;
     wallMs = Date.now();
+    uptimeOffsetMs = this.readUptimeOffsetMs();
+    uptimeReadMs = this.monotonicMs;
+    readUptimeOffsetMs() {
+        return operatingSystem ? operatingSystem.uptime() * 1000 - performance.now() : 0;
+    }
+    /** Returns an upper bound of the sleep that the uptime has gained since the last nonzero result. */
+    measureSleepMs() {
+        const gainMs = this.readUptimeOffsetMs() - this.uptimeOffsetMs;
+        if (gainMs <= 2 * UPTIME_RESOLUTION_MS)
+            return 0;
+        this.uptimeOffsetMs += gainMs;
+        return gainMs + UPTIME_RESOLUTION_MS;
+    }
     readMs() {
         const monotonicMs = performance.now();
         const wallMs = Date.now();
-        const excessMs = wallMs - this.wallMs - (monotonicMs - this.monotonicMs);
+        let excessMs = wallMs - this.wallMs - (monotonicMs - this.monotonicMs);
+        if (Math.abs(excessMs) > 2 || monotonicMs - this.uptimeReadMs >= UPTIME_RESOLUTION_MS) {
+            this.uptimeReadMs = monotonicMs;
+            excessMs = Math.max(excessMs, this.measureSleepMs());
+        }
         // The wall clock has whole milliseconds, so a smaller excess is rounding.
         this.skippedMs += excessMs > 2 ? excessMs : 0;
         this.monotonicMs = monotonicMs;

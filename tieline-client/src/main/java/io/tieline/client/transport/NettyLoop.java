@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.tieline.protocol.runtime.Clocks;
 import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.runtime.ConnectionAcceptor;
 import io.tieline.protocol.runtime.ConnectionListener;
@@ -178,6 +179,11 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   @Override
   public long getWallClockMs() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public Clocks getClocks() {
+    return SystemClocks.INSTANCE;
   }
 
   @Override

@@ -28,9 +28,6 @@ public abstract class LinkCache implements RowTables, ViewSource {
   private static final long NODE_SILENCE_TIMEOUT_NS = 200_000_000L;
   private static final long CLIENT_SILENCE_TIMEOUT_NS = 300_000_000L;
 
-  /** Above the rounding of the wall clock. */
-  private static final long MIN_SLEEP_NS = 3_000_000L;
-
   final EventLoop loop;
   final Directory directory;
   final RoutePolicy policy;
@@ -40,6 +37,9 @@ public abstract class LinkCache implements RowTables, ViewSource {
   final ActorTrackers trackers;
   final RowDecoder rowDecoder = new RowDecoder();
 
+  /** Null on a node. */
+  final @Nullable SleepDetector sleepDetector;
+
   private final CachedReads reads;
   private final Timer tickTimer;
   private final Map<Integer, CopyTable> tables = new LinkedHashMap<>();
@@ -47,7 +47,6 @@ public abstract class LinkCache implements RowTables, ViewSource {
   private final Map<Integer, List<ActorAddress>> pinnedViews = new HashMap<>();
   private @Nullable ClusterMap pinnedViewsMap;
   private long lastTickNs;
-  private long wallClockOffsetNs = Long.MAX_VALUE;
   private long sleptNs;
   private boolean closed;
 
@@ -64,6 +63,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
     this.policy = policy;
     this.ownedTables = ownedTables;
     silenceTimeoutNs = nodeName.isEmpty() ? CLIENT_SILENCE_TIMEOUT_NS : NODE_SILENCE_TIMEOUT_NS;
+    sleepDetector = nodeName.isEmpty() ? new SleepDetector(loop.getClocks()) : null;
     trackers = new ActorTrackers(this);
     reads = new CachedReads(loop, trackers);
     tickTimer = loop.createTimer(this::runTick);
@@ -174,29 +174,16 @@ public abstract class LinkCache implements RowTables, ViewSource {
     return sleptNs;
   }
 
-  /** Returns the wall-clock time without any sleep that the proofs have not yet been aged for. */
-  long getWallClockMsBeforeSleep() {
-    long wallClockMs = loop.getWallClockMs();
-    long offsetNs = wallClockMs * 1_000_000 - loop.getNowNs();
-    return nodeName.isEmpty() && offsetNs > wallClockOffsetNs
-        ? wallClockMs - (offsetNs - wallClockOffsetNs) / 1_000_000
-        : wallClockMs;
-  }
-
   /**
-   * On a client, treats a gain of the wall clock over the monotonic clock as sleep. Publishers
-   * extrapolate tokens, so a frame that was buffered during sleep would otherwise look new.
+   * On a client, ages every proof by the sleep since the last call. Publishers extrapolate tokens,
+   * so a frame that was buffered during sleep would otherwise look new.
    */
   void detectSleep() {
-    if (!nodeName.isEmpty()) {
+    if (sleepDetector == null) {
       return;
     }
-    long offsetNs = loop.getWallClockMs() * 1_000_000 - loop.getNowNs();
-    if (offsetNs <= wallClockOffsetNs) {
-      wallClockOffsetNs = offsetNs;
-    } else if (offsetNs - wallClockOffsetNs >= MIN_SLEEP_NS) {
-      long durationNs = offsetNs - wallClockOffsetNs;
-      wallClockOffsetNs = offsetNs;
+    long durationNs = sleepDetector.getSleptNs(loop.getNowNs(), loop.getWallClockMs()) - sleptNs;
+    if (durationNs > 0) {
       sleptNs += durationNs;
       List.copyOf(tables.values()).forEach(table -> table.ageProofs(durationNs));
       connections.values().forEach(connection -> connection.sendCredit(0));

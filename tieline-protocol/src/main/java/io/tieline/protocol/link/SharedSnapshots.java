@@ -36,7 +36,12 @@ final class SharedSnapshots {
     long staleAfterMs =
         map == null ? ClusterSettings.DEFAULT_STALE_AFTER_MS : map.getSettings().staleAfterMs();
     return new TimedProof(
-        proof, cache.loop.getNowNs(), cache.getWallClockMsBeforeSleep(), staleAfterMs);
+        proof,
+        cache.loop.getNowNs(),
+        cache.loop.getWallClockMs(),
+        staleAfterMs,
+        cache.sleepDetector,
+        cache.getSleptNs());
   }
 
   void publishChanges(boolean proofsChanged) {

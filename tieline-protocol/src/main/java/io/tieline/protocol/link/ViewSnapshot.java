@@ -2,6 +2,7 @@ package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of an actor with its proof. Immutable, so any thread may read it. The value is fixed;
@@ -10,14 +11,29 @@ import io.tieline.api.ActorSchema;
 public final class ViewSnapshot {
   private static final long NS_PER_MS = 1_000_000;
 
-  /** A proof, and one simultaneous reading of both clocks from which its age is counted. */
-  record TimedProof(Proof proof, long observedNs, long observedWallClockMs, long staleAfterMs) {
+  /**
+   * A proof, and one simultaneous reading of both clocks from which its age is counted.
+   *
+   * @param includedSleepNs the part of {@code sleepDetector}'s total that {@code proof} is already
+   *     aged by
+   */
+  record TimedProof(
+      Proof proof,
+      long observedNs,
+      long observedWallClockMs,
+      long staleAfterMs,
+      @Nullable SleepDetector sleepDetector,
+      long includedSleepNs) {
     long getAgeMs(long nowNs, long wallClockMs) {
       if (!proof.hasTime()) {
         return Long.MAX_VALUE;
       }
+      long sleptNs =
+          sleepDetector == null
+              ? 0
+              : sleepDetector.getSleptNs(nowNs, wallClockMs) - includedSleepNs;
       long elapsedNs =
-          Math.max(nowNs - observedNs, (wallClockMs - observedWallClockMs) * NS_PER_MS);
+          Math.max(nowNs - observedNs + sleptNs, (wallClockMs - observedWallClockMs) * NS_PER_MS);
       long ageNs = ClockDrift.getUpperBound(observedNs - proof.timeNs() + elapsedNs);
       return Math.max(0, (ageNs + NS_PER_MS - 1) / NS_PER_MS);
     }
@@ -78,8 +94,7 @@ public final class ViewSnapshot {
   }
 
   /**
-   * Computes the status and age of a read. A sleeping machine stops its monotonic clock, so the
-   * larger of both clocks' elapsed times counts.
+   * Computes the status and age of a read. The age includes the time that the machine slept.
    *
    * @param nowNs a new reading of the monotonic clock that the subscription's event loop uses
    * @param wallClockMs a new reading of the wall clock

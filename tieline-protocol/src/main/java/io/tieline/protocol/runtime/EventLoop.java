@@ -17,6 +17,9 @@ public interface EventLoop {
   /** Returns Unix milliseconds. The wall clock can step, so no safety property may depend on it. */
   long getWallClockMs();
 
+  /** Returns the clocks for readers on other threads. */
+  Clocks getClocks();
+
   RandomGenerator getRandom();
 
   EventLog getLog();

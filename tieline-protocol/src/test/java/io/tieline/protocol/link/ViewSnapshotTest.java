@@ -18,7 +18,7 @@ class ViewSnapshotTest {
             new ActorSchema("region", List.of("power_w"), LinkPriority.HIGH, true, null),
             1,
             row,
-            new ViewSnapshot.TimedProof(proof, SECOND_NS, 0, 1_000))
+            new ViewSnapshot.TimedProof(proof, SECOND_NS, 0, 1_000, null, 0))
         .getFreshness(nowNs, 0);
   }
 

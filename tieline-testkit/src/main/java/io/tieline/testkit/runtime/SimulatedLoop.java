@@ -1,6 +1,7 @@
 package io.tieline.testkit.runtime;
 
 import io.tieline.core.storage.StorageException;
+import io.tieline.protocol.runtime.Clocks;
 import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.runtime.ConnectionAcceptor;
 import io.tieline.protocol.runtime.ConnectionListener;
@@ -20,7 +21,9 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** One simulated process, with its own clocks. It can be paused and can crash. */
-public final class SimulatedLoop implements EventLoop, EventLog {
+public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
+  /** The monotonic time that suspending and resuming a machine takes. */
+  private static final long SUSPEND_DURATION_NS = 10_000_000L;
 
   final SimulatedWorld world;
   final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
@@ -43,8 +46,10 @@ public final class SimulatedLoop implements EventLoop, EventLog {
   private boolean alive = true;
   private boolean paused;
   private boolean asleep;
-  private boolean hasSlept;
-  private boolean steppedBack;
+  private final boolean hasBootClock;
+  private long sleptNs;
+  private boolean sleptSinceClockRead;
+  private boolean steppedBackSinceClockRead;
   private long resumeTimeNs = -1;
 
   SimulatedLoop(SimulatedWorld world, String host, Peer identity, RandomGenerator random) {
@@ -53,6 +58,7 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     this.identity = identity;
     this.random = random;
     clockOriginNs = random.nextLong(1_000_000_000L, 1_000_000_000_000L);
+    hasBootClock = clockOriginNs % 2 == 0;
     trueOriginNs = world.getTimeNs();
   }
 
@@ -110,11 +116,20 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     pause();
     setClockRate(clockRate);
     asleep = true;
-    hasSlept = true;
+    sleptSinceClockRead = true;
   }
 
-  public boolean hasSlept() {
-    return hasSlept;
+  /**
+   * Returns whether the clocks could show how long a sleep from now on lasts. Without a boot clock,
+   * a sleep and a backward step between the same two readings offset each other.
+   */
+  public boolean canMeasureSleep() {
+    return hasBootClock || !steppedBackSinceClockRead;
+  }
+
+  /** Returns whether a backward step of the wall clock now would hide a sleep from every clock. */
+  public boolean wouldStepBackHideSleep() {
+    return !hasBootClock && sleptSinceClockRead;
   }
 
   public boolean isAsleep() {
@@ -130,6 +145,10 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     resumeTimeNs = world.getTimeNs();
     if (asleep) {
       asleep = false;
+      long durationNs = world.getTimeNs() - trueOriginNs;
+      long awakeNs = hasBootClock ? Math.min(durationNs, SUSPEND_DURATION_NS) : 0;
+      clockOriginNs += awakeNs;
+      sleptNs += durationNs - awakeNs;
       trueOriginNs = world.getTimeNs();
     }
     paused = false;
@@ -174,12 +193,8 @@ public final class SimulatedLoop implements EventLoop, EventLog {
     crash(true);
   }
 
-  public boolean wasWallClockSteppedBack() {
-    return steppedBack;
-  }
-
   public void stepWallClock(long stepMs) {
-    steppedBack |= stepMs < 0;
+    steppedBackSinceClockRead |= stepMs < 0;
     wallClockOffsetMs += stepMs;
   }
 
@@ -191,6 +206,30 @@ public final class SimulatedLoop implements EventLoop, EventLog {
   @Override
   public long getWallClockMs() {
     return SimulatedWorld.WALL_CLOCK_ORIGIN_MS + wallClockOffsetMs + world.getTimeNs() / 1_000_000;
+  }
+
+  @Override
+  public Clocks getClocks() {
+    return this;
+  }
+
+  @Override
+  public long readMonotonicNs() {
+    return getNowNs();
+  }
+
+  @Override
+  public long readWallClockMs() {
+    sleptSinceClockRead = false;
+    steppedBackSinceClockRead = false;
+    return getWallClockMs();
+  }
+
+  @Override
+  public long readBootClockNs() {
+    return hasBootClock
+        ? (getNowNs() + sleptNs) / BOOT_CLOCK_RESOLUTION_NS * BOOT_CLOCK_RESOLUTION_NS
+        : NO_BOOT_CLOCK;
   }
 
   @Override

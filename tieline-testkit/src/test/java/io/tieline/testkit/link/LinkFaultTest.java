@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource.ReadResult;
 import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.PathConditions;
@@ -200,6 +201,22 @@ class LinkFaultTest {
     CheckedReader reader = cluster.subscribe("b2", region);
     cluster.waitUntilCurrent(3 * SECOND);
     assertStaysFresh(reader, 5 * SECOND);
+  }
+
+  @Test
+  void backwardStepAfterTheFirstReadDoesNotHideASleep() {
+    CheckedReader reader = subscribeFromOtherSite(region);
+    cluster.startTraffic(List.of(region), 1, () -> true);
+    ViewSnapshot snapshot = reader.getSnapshot();
+    reader.loop.sleep();
+    cluster.runFor(20 * SECOND);
+    reader.loop.resume();
+    assertThat(reader.getFreshness().ageMs()).isGreaterThan(20_000);
+    reader.loop.stepWallClock(-60_000);
+    assertThat(reader.getFreshness().ageMs()).isGreaterThan(20_000);
+    cluster.waitUntil(reader::isFresh, SECOND);
+    assertThat(snapshot.getFreshness(reader.loop.getNowNs(), reader.loop.getWallClockMs()).ageMs())
+        .isGreaterThan(20_000);
   }
 
   @Test

@@ -150,10 +150,9 @@ public final class FaultInjector {
     switch (kind) {
       case READER_PAUSE, GATEWAY_PAUSE -> context.pauseHost(client);
       case READER_SLEEP -> {
-        // Only the wall clock can reveal a sleep, so the two must not fail together.
         if (client.isRunning()
             && !client.getLoop().isPaused()
-            && !client.getLoop().wasWallClockSteppedBack()) {
+            && client.getLoop().canMeasureSleep()) {
           client.getLoop().sleep();
           context.beginFault(client, client.getLoop()::resume);
         }

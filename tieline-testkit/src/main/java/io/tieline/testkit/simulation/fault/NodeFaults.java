@@ -96,8 +96,7 @@ final class NodeFaults {
     long stepMs =
         context.random.nextLong(-MAX_CLOCK_STEP_MS, MAX_CLOCK_STEP_MS)
             >> context.random.nextInt(12);
-    // Only the wall clock can reveal a sleep, so the two must not fail together.
-    if (!host.getLoop().isAsleep() && (stepMs > 0 || !host.getLoop().hasSlept())) {
+    if (stepMs >= 0 || !host.getLoop().wouldStepBackHideSleep()) {
       context.excuseHost(host);
       host.getLoop().stepWallClock(stepMs);
       if (host instanceof SimulatedNode) {

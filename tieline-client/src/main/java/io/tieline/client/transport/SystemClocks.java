@@ -1,0 +1,46 @@
+package io.tieline.client.transport;
+
+import io.tieline.protocol.runtime.Clocks;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The operating system's clocks. Java 17 reaches Linux's CLOCK_BOOTTIME only through procfs. */
+final class SystemClocks implements Clocks {
+  static final SystemClocks INSTANCE = new SystemClocks();
+
+  private static final String UPTIME_FILE = "/proc/uptime";
+
+  private final boolean hasBootClock = Files.isReadable(Path.of(UPTIME_FILE));
+
+  private SystemClocks() {}
+
+  @Override
+  public long readMonotonicNs() {
+    return NettyLoop.readClockNs();
+  }
+
+  @Override
+  public long readWallClockMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long readBootClockNs() {
+    if (!hasBootClock) {
+      return NO_BOOT_CLOCK;
+    }
+    // Unlike a channel, this stream also works on a thread whose interrupt flag is set.
+    try (InputStream input = new FileInputStream(UPTIME_FILE)) {
+      byte[] bytes = new byte[64];
+      String text = new String(bytes, 0, Math.max(0, input.read(bytes)), StandardCharsets.US_ASCII);
+      return Math.round(Double.parseDouble(text.split(" ", 2)[0]) * 1e9);
+    } catch (IOException | NumberFormatException exception) {
+      // For example, no file descriptor is free. The wall clock still reveals a sleep.
+      return NO_BOOT_CLOCK;
+    }
+  }
+}
