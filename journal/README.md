@@ -20,6 +20,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Region inputs](region-inputs.md) | A region that links transformers against one that links substations |
 | | [Links](links.md) | Conflation, resume, proofs, credit and routes |
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
+| | [Timing](timing.md) | What made real processes late: TLS, the JIT compiler, redials, overload and failover |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |
 | | [Topology changes](topology-changes.md) | Moving actors without a wrong fresh view |
 | Evidence | [Simulation](simulation.md) | The simulator's oracle |

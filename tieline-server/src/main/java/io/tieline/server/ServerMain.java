@@ -36,6 +36,7 @@ public final class ServerMain {
   /** Runs a node until the process ends, and returns an exit code only if it cannot start. */
   public static int runNode(Path configurationFile, boolean insecure) throws InterruptedException {
     LoggingConfigurator.enableNodeLogging();
+    CompilerPriority.lowerPriority();
     ServerConfiguration configuration;
     try {
       configuration = ServerConfiguration.read(configurationFile, insecure);

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,19 +29,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Credentials {
   /** For a cluster without TLS. */
-  public static final Credentials NONE = new Credentials(null, null, "");
+  public static final Credentials NONE = new Credentials(null, null, null, "");
 
   private static final String PROTOCOL = "TLSv1.3";
   private static final int HANDSHAKE_BUFFER_BYTES = 1 << 16;
   private static final int HANDSHAKE_STEP_COUNT = 24;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
-  private final @Nullable JdkSslContext dialContext;
+  private final @Nullable SslContext dialContext;
+
+  /** The JDK's HTTP client needs a context of the JDK's provider, which is built on demand. */
+  private final @Nullable SslContextBuilder dialBuilder;
+
   private final @Nullable SslContext acceptContext;
   private final String token;
 
   private Credentials(
-      @Nullable JdkSslContext dialContext, @Nullable SslContext acceptContext, String token) {
+      @Nullable SslContextBuilder dialBuilder,
+      @Nullable SslContext dialContext,
+      @Nullable SslContext acceptContext,
+      String token) {
+    this.dialBuilder = dialBuilder;
     this.dialContext = dialContext;
     this.acceptContext = acceptContext;
     this.token = token;
@@ -60,7 +69,8 @@ public final class Credentials {
       throw new IllegalArgumentException(
           "the token must be at most 512 printable ASCII characters without spaces");
     }
-    return new Credentials(buildContext(trustAuthority(createDialBuilder(), caFile)), null, token);
+    SslContextBuilder dial = trustAuthority(createDialBuilder(), caFile);
+    return new Credentials(dial, buildContext(dial), null, token);
   }
 
   /** Returns a node's credentials, from PEM files; the key is in PKCS #8. */
@@ -81,6 +91,7 @@ public final class Credentials {
         SslContextBuilder.forServer(readFile(certificateFile), readFile(privateKeyFile))
             .clientAuth(ClientAuth.OPTIONAL);
     return new Credentials(
+        dial,
         buildContext(trustAuthority(dial, caFile)),
         buildContext(trustAuthority(accept, caFile)),
         "");
@@ -113,8 +124,12 @@ public final class Credentials {
     return new ByteArrayInputStream(Files.readAllBytes(file));
   }
 
-  private static JdkSslContext buildContext(SslContextBuilder builder) throws IOException {
-    return (JdkSslContext) builder.sslProvider(SslProvider.JDK).protocols(PROTOCOL).build();
+  /**
+   * Uses BoringSSL where it is on the class path. The JDK's cryptography is slow until the
+   * optimizing compiler has compiled it, which is long after a restarted node's handshakes.
+   */
+  private static SslContext buildContext(SslContextBuilder builder) throws IOException {
+    return builder.sslProvider(SslContext.defaultClientProvider()).protocols(PROTOCOL).build();
   }
 
   /**
@@ -130,9 +145,13 @@ public final class Credentials {
     SSLEngine acceptor = acceptContext.newEngine(ByteBufAllocator.DEFAULT);
     ByteBuffer toAcceptor = ByteBuffer.allocate(HANDSHAKE_BUFFER_BYTES);
     ByteBuffer toDialler = ByteBuffer.allocate(HANDSHAKE_BUFFER_BYTES);
-    for (int step = 0; step < HANDSHAKE_STEP_COUNT; step++) {
-      advanceHandshake(dialler, toDialler, toAcceptor);
-      advanceHandshake(acceptor, toAcceptor, toDialler);
+    try {
+      for (int step = 0; step < HANDSHAKE_STEP_COUNT; step++) {
+        advanceHandshake(dialler, toDialler, toAcceptor);
+        advanceHandshake(acceptor, toAcceptor, toDialler);
+      }
+    } catch (SSLException exception) {
+      throw new SSLException(PeerCertificates.findMessage(exception), exception);
     }
     return (X509Certificate) acceptor.getSession().getPeerCertificates()[0];
   }
@@ -162,7 +181,17 @@ public final class Credentials {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
-    return (dialContext == null ? builder : builder.sslContext(dialContext.context())).build();
+    if (dialBuilder != null) {
+      synchronized (dialBuilder) {
+        try {
+          builder.sslContext(
+              ((JdkSslContext) dialBuilder.sslProvider(SslProvider.JDK).build()).context());
+        } catch (SSLException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
+    }
+    return builder.build();
   }
 
   /** Starts a request that carries the token. */

@@ -59,6 +59,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private final HostResolver resolver = new HostResolver(this);
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final TimerQueue timers = new TimerQueue(this::requestCycle);
+  private final DialThrottle dialThrottle = new DialThrottle(this::getNowNs, timers);
   private final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
   private final ArrayDeque<SocketConnection> unflushedConnections = new ArrayDeque<>();
   private final Runnable cycleTask = this::runCycle;
@@ -221,14 +222,28 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
       return MemoryConnection.dial(this, service, listener);
     }
     SocketConnection connection = SocketConnection.createOutbound(this, target, service, listener);
-    resolver.resolve(
-        options.dialAddresses().getOrDefault(target, target), address -> dial(connection, address));
+    dialThrottle.submitDial(
+        target,
+        service,
+        new DialThrottle.Dial() {
+          @Override
+          public boolean isAbandoned() {
+            return connection.isClosed();
+          }
+
+          @Override
+          public void openSocket() {
+            resolver.resolve(
+                options.dialAddresses().getOrDefault(target, target),
+                address -> dial(connection, address));
+          }
+        });
     return connection;
   }
 
   private void dial(SocketConnection connection, InetSocketAddress address) {
     if (address.isUnresolved()) {
-      connection.fail("unknown host " + address.getHostString());
+      connection.failDial("unknown host " + address.getHostString());
     } else if (!connection.isClosed()) {
       ChannelFuture dialling =
           new Bootstrap()
@@ -245,7 +260,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
               .connect(address);
       dialling.addListener(result -> {
         if (!result.isSuccess()) {
-          execute(() -> connection.fail(String.valueOf(result.cause().getMessage())));
+          execute(() -> connection.failDial(String.valueOf(result.cause().getMessage())));
         }
       });
     }
@@ -254,6 +269,10 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   @Override
   public void listen(Service service, ConnectionAcceptor acceptor) {
     acceptors.put(service, acceptor);
+  }
+
+  DialThrottle getDialThrottle() {
+    return dialThrottle;
   }
 
   TlsDialer getTlsDialer() {

@@ -3,6 +3,7 @@ package io.tieline.client.transport;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.security.cert.X509Certificate;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -56,6 +57,22 @@ public final class PeerCertificates {
     if (cause instanceof NotSslRecordException) {
       return "the peer does not use TLS";
     }
-    return cause instanceof SSLException ? "TLS failed: " + cause.getMessage() : "";
+    // A write to a socket that the peer has closed is reported as an SSLException.
+    boolean socketFailed =
+        cause.getCause() instanceof IOException inner && !(inner instanceof SSLException);
+    return cause instanceof SSLException && !socketFailed
+        ? "TLS failed: " + findMessage(cause)
+        : "";
+  }
+
+  /** BoringSSL's engine wraps the reason for which a certificate or key was refused. */
+  static String findMessage(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (message.equals("General OpenSslEngine problem") && failure.getCause() != null) {
+      return findMessage(failure.getCause());
+    }
+    return message.contains("KEY_VALUES_MISMATCH")
+        ? "the private key is not the certificate's signature key"
+        : message;
   }
 }

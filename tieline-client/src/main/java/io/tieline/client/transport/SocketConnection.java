@@ -113,10 +113,24 @@ final class SocketConnection extends AbstractConnection {
     flush();
   }
 
+  /** Fails on an error of the network or of the peer, which unlike a timeout is an answer. */
+  void failDial(String reason) {
+    if (!isClosed()) {
+      recordAnswer(false);
+    }
+    fail(reason);
+  }
+
+  private void recordAnswer(boolean accepted) {
+    if (target != null && peer == null) {
+      loop.getDialThrottle().recordAnswer(target, accepted);
+    }
+  }
+
   void failWithCause(Throwable cause) {
     String tlsFailure = PeerCertificates.describeTlsFailure(cause);
     if (tlsFailure.isEmpty() || isClosed()) {
-      fail(Objects.requireNonNullElse(cause.getMessage(), "closed by peer"));
+      failDial(Objects.requireNonNullElse(cause.getMessage(), "closed by peer"));
     } else {
       rejectInput(tlsFailure);
     }
@@ -192,6 +206,7 @@ final class SocketConnection extends AbstractConnection {
   }
 
   private void completeHandshake(WireReader frame) {
+    recordAnswer(true);
     Handshake handshake;
     try {
       handshake = Handshake.decode(frame);
@@ -332,7 +347,7 @@ final class SocketConnection extends AbstractConnection {
       super.channelInactive(context);
       loop.execute(() -> {
         if (!detached) {
-          fail("closed by peer");
+          failDial("closed by peer");
         }
       });
     }

@@ -93,6 +93,9 @@ final class TlsDialer {
       SslContext context, Endpoint target, Attempt attempt, @Nullable Throwable failure) {
     Deque<Attempt> waiting = Objects.requireNonNull(waitingAttempts.get(target));
     waiting.removeIf(Attempt::hasEnded);
+    if (failure == null) {
+      loop.getDialThrottle().recordAnswer(target, true);
+    }
     if (failure != null || !attempt.socket().isActive()) {
       attempt.socket().close();
       attempt.connection().failWithCause(failure == null ? new ClosedChannelException() : failure);

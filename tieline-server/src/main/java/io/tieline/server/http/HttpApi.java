@@ -15,6 +15,8 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.net.JdkSSLEngineOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -137,6 +139,10 @@ public final class HttpApi {
     if (security != null) {
       options
           .setSsl(true)
+          .setSslEngineOptions(
+              OpenSSLEngineOptions.isAvailable()
+                  ? new OpenSSLEngineOptions()
+                  : new JdkSSLEngineOptions())
           .setKeyCertOptions(
               new PemKeyCertOptions()
                   .setCertPath(security.certificateFile().toString())
