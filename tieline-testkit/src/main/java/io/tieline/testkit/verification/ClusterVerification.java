@@ -105,6 +105,9 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
           recorder.recordViolation(Check.FALSE_STALE, "the copies were never all fresh in 60 s");
         }
         readyMs = recorder.readClockMs();
+        log.accept(
+            "watching "
+                + recorder.getWorkload().getViews().stream().map(WatchedView::address).toList());
         log.accept("all copies are fresh at " + readyMs + " ms");
         faults.run(recorder, clients, random.split());
         loadEndMs = recorder.readClockMs();

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -78,14 +79,15 @@ final class ModelHistory {
     return Math.min(timeMs, LOAD_END_MS) / (meter.getTicksPerReading() * Workload.TICK_MS);
   }
 
-  /** Adds a copy at node b1 that is read each 100 ms, and returns its reads. */
-  List<Read> addCopy(String view, IntFunction<Read> readAtMs) {
+  /** Adds a copy at node b1 that is read each 100 ms. */
+  void addCopy(String view, IntFunction<Read> readAtMs) {
     List<Read> reads = new ArrayList<>();
     for (int timeMs = 1_000; timeMs <= history.endMs(); timeMs += 100) {
       reads.add(readAtMs.apply(timeMs));
     }
-    history.copies().add(new Copy(new Reader("reader", "b", "b1", false), view, reads));
-    return reads;
+    history
+        .copies()
+        .add(new Copy(new Reader(Reader.JAVA_PREFIX + "b", "b", "b1", false), view, reads));
   }
 
   /** Returns an honest read at {@code timeMs} of the version of {@code ageMs} earlier. */
@@ -95,7 +97,7 @@ final class ModelHistory {
 
   static Read createRead(int timeMs, int ageMs, Value value) {
     return new Read(
-        timeMs, timeMs, ageMs > 1_000 ? ViewStatus.STALE : ViewStatus.FRESH, ageMs, value);
+        timeMs, timeMs, ageMs > 1_000 ? ViewStatus.STALE : ViewStatus.FRESH, ageMs, value, false);
   }
 
   Value createValue(String view, int timeMs) {
@@ -121,6 +123,15 @@ final class ModelHistory {
     }
     return new Value(
         version, readingCount, powerW, energyWh, voltageMv, view.meters().size(), 0, 0);
+  }
+
+  /** Adds a {@code shed} for each overload, except at 5 s and where {@code isSkippedMs} holds. */
+  void addRegularSheds(IntPredicate isSkippedMs) {
+    for (int timeMs = 1_000; timeMs < LOAD_END_MS; timeMs += 2_000) {
+      if (timeMs != 5_000 && !isSkippedMs.test(timeMs)) {
+        addShed("shed" + timeMs, timeMs, timeMs + 50, AGE_MS);
+      }
+    }
   }
 
   /** Adds a {@code shed} that rests on the region's version of {@code versionMs}. */

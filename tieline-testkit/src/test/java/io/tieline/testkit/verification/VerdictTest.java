@@ -31,6 +31,8 @@ class VerdictTest {
   private final History history = model.history;
 
   private Verdict assertViolations(Check... expected) {
+    model.addRegularSheds(
+        timeMs -> history.faults().stream().anyMatch(fault -> fault.overlaps(timeMs, timeMs)));
     Verdict verdict = Verdict.checkHistory(history);
     assertThat(verdict.violationCounts().keySet())
         .as("%s", verdict.violations())
@@ -59,7 +61,24 @@ class VerdictTest {
   private void addFault(List<Block> blocks, List<String> nodes, List<String> feeds) {
     history
         .faults()
-        .add(new Fault("test", CUT_MS, CUT_MS, HEAL_MS, HEAL_MS, blocks, nodes, feeds, false));
+        .add(
+            new Fault(
+                "test", CUT_MS, CUT_MS, HEAL_MS, HEAL_MS, blocks, nodes, feeds, false, false));
+  }
+
+  /** Adds a change from 5 s to 5.1 s, which ends before the next read. */
+  private void addTopologyChange() {
+    history
+        .faults()
+        .add(
+            new Fault(
+                "move", 5_000, 5_000, 5_100, 5_100, List.of(), List.of(), List.of(), false, true));
+  }
+
+  /** Returns a read that is flagged {@code topology_changing} and has no readings. */
+  private Read createPartialRead(int timeMs, long version, ViewStatus status) {
+    return new Read(
+        timeMs, timeMs, status, AGE_MS, model.createValue(REGION, version, meter -> 0), true);
   }
 
   private void addOneWayCut() {
@@ -104,7 +123,7 @@ class VerdictTest {
                     timeMs,
                     meter ->
                         ModelHistory.findSequence(
-                            meter, timeMs - (meter.index() == 0 ? 800 : 0)))));
+                            meter, timeMs - (meter.index() == 4 ? 800 : 0)))));
     assertViolations(Check.MISSING_READING);
   }
 
@@ -160,7 +179,8 @@ class VerdictTest {
 
   @Test
   void findsFreshStatusWithHighAge() {
-    addCopyWith(new Read(5_000, 5_000, ViewStatus.FRESH, 1_001, model.createValue(REGION, 4_900)));
+    addCopyWith(
+        new Read(5_000, 5_000, ViewStatus.FRESH, 1_001, model.createValue(REGION, 4_900), false));
     assertViolations(Check.WRONG_STATUS);
   }
 
@@ -200,7 +220,75 @@ class VerdictTest {
             timeMs % 5_000 == 0
                 ? Read.createUnavailable(timeMs, timeMs)
                 : model.createRead(REGION, timeMs, AGE_MS));
-    assertViolations(Check.FALSE_STALE);
+    assertViolations(Check.FALSE_STALE, Check.LOST_COPY);
+  }
+
+  @Test
+  void acceptsPartialSumThatIsFlaggedInTopologyChange() {
+    addTopologyChange();
+    addCopyWith(createPartialRead(5_000, 4_850, ViewStatus.STALE));
+    assertViolations();
+  }
+
+  @Test
+  void findsTopologyFlagLongAfterChange() {
+    addTopologyChange();
+    addCopyWith(createPartialRead(50_000, 49_850, ViewStatus.STALE));
+    assertViolations(Check.WRONG_STATUS);
+  }
+
+  @Test
+  void findsFreshStatusWithTopologyFlag() {
+    addTopologyChange();
+    addCopyWith(createPartialRead(5_000, 4_850, ViewStatus.FRESH));
+    assertViolations(Check.WRONG_STATUS);
+  }
+
+  @Test
+  void findsReusedVersionInTopologyChange() {
+    addTopologyChange();
+    addCopyWith(createPartialRead(5_000, 4_000, ViewStatus.STALE));
+    assertViolations(Check.TWO_VALUES, Check.VERSION_REGRESSION);
+  }
+
+  @Test
+  void findsCopyThatDisappearsInPartition() {
+    addOneWayCut();
+    model.addCopy(
+        REGION,
+        timeMs ->
+            timeMs > CUT_MS && timeMs < HEAL_MS
+                ? Read.createUnavailable(timeMs, timeMs)
+                : model.createRead(REGION, timeMs, AGE_MS));
+    assertViolations(Check.LOST_COPY);
+  }
+
+  @Test
+  void acceptsFailoverAndMeasuresIt() {
+    addFault(List.of(), List.of("b2"), List.of());
+    addStalledCopy(OWN_TRANSFORMER, CUT_MS + 2_500);
+    assertThat(assertViolations().failoverMaxMs()).isEqualTo(2_500);
+  }
+
+  @Test
+  void findsCopyThatWaitsForFailedNode() {
+    addFault(List.of(), List.of("b2"), List.of());
+    addStalledCopy(OWN_TRANSFORMER, HEAL_MS);
+    assertViolations(Check.SLOW_FAILOVER);
+  }
+
+  @Test
+  void findsWriteThatWaitsForIsolatedNode() {
+    addFault(List.of(new Block("a1", "a2"), new Block("a3", "a1")), List.of(), List.of());
+    history.acknowledgedMs().getFirst()[250] = HEAL_MS;
+    assertViolations(Check.SLOW_FAILOVER);
+  }
+
+  @Test
+  void findsRuleThatStopsActing() {
+    model.addRegularSheds(timeMs -> timeMs > CUT_MS && timeMs < HEAL_MS);
+    assertThat(Verdict.checkHistory(history).violationCounts())
+        .containsOnlyKeys(Check.MISSING_COMMAND);
   }
 
   @Test
@@ -260,6 +348,7 @@ class VerdictTest {
   @Test
   void checksSavedHistoryAgainstFaultFile(@TempDir Path directory) throws IOException {
     addStalledCopy(REGION, HEAL_MS);
+    model.addRegularSheds(timeMs -> timeMs > CUT_MS && timeMs < HEAL_MS);
     history.write(directory.resolve("history"));
     History saved = History.read(directory.resolve("history"));
     String faults =

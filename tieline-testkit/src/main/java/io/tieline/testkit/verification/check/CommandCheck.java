@@ -12,18 +12,23 @@ import io.tieline.testkit.verification.history.Workload.WatchedView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that no command rests on a stale view, and that no decision has two ids. The value of a
- * {@code shed} names the reading behind it, so its age is checked like that of a read.
+ * Checks that no command rests on a stale view, that no decision has two ids, and that a rule keeps
+ * acting where no fault has an effect. The value of a {@code shed} names the reading behind it, so
+ * its age is checked like that of a read.
  */
 final class CommandCheck {
   private static final int STALE_AFTER_MS = 1_000;
 
   /** Decision times are on the owner's wall clock. */
   private static final int CLOCK_ERROR_MS = 100;
+
+  /** Covers two overloads and a stall of {@link FaultModel#FLAG_TIMEOUT_MS}. */
+  private static final int SHED_TIMEOUT_MS = 5_000;
 
   final Histogram latenciesMs = new Histogram(3);
 
@@ -43,6 +48,7 @@ final class CommandCheck {
     int[] acknowledgedMs = Totals.computeReachedMs(history.acknowledgedMs().get(trigger.index()));
     List<Fault> faults = model.listAffectingFaults(view.sites());
     Map<String, CommandBody> decisions = new HashMap<>();
+    TreeSet<Integer> shedTimesMs = new TreeSet<>(List.of(History.NEVER));
     for (Command command : history.commands()) {
       CommandBody body = command.body();
       if (!body.view().equals(view.address()) || !checkIdentity(command, decisions)) {
@@ -53,6 +59,7 @@ final class CommandCheck {
       if (!body.action().equals("shed")) {
         continue;
       }
+      shedTimesMs.add(command.receivedMs());
       int highest = Totals.findSequence(sentMs, command.receivedMs());
       long residue = body.value() - Workload.HIGH_VOLTAGE_MV;
       int sequence = highest - Math.floorMod(highest - residue, Workload.VOLTAGE_MODULUS);
@@ -67,6 +74,25 @@ final class CommandCheck {
         addViolation(Check.DUPLICATE_COMMAND, command, "repeats " + earlier);
       } else if (model.isHealthy(faults, sentMs[firstSequence], command.receivedMs())) {
         latenciesMs.recordValue(command.receivedMs() - sentMs[firstSequence]);
+      }
+    }
+    checkProgress(view, faults, sentMs, shedTimesMs);
+  }
+
+  private void checkProgress(
+      WatchedView view, List<Fault> faults, int[] sentMs, TreeSet<Integer> shedTimesMs) {
+    int phaseLength = Workload.READINGS_PER_VOLTAGE_PHASE;
+    for (int sequence = phaseLength;
+        sequence < sentMs.length && sentMs[sequence] != History.NEVER;
+        sequence += 2 * phaseLength) {
+      int overloadMs = sentMs[sequence];
+      int deadlineMs = overloadMs + SHED_TIMEOUT_MS;
+      if (shedTimesMs.tailSet(overloadMs).first() > deadlineMs
+          && model.isHealthy(faults, overloadMs, deadlineMs)) {
+        findings.addViolation(
+            Check.MISSING_COMMAND,
+            overloadMs,
+            view.address() + " got no shed by " + deadlineMs + " ms");
       }
     }
   }

@@ -9,14 +9,17 @@ import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload;
 import io.tieline.testkit.verification.history.Workload.Meter;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * Checks every read of one view: it includes all that was acknowledged more than its age ago and
  * nothing that was not sent yet (P1, P4, P5), one version has one value (P2), and versions and
- * content never go back (P3). These hold at any speed and under any fault.
+ * content never go back (P3). These hold at any speed and under any fault. During a topology
+ * change, only the sums of a copy that is flagged {@code topology_changing} are exempt.
  */
 final class ContentCheck {
   private static final int STALE_AFTER_MS = 1_000;
@@ -31,6 +34,7 @@ final class ContentCheck {
   private final Totals sent;
   private final List<Marker> markers;
   private final Map<Long, Value> values = new TreeMap<>();
+  private final Set<Long> completeVersions = new HashSet<>();
 
   ContentCheck(History history, WatchedView view, Findings findings) {
     this.history = history;
@@ -54,6 +58,9 @@ final class ContentCheck {
     copies.forEach(this::checkCopy);
     Value previous = null;
     for (Value value : values.values()) {
+      if (!completeVersions.contains(value.version())) {
+        continue;
+      }
       if (previous != null && value.readingCount() < previous.readingCount()) {
         findings.addViolation(
             Check.VERSION_REGRESSION, 0, view.address() + ": " + value + " follows " + previous);
@@ -78,8 +85,13 @@ final class ContentCheck {
       if (other != null && !other.equals(value)) {
         addViolation(Check.TWO_VALUES, copy, read, "differs from " + other);
       }
-      checkBounds(copy, read, value);
-      checkStatus(copy, read, value);
+      if (read.topologyChanging()) {
+        checkTopologyFlag(copy, read);
+      } else {
+        completeVersions.add(value.version());
+        checkBounds(copy, read, value);
+        checkStatus(copy, read, value);
+      }
     }
     long finalCount = sent.getReadingCount(history.endMs());
     if (latest == null
@@ -89,6 +101,20 @@ final class ContentCheck {
           Check.NO_RECOVERY,
           history.endMs(),
           copy.formatName() + " ends at " + latest + ", expected " + finalCount + " readings");
+    }
+  }
+
+  /** A copy that is cut off keeps the flag, so its proof time decides rather than the read's. */
+  private void checkTopologyFlag(Copy copy, Read read) {
+    boolean isInChange =
+        read.startMs() < history.readyMs()
+            || history.faults().stream()
+                .anyMatch(fault ->
+                    fault.topologyChange()
+                        && fault.overlaps(
+                            read.computeProofMs() - FaultModel.HEAL_TIMEOUT_MS, read.endMs()));
+    if (read.status() != ViewStatus.STALE || !isInChange) {
+      addViolation(Check.WRONG_STATUS, copy, read, "must be stale, and within a topology change");
     }
   }
 
@@ -131,7 +157,8 @@ final class ContentCheck {
     if (isStale != (read.status() == ViewStatus.STALE) || hasWrongDegradation) {
       addViolation(Check.WRONG_STATUS, copy, read, "contradicts its age or its silent meters");
     }
-    if (value.meterCount() != view.meters().size() && !isStale) {
+    if (value.meterCount() != view.meters().size()
+        && (!isStale || read.startMs() >= history.readyMs())) {
       addViolation(Check.WRONG_REPLY, copy, read, "lacks meter_count " + view.meters().size());
     }
   }

@@ -23,6 +23,9 @@ final class FaultModel {
   /** The time within which P4 demands the stale flag; also the longest stall of a healthy site. */
   static final int FLAG_TIMEOUT_MS = 2_000;
 
+  /** The time within which a site must serve again after the fault of a single node. */
+  static final int FAILOVER_TIMEOUT_MS = 3_000;
+
   private final History history;
 
   FaultModel(History history) {
@@ -51,6 +54,32 @@ final class FaultModel {
       }
     }
     return fromMs >= history.readyMs() && toMs <= history.loadEndMs();
+  }
+
+  /**
+   * Returns whether {@code fault} hits a single node, and no other of {@code faults} is in force
+   * from its start until {@code deadlineMs}.
+   */
+  boolean requiresFailover(Fault fault, List<Fault> faults, long deadlineMs) {
+    boolean hitsOneNode =
+        fault.blocks().isEmpty()
+            ? fault.stoppedNodes().size() == 1
+            : fault.stoppedNodes().isEmpty()
+                && history.nodeSites().keySet().stream().anyMatch(node -> hasEndpoint(fault, node));
+    return hitsOneNode
+        && deadlineMs <= history.loadEndMs()
+        && faults.stream()
+            .allMatch(other -> other.equals(fault) || !other.overlaps(fault.startMs(), deadlineMs));
+  }
+
+  private static boolean hasEndpoint(Fault fault, String node) {
+    return fault.blocks().stream()
+        .allMatch(block -> block.from().equals(node) || block.to().equals(node));
+  }
+
+  boolean wasStopped(String node, long fromMs, long toMs) {
+    return history.faults().stream()
+        .anyMatch(fault -> fault.stoppedNodes().contains(node) && fault.overlaps(fromMs, toMs));
   }
 
   boolean cutsCopy(Fault fault, WatchedView view, Reader reader) {

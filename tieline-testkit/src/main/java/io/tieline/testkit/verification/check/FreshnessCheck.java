@@ -17,7 +17,8 @@ import java.util.TreeMap;
 
 /**
  * Checks each copy's status against the faults: a cut is flagged within 2 s (P4), a copy that no
- * fault affects is fresh (P4, P6), and every copy is fresh again within 10 s of a heal (P5).
+ * fault affects is fresh (P4, P6), and every copy is fresh again within 10 s of a heal (P5) and 3 s
+ * after the fault of a single node. A copy that is cut off keeps its last version (P4).
  */
 final class FreshnessCheck {
   private static final int STALE_AFTER_MS = 1_000;
@@ -45,6 +46,7 @@ final class FreshnessCheck {
   final Map<String, Long> healMaxMsByKind = new TreeMap<>();
   long flagMaxMs;
   long cutCopyCount;
+  long failoverMaxMs;
 
   private final History history;
   private final FaultModel model;
@@ -70,6 +72,53 @@ final class FreshnessCheck {
       checkHealthyReads(copy, faults);
       faults.forEach(fault -> checkHeal(copy, fault, faults));
     }
+    // The other readers stay at a failed node on purpose, or take seconds between two reads.
+    if (copy.reader().name().startsWith(History.Reader.JAVA_PREFIX)) {
+      faults.forEach(fault -> checkFailover(copy, fault, faults));
+    }
+    checkCopyIsKept(copy);
+  }
+
+  /** Only a restart of the reader's own node may take a copy away. */
+  private void checkCopyIsKept(Copy copy) {
+    Read previous = null;
+    for (Read read : listReadsFrom(copy, history.readyMs())) {
+      if (read.value() == null
+          && previous != null
+          && previous.value() != null
+          && !model.wasStopped(copy.reader().node(), previous.startMs(), read.endMs())) {
+        addViolation(Check.LOST_COPY, copy, read, "follows " + previous);
+      }
+      previous = read;
+    }
+  }
+
+  private void checkFailover(Copy copy, Fault fault, List<Fault> faults) {
+    long deadlineMs = fault.activeMs() + FaultModel.FAILOVER_TIMEOUT_MS;
+    if (!model.requiresFailover(fault, faults, deadlineMs)) {
+      return;
+    }
+    long freshMs = findFreshMs(copy, fault.activeMs());
+    failoverMaxMs = Math.max(failoverMaxMs, freshMs - fault.activeMs());
+    if (freshMs > deadlineMs) {
+      addDelay(Check.SLOW_FAILOVER, copy, fault, deadlineMs, freshMs);
+    }
+  }
+
+  /** Returns when the copy was first fresh with a proof from {@code proofMs} or later. */
+  private long findFreshMs(Copy copy, long proofMs) {
+    return listReadsFrom(copy, proofMs).stream()
+        .filter(read -> read.status() == ViewStatus.FRESH && read.computeProofMs() >= proofMs)
+        .mapToLong(Read::endMs)
+        .findFirst()
+        .orElse(history.endMs());
+  }
+
+  private void addDelay(Check check, Copy copy, Fault fault, long deadlineMs, long freshMs) {
+    findings.addViolation(
+        check,
+        deadlineMs,
+        copy.formatName() + " is not fresh until " + freshMs + " ms: " + fault.formatSummary());
   }
 
   void checkStaleFraction() {
@@ -136,13 +185,7 @@ final class FreshnessCheck {
 
   /** A copy has converged once it is fresh with a proof from after the fault. */
   private void checkHeal(Copy copy, Fault fault, List<Fault> faults) {
-    long healedMs =
-        listReadsFrom(copy, fault.undoMs()).stream()
-            .filter(read ->
-                read.status() == ViewStatus.FRESH && read.computeProofMs() >= fault.undoMs())
-            .mapToLong(Read::endMs)
-            .findFirst()
-            .orElse(history.endMs());
+    long healedMs = findFreshMs(copy, fault.undoMs());
     long deadlineMs = fault.endMs() + FaultModel.HEAL_TIMEOUT_MS;
     long checkedUntilMs = Math.min(healedMs, deadlineMs);
     if (checkedUntilMs > history.loadEndMs()
@@ -153,10 +196,7 @@ final class FreshnessCheck {
     }
     healMaxMsByKind.merge(fault.kind(), Math.max(0, healedMs - fault.endMs()), Math::max);
     if (healedMs > deadlineMs) {
-      findings.addViolation(
-          Check.SLOW_HEAL,
-          deadlineMs,
-          copy.formatName() + " is not fresh until " + healedMs + " ms: " + fault.formatSummary());
+      addDelay(Check.SLOW_HEAL, copy, fault, deadlineMs, healedMs);
     }
   }
 

@@ -10,7 +10,8 @@ import java.util.Set;
 
 /**
  * Checks the replies to writes: a running node answers within 1.5 s, and acknowledges nothing
- * across a cut (P2); a site that no fault affects keeps saving its own meters (P6).
+ * across a cut (P2); a site that no fault affects keeps saving its own meters (P6), and so does one
+ * that has lost a single node.
  */
 final class WriteCheck {
   private static final int REPLY_TIMEOUT_MS = 1_500;
@@ -48,17 +49,31 @@ final class WriteCheck {
             Check.SLOW_WRITE,
             sentMs[sequence],
             meter + " sequence " + sequence + " waited until " + acknowledgedMs[sequence] + " ms");
+      } else if (acknowledgedMs[sequence] > deadlineMs) {
+        checkFailover(meter, faults, sentMs[sequence], acknowledgedMs[sequence]);
+      }
+    }
+  }
+
+  private void checkFailover(Meter meter, List<Fault> faults, int sentMs, int acknowledgedMs) {
+    for (Fault fault : faults) {
+      long deadlineMs = Math.max(sentMs, fault.activeMs()) + FaultModel.FAILOVER_TIMEOUT_MS;
+      if (fault.overlaps(sentMs, sentMs)
+          && acknowledgedMs > deadlineMs
+          && model.requiresFailover(fault, faults, deadlineMs)) {
+        findings.addViolation(
+            Check.SLOW_FAILOVER,
+            sentMs,
+            meter + " waited until " + acknowledgedMs + " ms: " + fault.formatSummary());
       }
     }
   }
 
   void checkPost(Post post) {
     refusedPostCount += post.status() == 503 ? 1 : 0;
-    boolean wasStopped = false;
+
     for (Fault fault : history.faults()) {
-      wasStopped |=
-          fault.overlaps(post.startMs(), post.endMs())
-              && fault.stoppedNodes().contains(post.node());
+
       if (post.acknowledgedCount() > 0
           && fault.activeMs() < post.startMs()
           && post.endMs() < fault.undoMs()
@@ -67,7 +82,8 @@ final class WriteCheck {
             Check.ACKNOWLEDGED_ACROSS_CUT, post.startMs(), post + " in " + fault.formatSummary());
       }
     }
-    if (!wasStopped && post.startMs() >= history.readyMs()) {
+    if (post.startMs() >= history.readyMs()
+        && !model.wasStopped(post.node(), post.startMs(), post.endMs())) {
       replyMaxMs = Math.max(replyMaxMs, post.endMs() - post.startMs());
       if (post.endMs() - post.startMs() > REPLY_TIMEOUT_MS) {
         findings.addViolation(Check.SLOW_REPLY, post.startMs(), post + " took over 1.5 s");

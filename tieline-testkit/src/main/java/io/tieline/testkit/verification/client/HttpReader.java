@@ -109,6 +109,7 @@ final class HttpReader {
             recorder.readClockMs(),
             ViewStatus.valueOf(reply.required("status").asString().toUpperCase(Locale.ROOT)),
             reply.required("age_ms").isNull() ? Read.NO_PROOF : reply.required("age_ms").asInt(),
-            reply.path("reason").asString("").equals("topology_changing") ? null : value));
+            value,
+            reply.path("reason").asString("").equals("topology_changing")));
   }
 }

@@ -22,7 +22,7 @@ final class JavaReader {
 
   JavaReader(Recorder recorder, String site, TielineClient client) {
     this.recorder = recorder;
-    copies = recorder.addReader(new Reader("java@" + site, site, "", false));
+    copies = recorder.addReader(new Reader(Reader.JAVA_PREFIX + site, site, "", false));
     for (Copy copy : copies) {
       int index = subscriptions.size();
       subscriptions.add(
@@ -53,6 +53,7 @@ final class JavaReader {
             recorder.readClockMs(),
             freshness.status(),
             freshness.ageMs() == Freshness.UNKNOWN ? Read.NO_PROOF : (int) freshness.ageMs(),
-            freshness.reason() == StaleReason.TOPOLOGY_CHANGING ? null : value));
+            value,
+            freshness.reason() == StaleReason.TOPOLOGY_CHANGING));
   }
 }

@@ -212,7 +212,6 @@ final class SocketReader {
     }
     recorder.recordRead(
         copies.get(id),
-        new Read(
-            (int) nowMs, (int) nowMs, status, ageMs, link.topologyChanging ? null : link.value));
+        new Read((int) nowMs, (int) nowMs, status, ageMs, link.value, link.topologyChanging));
   }
 }

@@ -171,9 +171,24 @@ public final class FaultInjector implements AutoCloseable {
           nodes.runDrain(node);
         }
       }
-      case MOVE_METERS -> scope.runFault(name, Target.NONE, NO_STEP, topology::moveMeters, NO_STEP);
-      case SPLIT_PARTITION ->
-          scope.runFault(name, Target.NONE, NO_STEP, () -> topology.splitPartition(site), NO_STEP);
+      case REPLACE_NODE -> {
+        if (siteNodes.size() > 3) {
+          nodes.runReplacement(node, wait);
+        }
+      }
+      case ROLLING_RESTART -> {
+        for (String next : siteNodes) {
+          nodes.runRestart(name, List.of(next), "TERM", NO_STEP, NO_STEP);
+          nodes.waitUntilHealthy();
+        }
+      }
+      case MOVE_METERS -> runTopologyChange(name, () -> topology.moveMeters(NO_STEP));
+      case KILL_DURING_MOVE ->
+          runTopologyChange(
+              name,
+              () ->
+                  topology.moveMeters(() -> nodes.runRestart(name, single, "KILL", wait, NO_STEP)));
+      case SPLIT_PARTITION -> runTopologyChange(name, () -> topology.splitPartition(site));
       case GATEWAY_OUTAGE -> {
         String feed = shuffleList(clients.listFeeds()).getFirst();
         scope.runFault(
@@ -185,6 +200,11 @@ public final class FaultInjector implements AutoCloseable {
       }
       default -> throw new IllegalArgumentException(kind + " is a fault between sites");
     }
+  }
+
+  private void runTopologyChange(String name, Step change)
+      throws IOException, InterruptedException {
+    scope.runFault(name, Target.TOPOLOGY, NO_STEP, change, NO_STEP);
   }
 
   /**

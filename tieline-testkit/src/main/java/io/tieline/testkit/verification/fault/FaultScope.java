@@ -17,20 +17,25 @@ record FaultScope(Recorder recorder, Consumer<String> log) {
 
   /** What a fault hits; see {@link Fault}. */
   record Target(
-      List<Block> blocks, List<String> stoppedNodes, List<String> gateways, boolean slowNetwork) {
-    static final Target NONE = new Target(List.of(), List.of(), List.of(), false);
-    static final Target SLOW_NETWORK = new Target(List.of(), List.of(), List.of(), true);
+      List<Block> blocks,
+      List<String> stoppedNodes,
+      List<String> gateways,
+      boolean slowNetwork,
+      boolean topologyChange) {
+    static final Target NONE = new Target(List.of(), List.of(), List.of(), false, false);
+    static final Target SLOW_NETWORK = new Target(List.of(), List.of(), List.of(), true, false);
+    static final Target TOPOLOGY = new Target(List.of(), List.of(), List.of(), false, true);
 
     static Target forBlocks(List<Block> blocks) {
-      return new Target(blocks, List.of(), List.of(), false);
+      return new Target(blocks, List.of(), List.of(), false, false);
     }
 
     static Target forNodes(List<String> nodes) {
-      return new Target(List.of(), nodes, List.of(), false);
+      return new Target(List.of(), nodes, List.of(), false, false);
     }
 
     static Target forGateway(String feed) {
-      return new Target(List.of(), List.of(), List.of(feed), false);
+      return new Target(List.of(), List.of(), List.of(feed), false, false);
     }
   }
 
@@ -58,7 +63,8 @@ record FaultScope(Recorder recorder, Consumer<String> log) {
               target.blocks(),
               target.stoppedNodes(),
               target.gateways(),
-              target.slowNetwork());
+              target.slowNetwork(),
+              target.topologyChange());
       recorder.recordFault(fault);
       log.accept(fault.formatSummary() + ", undone at " + fault.endMs());
     }

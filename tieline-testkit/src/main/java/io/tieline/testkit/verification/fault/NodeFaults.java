@@ -3,6 +3,7 @@ package io.tieline.testkit.verification.fault;
 import io.tieline.core.catalog.operation.MembershipEditor;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.server.admin.AdminSession;
 import io.tieline.testkit.local.LocalCluster;
 import io.tieline.testkit.local.LocalNode;
@@ -24,6 +25,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Faults of processes and their data directories. Each ends once its nodes are ready again. */
@@ -77,27 +80,54 @@ record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, Ht
 
   /** Drains a node and adds it again. No promise allows that to disturb a client. */
   void runDrain(String name) throws IOException, InterruptedException {
-    LocalNode node = cluster.getNode(name);
-    List<String> urls = List.of(node.httpUrl());
+    runDrain(name, () -> addNode(name));
+  }
+
+  private void runDrain(String name, Step afterDrain) throws IOException, InterruptedException {
     scope.runFault(
         FaultKind.DRAIN_NODE.formatName(),
         Target.NONE,
         () -> {},
+        () -> editMembership(editor -> editor.drainNode(name)),
+        afterDrain);
+  }
+
+  /** Drains, removes and stops a node, then adds a new one with the same name and addresses. */
+  void runReplacement(String name, Step whileDown) throws IOException, InterruptedException {
+    runDrain(name, () -> {});
+    scope.runFault(
+        FaultKind.REPLACE_NODE.formatName(),
+        Target.forNodes(List.of(name)),
         () -> {
-          ClusterMap map = admin.fetchMap(urls);
-          admin.runOperation(
-              client -> new MembershipEditor(client, map, line -> {}).drainNode(name));
+          editMembership(editor -> editor.removeNode(name));
+          JavaProcess.killAll(List.of(cluster.getNode(name).toProcess()));
+          deleteData(name);
         },
+        whileDown,
         () -> {
-          ClusterMap map = admin.fetchMap(urls);
-          admin.runOperation(
-              client -> new MembershipEditor(client, map, line -> {}).addNode(node.toNodeInfo()));
+          cluster.startNode(name);
+          addNode(name);
         });
+  }
+
+  private void addNode(String name) throws IOException, InterruptedException {
+    LocalNode node = cluster.getNode(name);
+    editMembership(editor -> editor.addNode(node.toNodeInfo()));
+  }
+
+  private void editMembership(Function<MembershipEditor, CompletableFuture<SiteMap>> edit)
+      throws IOException, InterruptedException {
+    ClusterMap map = admin.fetchMap(listUrls());
+    admin.runOperation(client -> edit.apply(new MembershipEditor(client, map, line -> {})));
+  }
+
+  private List<String> listUrls() throws IOException {
+    return cluster.getNodes().stream().map(LocalNode::httpUrl).toList();
   }
 
   /** Waits until every replica has joined, which ends a disk regression. */
   void waitUntilHealthy() throws IOException, InterruptedException {
-    List<String> urls = cluster.getNodes().stream().map(LocalNode::httpUrl).toList();
+    List<String> urls = listUrls();
     Polling.Condition<IOException> isHealthy =
         () -> {
           ClusterMap map = admin.fetchMap(urls);

@@ -47,8 +47,11 @@ final class TopologyFaults {
     watchedAddresses = views.stream().map(WatchedView::address).collect(Collectors.toSet());
   }
 
-  /** Exchanges the meters of random pairs of transformers that feed the same watched views. */
-  void moveMeters() throws IOException, InterruptedException {
+  /**
+   * Exchanges the meters of random pairs of transformers that feed the same watched views. {@code
+   * afterCommit} runs while the nodes carry out the change.
+   */
+  void moveMeters(FaultScope.Step afterCommit) throws IOException, InterruptedException {
     Collections.shuffle(transformers, random);
     Map<List<String>, Integer> unpairedIndexes = new HashMap<>();
     for (int index = 0; index < transformers.size(); index++) {
@@ -75,7 +78,11 @@ final class TopologyFaults {
         TopologyPlanner.planChange(
             admin.runOperation(client -> editor.readTopology()),
             GridGraph.build(new Topology(transformers)));
-    admin.runOperation(client -> editor.applyPlan(plan));
+    if (!plan.isEmpty()) {
+      var change = admin.runOperation(client -> editor.commitPlan(plan));
+      afterCommit.run();
+      admin.runOperation(client -> editor.waitUntilFinished(change));
+    }
   }
 
   private String keepIfWatched(String address) {

@@ -12,6 +12,7 @@ import java.util.Objects;
  * @param stoppedNodes the nodes that were dead or paused
  * @param gateways the feeds that were cut off
  * @param slowNetwork whether paths between sites had extra loss or delay, or a bandwidth cap
+ * @param topologyChange whether actors moved, so that copies may be {@code topology_changing}
  */
 public record Fault(
     String kind,
@@ -22,12 +23,14 @@ public record Fault(
     List<Block> blocks,
     List<String> stoppedNodes,
     List<String> gateways,
-    Boolean slowNetwork) {
+    Boolean slowNetwork,
+    Boolean topologyChange) {
   /** The kind of the period with 1% loss between sites, whose stale fraction is reported. */
   public static final String LIGHT_LOSS = "light_loss";
 
   public Fault {
     slowNetwork = Objects.requireNonNullElse(slowNetwork, false);
+    topologyChange = Objects.requireNonNullElse(topologyChange, false);
     blocks = Objects.requireNonNullElse(blocks, List.of());
     stoppedNodes = Objects.requireNonNullElse(stoppedNodes, List.of());
     gateways = Objects.requireNonNullElse(gateways, List.of());
@@ -48,7 +51,8 @@ public record Fault(
         blocks,
         stoppedNodes,
         gateways,
-        slowNetwork);
+        slowNetwork,
+        topologyChange);
   }
 
   public boolean overlaps(long fromMs, long toMs) {

@@ -47,7 +47,10 @@ public record History(
    *
    * @param slow whether it stops reading at times, and so need not be fresh
    */
-  public record Reader(String name, String site, String node, boolean slow) {}
+  public record Reader(String name, String site, String node, boolean slow) {
+    /** Starts the name of each reader on the Java client. */
+    public static final String JAVA_PREFIX = "java@";
+  }
 
   /** One reader's reads of one view, in order. */
   public record Copy(Reader reader, String view, List<Read> reads) {

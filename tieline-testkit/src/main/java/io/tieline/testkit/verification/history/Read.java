@@ -7,14 +7,21 @@ import org.jspecify.annotations.Nullable;
  * One read of a copy, which took effect between {@code startMs} and {@code endMs}.
  *
  * @param ageMs {@link #NO_PROOF} without a proof
- * @param value null if no copy could be had, or if it is flagged {@code topology_changing}, since
- *     its sums then promise nothing
+ * @param value null if no copy could be had
+ * @param topologyChanging whether the copy has the reason {@code topology_changing}, so that its
+ *     sums may be partial
  */
-public record Read(int startMs, int endMs, ViewStatus status, int ageMs, @Nullable Value value) {
+public record Read(
+    int startMs,
+    int endMs,
+    ViewStatus status,
+    int ageMs,
+    @Nullable Value value,
+    boolean topologyChanging) {
   public static final int NO_PROOF = -1;
 
   public static Read createUnavailable(int startMs, int endMs) {
-    return new Read(startMs, endMs, ViewStatus.STALE, NO_PROOF, null);
+    return new Read(startMs, endMs, ViewStatus.STALE, NO_PROOF, null, false);
   }
 
   /** Returns the latest time whose acknowledgements the copy claims to include; -1 for none. */

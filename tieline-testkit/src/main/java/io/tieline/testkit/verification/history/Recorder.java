@@ -134,8 +134,8 @@ public final class Recorder {
   /** Returns whether all readings are acknowledged, and every copy claims to include them. */
   public synchronized boolean isDrained() {
     return pendingCount == 0
-        && matchLatestReads(
-            (copy, read) -> read.value() != null && read.computeProofMs() >= lastAcknowledgedMs);
+        && matchLatestReads((copy, read) ->
+            !read.topologyChanging() && read.computeProofMs() >= lastAcknowledgedMs);
   }
 
   private synchronized boolean matchLatestReads(BiPredicate<Copy, Read> condition) {

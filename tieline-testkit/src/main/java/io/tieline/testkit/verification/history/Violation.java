@@ -18,6 +18,9 @@ public record Violation(Check check, long timeMs, String message) {
     SLOW_REPLY(true),
     SLOW_WRITE(true),
     SLOW_HEAL(true),
+    SLOW_FAILOVER(true),
+    LOST_COPY(true),
+    MISSING_COMMAND(true),
     FALSE_STALE(true);
 
     private final boolean dependsOnSpeed;
