@@ -5,15 +5,19 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import java.util.Arrays;
 import java.util.List;
 
-/** The trimmed cells of one record, as ranges of one string, so that numbers need no substring. */
+/** The trimmed cells of one record, as ranges of one array, so that a cell needs no string. */
 final class Cells {
   private static final int MAX_CELL_COUNT = 16_384;
+  private static final long NO_VALUE = -1;
 
   private final char separator;
   private final CsvReader.CsvReaderBuilder strictParser;
   private final CsvReader.CsvReaderBuilder paddedParser;
-  private String text = "";
+  private char[] text = {};
   private int[] bounds = new int[32];
+
+  /** The value of each cell that has only digits, or {@link #NO_VALUE}. */
+  private long[] values = new long[16];
   private int count;
 
   Cells(char separator) {
@@ -26,42 +30,63 @@ final class Cells {
             .trimWhitespacesAroundQuotes(true);
   }
 
-  /**
-   * Splits {@code record}, and returns false if its quotes are malformed. FastCSV needs a parser
-   * for each record and an exception for each error, so it gets only the records that need
-   * unescaping.
-   */
+  /** Splits {@code record}, and returns false if its quotes are malformed. */
   boolean split(String record) {
+    return split(record.toCharArray(), 0, record.length())
+        && (record.indexOf('\n') < 0 || parseRecord(record));
+  }
+
+  /**
+   * Splits the line in {@code line[fromIndex, limit)}, which must not change while the cells are
+   * read. FastCSV needs a parser for each record and an exception for each error, so it gets only
+   * the records that need unescaping.
+   */
+  boolean split(char[] line, int fromIndex, int limit) {
     count = 0;
-    text = record;
+    text = line;
     boolean needsParser = false;
-    for (int start = 0, end; start <= record.length(); start = end + 1) {
-      start = skipSpaces(start);
-      if (record.startsWith("\"", start)) {
-        int quoteIndex = record.indexOf('"', start + 1);
-        while (quoteIndex >= 0 && record.startsWith("\"", quoteIndex + 1)) {
+    for (int start = fromIndex, end; start <= limit; start = end + 1) {
+      // Most cells are only digits, and one pass both delimits and converts those.
+      long value = 0;
+      for (end = start; end < limit && (char) (line[end] - '0') <= 9; end++) {
+        value = value * 10 + (line[end] - '0');
+      }
+      if (end > start && end - start <= Numbers.MAX_SAFE_DIGIT_COUNT && (end == limit || line[end] == separator)) {
+        addRange(start, end, value);
+        continue;
+      }
+      start = skipSpaces(start, limit);
+      if (start < limit && line[start] == '"') {
+        int quoteIndex = findCharacter('"', start + 1, limit);
+        while (quoteIndex + 1 < limit && line[quoteIndex + 1] == '"') {
           needsParser = true;
-          quoteIndex = record.indexOf('"', quoteIndex + 2);
+          quoteIndex = findCharacter('"', quoteIndex + 2, limit);
         }
-        end = skipSpaces(quoteIndex + 1);
-        if (quoteIndex < 0 || (end < record.length() && record.charAt(end) != separator)) {
+        end = skipSpaces(quoteIndex + 1, limit);
+        if (quoteIndex == limit || (end < limit && line[end] != separator)) {
           return false;
         }
         addCell(start + 1, quoteIndex);
       } else {
-        end = record.indexOf(separator, start);
-        end = end < 0 ? record.length() : end;
+        end = findCharacter(separator, start, limit);
         addCell(start, end);
       }
     }
-    return (!needsParser && record.indexOf('\n') < 0) || parseRecord(record);
+    return !needsParser || parseRecord(new String(line, fromIndex, limit - fromIndex));
   }
 
-  private int skipSpaces(int index) {
-    for (char character;
-        index < text.length()
-            && ((character = text.charAt(index)) == ' ' || character == '\t')
-            && character != separator; ) {
+  /** Returns the first index of {@code character} from {@code index} on, or {@code limit}. */
+  private int findCharacter(char character, int index, int limit) {
+    while (index < limit && text[index] != character) {
+      index++;
+    }
+    return index;
+  }
+
+  private int skipSpaces(int index, int limit) {
+    while (index < limit
+        && (text[index] == ' ' || text[index] == '\t')
+        && text[index] != separator) {
       index++;
     }
     return index;
@@ -76,7 +101,7 @@ final class Cells {
     } catch (CsvParseException exception) {
       return false;
     }
-    text = String.join("", fields);
+    text = String.join("", fields).toCharArray();
     int start = 0;
     for (String field : fields) {
       addCell(start, start + field.length());
@@ -86,12 +111,16 @@ final class Cells {
   }
 
   private void addCell(int start, int end) {
-    while (start < end && isPadding(text.charAt(start))) {
+    while (start < end && isPadding(text[start])) {
       start++;
     }
-    while (start < end && isPadding(text.charAt(end - 1))) {
+    while (start < end && isPadding(text[end - 1])) {
       end--;
     }
+    addRange(start, end, NO_VALUE);
+  }
+
+  private void addRange(int start, int end, long value) {
     if (count == MAX_CELL_COUNT) {
       // The last cell stands for all further ones, so that a row with content is never blank.
       if (start == end) {
@@ -101,7 +130,9 @@ final class Cells {
     }
     if (2 * count == bounds.length) {
       bounds = Arrays.copyOf(bounds, 2 * bounds.length);
+      values = Arrays.copyOf(values, 2 * values.length);
     }
+    values[count] = value;
     bounds[2 * count] = start;
     bounds[2 * count++ + 1] = end;
   }
@@ -132,10 +163,24 @@ final class Cells {
   }
 
   String getText(int index) {
-    return text.substring(bounds[2 * index], bounds[2 * index + 1]);
+    return new String(text, bounds[2 * index], bounds[2 * index + 1] - bounds[2 * index]);
+  }
+
+  int copyAscii(int index, byte[] destination) {
+    int start = bounds[2 * index];
+    int length = bounds[2 * index + 1] - start;
+    if (length > destination.length) {
+      return -1;
+    }
+    int allBits = 0;
+    for (int offset = 0; offset < length; offset++) {
+      allBits |= text[start + offset];
+      destination[offset] = (byte) text[start + offset];
+    }
+    return allBits < 0x80 ? length : -1;
   }
 
   long getInteger(int index, String name) {
-    return Numbers.parseInteger(name, text, bounds[2 * index], bounds[2 * index + 1]);
+    return values[index] != NO_VALUE ? values[index] : Numbers.parseInteger(name, text, bounds[2 * index], bounds[2 * index + 1]);
   }
 }

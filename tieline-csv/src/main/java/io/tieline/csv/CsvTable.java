@@ -1,12 +1,10 @@
 package io.tieline.csv;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -30,21 +28,19 @@ public final class CsvTable {
   private static final int MAX_TITLE_LINE_COUNT = 20;
   private static final int MAX_LINES_PER_ROW = 32;
 
-  private final BufferedReader reader;
+  private final LineReader lines;
   private final List<String> names;
   private final int requiredCount;
-  private final List<String> lookahead = new ArrayList<>();
 
   /** The cell index of each column, or -1. */
   private int[] cellIndexes = {};
 
   private Cells cells = new Cells(',');
-  private String headerLine = "";
+  private char[] headerLine = {};
   private int headerCellCount;
   private int namedCellCount;
   private int minCellCount;
   private boolean lastColumnRequired;
-  private long consumedLineCount;
   private long lineNumber;
   private @Nullable String rowError;
 
@@ -56,7 +52,7 @@ public final class CsvTable {
    */
   public CsvTable(InputStream input, List<String> requiredNames, List<String> optionalNames)
       throws IOException {
-    reader = new BufferedReader(new InputStreamReader(input, StandardCharsets.UTF_8));
+    lines = new LineReader(new InputStreamReader(input, StandardCharsets.UTF_8));
     names = Stream.concat(requiredNames.stream(), optionalNames.stream()).toList();
     requiredCount = requiredNames.size();
     readHeader();
@@ -66,10 +62,11 @@ public final class CsvTable {
     List<String> required = names.subList(0, requiredCount);
     String error = "the input is empty";
     int titleCount = 0;
-    for (String line; titleCount < MAX_TITLE_LINE_COUNT && (line = readLine()) != null; ) {
+    while (titleCount < MAX_TITLE_LINE_COUNT && lines.readLine()) {
+String line = lines.copyLine();
       if (line.indexOf('\0') >= 0) {
         throw new CsvException(
-            "line " + consumedLineCount + ": the input is not UTF-8 text; save it as CSV UTF-8");
+            "line " + lines.lineCount + ": the input is not UTF-8 text; save it as CSV UTF-8");
       }
       List<String> header = splitHeader(line, required);
       List<String> missing = required.stream().filter(name -> !header.contains(name)).toList();
@@ -81,7 +78,7 @@ public final class CsvTable {
       if (valueCount > 0 && (titleCount++ == 0 || missing.size() < requiredCount)) {
         error =
             "line "
-                + consumedLineCount
+                + lines.lineCount
                 + ": the header "
                 + CsvException.quoteText(line)
                 + " lacks "
@@ -127,10 +124,10 @@ public final class CsvTable {
     for (String name : names) {
       if (header.indexOf(name) != header.lastIndexOf(name)) {
         throw new CsvException(
-            "line " + consumedLineCount + ": the header has the column " + name + " twice");
+            "line " + lines.lineCount + ": the header has the column " + name + " twice");
       }
     }
-    headerLine = line;
+    headerLine = line.toCharArray();
     cellIndexes = names.stream().mapToInt(header::indexOf).toArray();
     headerCellCount = header.size();
     namedCellCount = cells.getUsedCount();
@@ -143,16 +140,17 @@ public final class CsvTable {
    * end.
    */
   public boolean readRow() throws IOException {
-    for (String line; (line = readLine()) != null; ) {
-      if (line.isEmpty()) {
+    while (lines.readLine()) {
+      if (lines.start == lines.end) {
         continue;
       }
-      lineNumber = consumedLineCount;
-      if (!cells.split(line) && !joinLines(line)) {
+      lineNumber = lines.lineCount;
+      boolean isHeader = lines.matchesLine(headerLine);
+      if (!cells.split(lines.text, lines.start, lines.end) && !joinLines(lines.copyLine())) {
         rowError = "the row has an unbalanced or misplaced quote";
         return true;
       }
-      if (cells.getUsedCount() > 0 && !line.equals(headerLine)) {
+      if (cells.getUsedCount() > 0 && !isHeader) {
         rowError = findShapeError();
         return true;
       }
@@ -187,7 +185,7 @@ public final class CsvTable {
     long quoteCount = countCharacter(firstLine, '"');
     int joinedCount = 0;
     while (quoteCount % 2 == 1 && joinedCount < MAX_LINES_PER_ROW) {
-      String line = peekLine(joinedCount++);
+      String line = lines.peekLine(joinedCount++);
       if (line == null) {
         return false;
       }
@@ -208,8 +206,7 @@ public final class CsvTable {
         return false;
       }
     }
-    lookahead.subList(0, joinedCount).clear();
-    consumedLineCount += joinedCount;
+lines.skipLines(joinedCount);
     return true;
   }
 
@@ -219,23 +216,6 @@ public final class CsvTable {
       count++;
     }
     return count;
-  }
-
-  private @Nullable String peekLine(int index) throws IOException {
-    if (index == lookahead.size()) {
-      String line = reader.readLine();
-      if (line == null) {
-        return null;
-      }
-      lookahead.add(line);
-    }
-    return lookahead.get(index);
-  }
-
-  private @Nullable String readLine() throws IOException {
-    String line = lookahead.isEmpty() ? reader.readLine() : lookahead.removeFirst();
-    consumedLineCount++;
-    return line != null && line.startsWith("\ufeff") ? line.substring(1) : line;
   }
 
   /** Returns the line, counted from 1, on which the row starts. */
@@ -262,6 +242,14 @@ public final class CsvTable {
               + " is not valid UTF-8; save the file as CSV UTF-8");
     }
     return text;
+  }
+
+  /**
+   * Copies the trimmed cell to {@code destination} without allocating, and returns its length; -1
+   * if it is not ASCII or does not fit.
+   */
+  public int copyAscii(int columnIndex, byte[] destination) {
+    return isEmpty(columnIndex) ? 0 : cells.copyAscii(cellIndexes[columnIndex], destination);
   }
 
   /** Returns the cell as an integer; an empty cell is an error. */

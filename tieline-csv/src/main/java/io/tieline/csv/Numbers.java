@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  */
 public final class Numbers {
   private static final int MAX_LENGTH = 40;
-  private static final int MAX_SAFE_DIGIT_COUNT = 18;
+  static final int MAX_SAFE_DIGIT_COUNT = 18;
   private static final Pattern DECIMAL = Pattern.compile("[+-]?[0-9]+([.,][0-9]+)?");
   private static final Pattern GROUPED =
       Pattern.compile("[+-]?[1-9][0-9]{0,2}([.,' \u00a0\u202f][0-9]{3})+([.,][0-9]+)?");
@@ -21,24 +21,27 @@ public final class Numbers {
    * Parses the integer in {@code text[start, end)}; {@code 1921.0} is 1921. {@code name} is for
    * messages.
    */
-  public static long parseInteger(String name, String text, int start, int end) {
-    boolean negative = start < end && text.charAt(start) == '-';
+  static long parseInteger(String name, char[] text, int start, int end) {
+    boolean negative = start < end && text[start] == '-';
     int firstDigitIndex = negative ? start + 1 : start;
     int index = firstDigitIndex;
     if (index < end && end - index <= MAX_SAFE_DIGIT_COUNT) {
       long value = 0;
       for (char digit;
-          index < end && (digit = text.charAt(index)) >= '0' && digit <= '9';
+          index < end && (digit = text[index]) >= '0' && digit <= '9';
           index++) {
         value = value * 10 + (digit - '0');
       }
       // pandas writes every integer of a column with empty cells in the second form.
       if (index == end
-          || (index + 2 == end && index > firstDigitIndex && text.startsWith(".0", index))) {
+          || (index + 2 == end && index > firstDigitIndex && text[index] == '.' && text[index + 1] == '0')) {
         return negative ? -value : value;
       }
     }
-    String cell = text.substring(start, end);
+    return parseOtherInteger(name, new String(text, start, end - start));
+  }
+
+  private static long parseOtherInteger(String name, String cell) {
     BigDecimal value = parseDecimal(name, cell).stripTrailingZeros();
     if (value.scale() > 0) {
       throw createError(name, cell, "is not an integer");

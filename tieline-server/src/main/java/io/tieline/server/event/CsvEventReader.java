@@ -46,7 +46,11 @@ final class CsvEventReader extends EventReader {
     }
     lineNumber = table.getLineNumber();
     try {
-      id = table.getText(ID_COLUMN);
+      idLength = table.copyAscii(ID_COLUMN, idBytes);
+      if (idLength < 0) {
+        idLength = 0;
+        setId(table.getText(ID_COLUMN));
+      }
       for (int index = 0; index < columnIndexes.length; index++) {
         if (!table.isEmpty(columnIndexes[index])) {
           setValue(index, table.getInteger(columnIndexes[index]));

@@ -7,6 +7,7 @@ import io.tieline.api.EventSchema;
 import io.tieline.csv.CsvException;
 import io.tieline.protocol.ingest.EventValidator;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +26,11 @@ public abstract class EventReader {
 
   final EventSchema schema;
   final List<String> valueNames;
-  String id = "";
+
+  /** The first {@code idLength} bytes are the id, in UTF-8. */
+  final byte[] idBytes = new byte[ActorAddress.MAX_ID_BYTES];
+
+  int idLength;
   long lineNumber;
 
   private final EventValidator validator;
@@ -55,14 +60,14 @@ public abstract class EventReader {
    * @throws MalformedInputException if the rest of the input cannot be read
    */
   public final boolean readEvent() throws IOException {
-    id = "";
+    idLength = 0;
     error = null;
     Arrays.fill(values, ActorSchema.NULL);
     if (!parseEvent()) {
       return false;
     }
-    if (error == null) {
-      error = findIdViolation();
+    if (idLength == 0 && error == null) {
+      error = schema.idField() + " is required";
     }
     if (error == null) {
       error =
@@ -76,6 +81,17 @@ public abstract class EventReader {
    * Sets the id, the line number and the values, or rejects the event. Returns false at the end.
    */
   abstract boolean parseEvent() throws IOException;
+
+  final void setId(String id) {
+    String violation = id.isEmpty() ? null : findIdViolation(id);
+    if (violation != null) {
+      rejectEvent(violation);
+      return;
+    }
+    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    System.arraycopy(bytes, 0, idBytes, 0, bytes.length);
+    idLength = bytes.length;
+  }
 
   final void setValue(int valueIndex, long value) {
     if (value == ActorSchema.NULL) {
@@ -91,10 +107,7 @@ public abstract class EventReader {
     }
   }
 
-  private @Nullable String findIdViolation() {
-    if (id.isEmpty()) {
-      return schema.idField() + " is required";
-    }
+  private @Nullable String findIdViolation(String id) {
     if (!ActorAddress.isValidId(id)) {
       return schema.idField()
           + " "
@@ -121,7 +134,7 @@ public abstract class EventReader {
   }
 
   public final String getId() {
-    return id;
+    return new String(idBytes, 0, idLength, StandardCharsets.UTF_8);
   }
 
   public final long getGeneration() {

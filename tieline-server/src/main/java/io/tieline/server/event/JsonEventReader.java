@@ -51,7 +51,7 @@ abstract class JsonEventReader extends EventReader {
       if (index < valueNames.size()) {
         parseValue(parser, index);
       } else if (token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT) {
-        id = parser.getString();
+        setId(parser.getString());
       } else {
         rejectEvent(key + " must be a string, got " + CsvException.quoteText(parser.getString()));
       }

@@ -42,7 +42,7 @@ public final class ParsedEvents {
       String error = reader.getError();
       if (error == null) {
         events.validEvents.addEvent(
-            reader.getId(),
+            reader.idBytes, 0, reader.idLength,
             reader.getGeneration(),
             reader.getSequence(),
             reader.getTimestampMs(),

@@ -1,0 +1,115 @@
+package io.tieline.csv;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds lines that end with LF, CRLF or CR, as {@link java.io.BufferedReader#readLine} does, but as
+ * ranges of a buffer, so that a row needs no allocation.
+ */
+final class LineReader {
+  private final Reader reader;
+  private final List<String> lookahead = new ArrayList<>();
+  private char[] buffer = new char[4096];
+  private int position;
+  private int limit;
+  private boolean afterCarriageReturn;
+
+  /** The current line is {@code text[start, end)}, until the next read or peek. */
+  char[] text = buffer;
+
+  int start;
+  int end;
+
+  /** The number of lines that were read or skipped. */
+  long lineCount;
+
+  LineReader(Reader reader) {
+    this.reader = reader;
+  }
+
+  /** Moves to the next line, after its byte order mark, and returns false at the end. */
+  boolean readLine() throws IOException {
+    if (!lookahead.isEmpty()) {
+      text = lookahead.removeFirst().toCharArray();
+      start = 0;
+      end = text.length;
+    } else if (!scanLine()) {
+      return false;
+    }
+    lineCount++;
+    if (start < end && text[start] == '\ufeff') {
+      start++;
+    }
+    return true;
+  }
+
+  String copyLine() {
+    return new String(text, start, end - start);
+  }
+
+  boolean matchesLine(char[] line) {
+    return Arrays.equals(text, start, end, line, 0, line.length);
+  }
+
+  /** Returns a later line, or null after the last. {@code index} starts at 0 and has no gaps. */
+  @Nullable String peekLine(int index) throws IOException {
+    if (index == lookahead.size()) {
+      if (!scanLine()) {
+        return null;
+      }
+      lookahead.add(copyLine());
+    }
+    return lookahead.get(index);
+  }
+
+  /** Consumes the first {@code count} peeked lines. */
+  void skipLines(int count) {
+    lookahead.subList(0, count).clear();
+    lineCount += count;
+  }
+
+  private boolean scanLine() throws IOException {
+    if (afterCarriageReturn && (position < limit || fillBuffer()) && buffer[position] == '\n') {
+      position++;
+    }
+    int length = findLineEnd(position) - position;
+    while (position + length == limit && fillBuffer()) {
+      length = findLineEnd(position + length) - position;
+    }
+    text = buffer;
+    start = position;
+    end = position + length;
+    afterCarriageReturn = end < limit && buffer[end] == '\r';
+    position = Math.min(limit, end + 1);
+    return start < limit;
+  }
+
+  private int findLineEnd(int fromIndex) {
+    for (int index = fromIndex; index < limit; index++) {
+      char character = buffer[index];
+      if (character <= '\r' && (character == '\n' || character == '\r')) {
+        return index;
+      }
+    }
+    return limit;
+  }
+
+  /** Appends input to the unread characters, and returns false at the end. */
+  private boolean fillBuffer() throws IOException {
+    if (position > 0) {
+      System.arraycopy(buffer, position, buffer, 0, limit - position);
+      limit -= position;
+      position = 0;
+    } else if (limit == buffer.length) {
+      buffer = Arrays.copyOf(buffer, 2 * limit);
+    }
+    int count = reader.read(buffer, limit, buffer.length - limit);
+    limit += Math.max(0, count);
+    return count > 0;
+  }
+}
