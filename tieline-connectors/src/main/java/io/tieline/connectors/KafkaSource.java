@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -18,7 +18,9 @@ import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
@@ -45,6 +47,8 @@ public final class KafkaSource implements Source {
       String group,
       Map<String, String> properties) {}
 
+  private record RunStart(TopicPartition partition, OffsetAndMetadata offset) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
   private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
@@ -55,9 +59,16 @@ public final class KafkaSource implements Source {
   private final MessageSink sink;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
 
-  /** By partition: the first offset of each run of records that has unanswered events. */
-  private final Map<TopicPartition, NavigableSet<Long>> unansweredOffsets = new HashMap<>();
+  /**
+   * Where each partition continues. Offsets carry their leader epoch, so that a later process
+   * notices when an unclean election has put other records below them.
+   */
+  private final Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>();
 
+  /** By a serial number: the start of each run of records that has unanswered events. */
+  private final NavigableMap<Long, RunStart> unansweredRuns = new ConcurrentSkipListMap<>();
+
+  private long nextRunNumber;
   private Map<TopicPartition, OffsetAndMetadata> committedOffsets = Map.of();
   private boolean committing;
   private volatile boolean stopped;
@@ -69,6 +80,16 @@ public final class KafkaSource implements Source {
 
   @Override
   public void run() throws IOException, InterruptedException {
+    try {
+      copyTopic();
+    } catch (KafkaException exception) {
+      throw SourceFailures.createFailure(
+          "read the Kafka topic '" + options.topic() + "' at " + options.bootstrapServers(),
+          exception);
+    }
+  }
+
+  private void copyTopic() throws IOException, InterruptedException {
     Map<String, Object> properties = new HashMap<>(options.properties());
     properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, options.bootstrapServers());
     KafkaConsumer<byte[], byte[]> consumer = createConsumer(properties);
@@ -78,7 +99,7 @@ public final class KafkaSource implements Source {
         assignPartitions(consumer, START_TIMEOUT);
       } catch (TimeoutException exception) {
         throw new IOException(
-            "no Kafka broker answered at " + options.bootstrapServers(), exception);
+            "no Kafka broker answered at " + options.bootstrapServers() + "; check the address, and security.protocol if the broker needs TLS or SASL", exception);
       }
       copyRecords(consumer, new KafkaLagMonitor(admin, sink));
       sink.flushEvents();
@@ -148,6 +169,7 @@ public final class KafkaSource implements Source {
           writeRecords(partition, records.records(partition));
         }
 
+        updateNextOffsets(records);
         // A position also passes transaction markers and aborted records, which a poll omits.
         for (TopicPartition partition : consumer.assignment()) {
           positions.put(partition, consumer.position(partition, Duration.ZERO));
@@ -168,24 +190,41 @@ public final class KafkaSource implements Source {
     }
   }
 
+  /** An empty fetch reports the unchanged offset without its epoch, which must not be committed. */
+  private void updateNextOffsets(ConsumerRecords<byte[], byte[]> records) {
+    records
+        .nextOffsets()
+        .forEach((partition, offset) -> {
+          if (offset.leaderEpoch().isPresent() || records.partitions().contains(partition)) {
+            nextOffsets.put(partition, offset);
+          }
+        });
+  }
+
   /** Kafka's own reset would skip the records that retention has deleted without a warning. */
-  private static void resetPositions(
+  private void resetPositions(
       KafkaConsumer<byte[], byte[]> consumer, InvalidOffsetException cause) {
+    positions.keySet().removeAll(cause.partitions());
+    nextOffsets.keySet().removeAll(cause.partitions());
+    consumer.seekToBeginning(cause.partitions());
     if (cause instanceof OffsetOutOfRangeException outOfRange) {
       LOGGER.warn(
-          "Kafka no longer has the offsets {}, so records may be missing; continuing at the earliest record",
+          "Kafka no longer has the offsets {}, so records may be missing; continuing at the first record that may be unread",
           outOfRange.offsetOutOfRangePartitions());
     }
-    consumer.seekToBeginning(cause.partitions());
+    if (cause instanceof LogTruncationException truncation) {
+      truncation.divergentOffsets().forEach(consumer::seek);
+    }
   }
 
   private void writeRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records)
       throws IOException, InterruptedException {
-    NavigableSet<Long> offsets =
-        unansweredOffsets.computeIfAbsent(partition, key -> new ConcurrentSkipListSet<>());
-    long firstOffset = records.getFirst().offset();
-    offsets.add(firstOffset);
-    Delivery delivery = new Delivery(() -> offsets.remove(firstOffset));
+    long runNumber = nextRunNumber++;
+    ConsumerRecord<byte[], byte[]> first = records.getFirst();
+    unansweredRuns.put(
+        runNumber,
+        new RunStart(partition, new OffsetAndMetadata(first.offset(), first.leaderEpoch(), "")));
+    Delivery delivery = new Delivery(() -> unansweredRuns.remove(runNumber));
     for (ConsumerRecord<byte[], byte[]> record : records) {
       long offset = record.offset();
       if (record.value() != null) {
@@ -196,13 +235,8 @@ public final class KafkaSource implements Source {
   }
 
   private Map<TopicPartition, OffsetAndMetadata> findSafeOffsets() {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    positions.forEach((partition, position) -> {
-      NavigableSet<Long> unanswered = unansweredOffsets.get(partition);
-      Long lowest = unanswered == null ? null : unanswered.ceiling(0L);
-      offsets.put(
-          partition, new OffsetAndMetadata(lowest == null ? position : Math.min(lowest, position)));
-    });
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(nextOffsets);
+    unansweredRuns.reversed().values().forEach(run -> offsets.put(run.partition(), run.offset()));
     return offsets;
   }
 

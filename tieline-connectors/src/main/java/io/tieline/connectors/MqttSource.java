@@ -18,6 +18,17 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
+import org.slf4j.event.Level;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
+import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientConnectedContext;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -42,6 +53,7 @@ public final class MqttSource implements Source {
       String clientId,
       String username,
       String password,
+      MqttTls tls,
       boolean publishesMarks) {
     public Options {
       if (!List.of("mqtt", "mqtts").contains(String.valueOf(broker.getScheme()))
@@ -49,6 +61,10 @@ public final class MqttSource implements Source {
           || broker.getUserInfo() != null) {
         throw new IllegalArgumentException(
             "the broker must have the form mqtt://host:port or mqtts://host:port");
+      }
+      if (!tls.equals(MqttTls.DEFAULT) && !broker.getScheme().equals("mqtts")) {
+        throw new IllegalArgumentException(
+            "certificates for the broker need an mqtts URL, got " + broker);
       }
     }
 
@@ -62,6 +78,7 @@ public final class MqttSource implements Source {
   private static final long SESSION_EXPIRY_SECONDS = TimeUnit.DAYS.toSeconds(7);
   private static final int KEEP_ALIVE_SECONDS = 3;
   private static final long RECONNECT_DELAY_MS = 250;
+  private static final int MAX_QUEUED_MESSAGE_COUNT = 256;
   private static final long RECEIVE_TIMEOUT_MS = 20;
   private static final long MARK_INTERVAL_NS = 100_000_000L;
   private static final long LOST_MARK_INTERVAL_NS = 500_000_000L;
@@ -69,12 +86,15 @@ public final class MqttSource implements Source {
   private final Options options;
   private final MessageSink sink;
   private final String markTopic;
+  private final BlockingQueue<Mqtt5Publish> messages =
+      new ArrayBlockingQueue<>(MAX_QUEUED_MESSAGE_COUNT);
 
   /** Tells this process's marks from those that an earlier one left in the session. */
   private final long processId = ThreadLocalRandom.current().nextLong();
 
   private long publishedMark;
   private long receivedMark;
+  private volatile boolean markRefused;
   private volatile boolean started;
   private volatile boolean stopped;
 
@@ -87,27 +107,40 @@ public final class MqttSource implements Source {
   @Override
   public void run() throws IOException, InterruptedException {
     Mqtt5BlockingClient client = createClient();
-    // The session's queued messages arrive right after the connect, so the receiver comes first.
-    try (Mqtt5BlockingClient.Mqtt5Publishes messages =
-        client.publishes(MqttGlobalPublishFilter.ALL, true)) {
-      try {
-        openSession(client);
-        while (!stopped) {
-          if (sink.resendRefusedEvents()) {
-            Mqtt5Publish message =
-                messages.receive(RECEIVE_TIMEOUT_MS, TimeUnit.MILLISECONDS).orElse(null);
-            if (message != null) {
-              handleMessage(message);
-            }
-            publishMark(client);
+    ExecutorService receiver =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("tieline-mqtt").daemon().factory());
+    // The session's queued messages arrive right after the connect, so the receiver comes first. It
+    // is never cancelled, because the library would then acknowledge what it has not delivered. The
+    // blocking API is not used: it scans all unacknowledged messages for each one that it delivers.
+    client.toAsync().publishes(MqttGlobalPublishFilter.ALL, this::queueMessage, receiver, true);
+    try {
+      openSession(client);
+      while (!stopped) {
+        if (sink.resendRefusedEvents()) {
+          Mqtt5Publish message = messages.poll(RECEIVE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+          if (message != null) {
+            handleMessage(message);
           }
+          publishMark(client);
         }
-        sink.flushEvents();
-      } finally {
-        // Closing the receiver first would make the library acknowledge what it has not delivered.
-        stopped = true;
-        client.toAsync().disconnect().exceptionally(failure -> null).join();
       }
+      sink.flushEvents();
+    } finally {
+      stopped = true;
+      client.toAsync().disconnect().exceptionally(failure -> null).join();
+      // The idle thread ends when its executor is collected; the library may still submit to it.
+      messages.clear();
+    }
+  }
+
+  private void queueMessage(Mqtt5Publish message) {
+    try {
+      if (!stopped) {
+        messages.put(message);
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -116,7 +149,7 @@ public final class MqttSource implements Source {
     stopped = true;
   }
 
-  private Mqtt5BlockingClient createClient() {
+  private Mqtt5BlockingClient createClient() throws IOException {
     boolean secure = options.broker().getScheme().equals("mqtts");
     int port = options.broker().getPort();
     Mqtt5ClientBuilder builder =
@@ -124,9 +157,10 @@ public final class MqttSource implements Source {
             .identifier(options.clientId())
             .serverHost(options.broker().getHost())
             .serverPort(port >= 0 ? port : secure ? 8883 : 1883)
+            .addConnectedListener(this::checkSession)
             .addDisconnectedListener(this::reconnectClient);
     if (secure) {
-      builder = builder.sslWithDefaultConfig();
+      builder = builder.sslConfig(options.tls().loadConfiguration());
     }
     if (!options.username().isEmpty()) {
       builder =
@@ -137,6 +171,17 @@ public final class MqttSource implements Source {
               .applySimpleAuth();
     }
     return builder.buildBlocking();
+  }
+
+  /** The library subscribes again by itself, which would hide that the queue is gone. */
+  private void checkSession(MqttClientConnectedContext context) {
+    if (!((Mqtt5ClientConnectedContext) context).getConnAck().isSessionPresent()) {
+      LOGGER.atLevel(started ? Level.WARN : Level.INFO)
+          .log(
+              "{} has no session '{}', so messages from before this connection are not delivered",
+              options.broker(),
+              options.clientId());
+    }
   }
 
   private void reconnectClient(MqttClientDisconnectedContext context) {
@@ -163,9 +208,11 @@ public final class MqttSource implements Source {
       if (options.publishesMarks()) {
         subscribeTopic(client, markTopic);
       }
-    } catch (RuntimeException exception) {
+    } catch (Mqtt5ConnAckException exception) {
       throw new IOException(
-          "cannot subscribe at " + options.broker() + ": " + exception.getMessage(), exception);
+          options.broker() + " refused the client id, user name or password: " + exception.getMqttMessage().getReasonCode(), exception);
+    } catch (RuntimeException exception) {
+      throw SourceFailures.createFailure("subscribe at " + options.broker(), exception);
     }
   }
 
@@ -212,7 +259,19 @@ public final class MqttSource implements Source {
           .topic(markTopic)
           .qos(MqttQos.AT_LEAST_ONCE)
           .payload(payload)
-          .send();
+          .send()
+          .whenComplete(this::checkMark);
+    }
+  }
+
+  private void checkMark(@Nullable Mqtt5PublishResult result, @Nullable Throwable failure) {
+    Throwable cause = result == null ? failure : result.getError().orElse(null);
+    if (cause instanceof Mqtt5PubAckException refusal && !markRefused) {
+      markRefused = true;
+      LOGGER.warn(
+          "the broker refuses messages to {} ({}), so the feed's views stay stale",
+          markTopic,
+          refusal.getMqttMessage().getReasonCode());
     }
   }
 }

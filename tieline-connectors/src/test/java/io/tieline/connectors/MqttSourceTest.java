@@ -8,6 +8,7 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import io.tieline.testkit.process.PortAllocator;
 import java.io.File;
 import java.net.URI;
+import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 
 class MqttSourceTest extends SourceTestBase {
-  private int port;
+  private int securePort;
   private @Nullable Process broker;
   private @Nullable Mqtt5BlockingClient publisher;
 
@@ -38,9 +39,25 @@ class MqttSourceTest extends SourceTestBase {
 
   @Override
   void startBroker() throws Exception {
-    port = new PortAllocator().allocatePort();
+    PortAllocator ports = new PortAllocator();
+    int port = ports.allocatePort();
+    securePort = ports.allocatePort();
+    Path passwords = Files.writeString(directory.resolve("passwords"), "tieline:secret\n");
+    assertThat(new ProcessBuilder("mosquitto_passwd", "-U", passwords.toString()).start().waitFor())
+        .isZero();
     Path configuration = directory.resolve("mosquitto.conf");
-    Files.writeString(configuration, "listener " + port + " 127.0.0.1\nallow_anonymous true\n");
+    Files.writeString(configuration, """
+        user %s
+        per_listener_settings true
+        listener %d 127.0.0.1
+        allow_anonymous true
+        listener %d 127.0.0.1
+        password_file %4$s/passwords
+        cafile %4$s/ca.pem
+        certfile %4$s/broker.pem
+        keyfile %4$s/broker.key
+        require_certificate true
+        """.formatted(System.getProperty("user.name"), port, securePort, directory));
     broker =
         new ProcessBuilder(findMosquitto().orElseThrow().toString(), "-c", configuration.toString())
             .redirectErrorStream(true)
@@ -76,8 +93,27 @@ class MqttSourceTest extends SourceTestBase {
 
   @Override
   Source createSource(MessageSink sink) {
-    URI uri = URI.create("mqtt://127.0.0.1:" + port);
+    return createSource(sink, "127.0.0.1", createTls("ca.pem"), "secret");
+  }
+
+  @Override
+  void checkRefusals() throws Exception {
+    assertRefused(sink -> createSource(sink, "127.0.0.1", createTls("ca.pem"), "wrong"), "password: NOT_AUTHORIZED");
+    assertRefused(sink -> createSource(sink, "127.0.0.1", createTls("other/ca.pem"), "secret"), "certifi");
+    assertRefused(sink -> createSource(sink, "localhost", createTls("ca.pem"), "secret"), "matching localhost");
+    assertRefused(sink -> createSource(sink, "127.0.0.1", createTls("missing.pem"), "secret"), "missing.pem");
+    MqttTls anonymous = new MqttTls(directory.resolve("ca.pem"), null, null);
+    assertRefused(sink -> createSource(sink, "127.0.0.1", anonymous, "secret"), "cannot subscribe at mqtts://");
+  }
+
+  private MqttTls createTls(String caFile) {
+    return new MqttTls(
+        directory.resolve(caFile), directory.resolve("broker.pem"), directory.resolve("broker.key"));
+  }
+
+  private Source createSource(MessageSink sink, String host, MqttTls tls, String password) {
+    URI uri = URI.create("mqtts://" + host + ":" + securePort);
     return new MqttSource(
-        new MqttSource.Options(uri, List.of("meters/#"), "test", "", "", true), sink);
+        new MqttSource.Options(uri, List.of("meters/#"), "test", "tieline", password, tls, true), sink);
   }
 }

@@ -17,7 +17,10 @@ import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.local.LocalCluster;
 import io.tieline.testkit.local.LocalClusterOptions;
 import io.tieline.testkit.local.LocalNode;
+import java.io.IOException;
 import java.nio.file.Path;
+import io.tieline.testkit.security.CertificateAuthority;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -29,7 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What every source promises, checked between a real broker and a real cluster. */
+/** What every source promises, checked between a real broker with TLS and passwords and a real cluster. */
 abstract class SourceTestBase {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final ActorAddress TRANSFORMER = ActorAddress.parse("transformer/T1");
@@ -54,6 +57,12 @@ abstract class SourceTestBase {
 
   abstract Source createSource(MessageSink sink);
 
+  /** Checks that each wrong credential or TLS setting stops the source with its cause. */
+  abstract void checkRefusals() throws Exception;
+
+  /** Checks what the broker has stored, after the last source has stopped. */
+  void checkBrokerState() throws Exception {}
+
   @BeforeEach
   void startServers() throws Exception {
     Topology topology =
@@ -67,6 +76,14 @@ abstract class SourceTestBase {
     client =
         TielineClient.connect(
             ClientOptions.forUrls(List.of(cluster.getNodes().getFirst().httpUrl())));
+    CertificateAuthority.open(directory.resolve("other"));
+    CertificateAuthority.open(directory)
+        .issueCertificate(
+            "broker",
+            List.of("127.0.0.1"),
+            CertificateAuthority.DEFAULT_VALIDITY,
+            directory.resolve("broker.pem"),
+            directory.resolve("broker.key"));
     startBroker();
   }
 
@@ -80,6 +97,7 @@ abstract class SourceTestBase {
 
   @Test
   void savesEachEventOnceAndFlagsALostBroker() throws Exception {
+    checkRefusals();
     RunningSource first = new RunningSource(this::createSource);
     waitUntil(() -> {
       publishMessage("{\"meter_id\": \"unknown\", \"timestamp_ms\": 1, \"power_w\": 1}");
@@ -118,9 +136,16 @@ abstract class SourceTestBase {
     waitForReadings();
     third.stop();
     assertThat(third.sink.getCounts()).isEqualTo(new SourceCounts(1, 2, 0, 0));
+    checkBrokerState();
   }
 
-  private void publishReadings() throws Exception {
+  void assertRefused(Function<MessageSink, Source> factory, String cause) throws Exception {
+    RunningSource refused = new RunningSource(factory);
+    assertThatThrownBy(refused::stop).cause().isInstanceOf(IOException.class).hasMessageContaining(cause);
+    refused.sink.close();
+  }
+
+  void publishReadings() throws Exception {
     String reading =
         "{\"meter_id\": \"%s\", \"timestamp_ms\": %2$d, \"sequence\": %2$d, \"power_w\": %2$d}";
     sequence++;
@@ -128,7 +153,7 @@ abstract class SourceTestBase {
         "[" + reading.formatted("M1", sequence) + "," + reading.formatted("M2", sequence) + "]");
   }
 
-  private void waitForReadings() {
+  void waitForReadings() {
     waitUntil(() -> {
       View view = client.get(TRANSFORMER);
       assertThat(view.getField("reading_count")).isEqualTo(2 * sequence);
@@ -153,7 +178,7 @@ abstract class SourceTestBase {
     await().atMost(TIMEOUT).pollInSameThread().ignoreExceptions().untilAsserted(assertion);
   }
 
-  private final class RunningSource {
+  final class RunningSource {
     final MessageSink sink = new MessageSink(client, "", EventFormat.JSON, "broker");
     private final Source source;
     private final FutureTask<Boolean> task;

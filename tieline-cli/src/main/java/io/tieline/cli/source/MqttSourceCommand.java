@@ -4,6 +4,9 @@ import io.tieline.cli.OutputOptions;
 import io.tieline.connectors.MqttSource;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import io.tieline.connectors.MqttTls;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -42,6 +45,24 @@ final class MqttSourceCommand implements Callable<Integer> {
   private String username = "";
 
   @Option(
+      names = "--broker-ca-file",
+      paramLabel = "FILE",
+      description = "The PEM certificates to trust for mqtts. Default: the JDK's.")
+  private @Nullable Path brokerCaFile;
+
+  @Option(
+      names = "--client-certificate-file",
+      paramLabel = "FILE",
+      description = "The PEM certificate to present to the broker.")
+  private @Nullable Path certificateFile;
+
+  @Option(
+      names = "--client-key-file",
+      paramLabel = "FILE",
+      description = "The unencrypted PEM key of that certificate.")
+  private @Nullable Path privateKeyFile;
+
+  @Option(
       names = "--feed",
       description =
           "Be this feed. The source then publishes to, and subscribes to, tieline/marks/CLIENT_ID.")
@@ -51,7 +72,7 @@ final class MqttSourceCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     String password = System.getenv().getOrDefault("TIELINE_MQTT_PASSWORD", "");
     MqttSource.Options options =
-        new MqttSource.Options(broker, topicFilters, clientId, username, password, !feed.isEmpty());
+        new MqttSource.Options(broker, topicFilters, clientId, username, password, new MqttTls(brokerCaFile, certificateFile, privateKeyFile), !feed.isEmpty());
     return source.runSource(feed, output, sink -> new MqttSource(options, sink));
   }
 }
