@@ -58,6 +58,10 @@ async function listRegionStatuses() {
   ].join();
 }
 
+function waitForLink(pair, text) {
+  return page.locator(`[data-link="${pair}"]`).getByText(text).waitFor();
+}
+
 before(async () => {
   const generated = join(directory, "generated.csv");
   const topology = join(directory, "topology.csv");
@@ -143,11 +147,26 @@ test("the console shows one alarm, running ages and live parts during a partitio
     return text !== previousText && text.includes("fresh");
   });
   assert.match(await card.locator(".parts .line", { hasText: "R1@site-d" }).textContent(), /STALE/);
+  await waitForLink("site-b:site-c", "NO REPLY");
+  await waitForLink("site-b:site-a", /\d+ ms/);
+  await waitForLink("site-c:site-d", "unknown");
   await saveScreenshot("partition");
 
   await runLocal("heal");
   await page.locator("#alarm").waitFor({ state: "hidden" });
   await waitUntil(async () => (await listRegionStatuses()) === "fresh");
+});
+
+test("the console shows a cut between two other sites", async () => {
+  await runLocal("partition", "--block", "site-b:site-c");
+  await page.getByRole("alert").getByText("No reply between site-b and site-c.").waitFor();
+  await waitForLink("site-b:site-c", "NO REPLY");
+  await waitForLink("site-c:site-b", "NO REPLY");
+  await waitForLink("site-c:site-d", /\d+ ms/);
+  await saveScreenshot("remote-cut");
+  await runLocal("heal");
+  await waitForLink("site-b:site-c", /\d+ ms/);
+  await page.locator("#alarm").waitFor({ state: "hidden" });
 });
 
 test("search and drill-down reach a meter, and show its id as text", async () => {

@@ -3,7 +3,7 @@
 
 import { splitViewName } from "./format.js";
 import { LiveView } from "./live-view.js";
-import { createSiteCard, describeAlarm } from "./sites.js";
+import { createSiteCard, describeAlarm, pollSiteLinks } from "./sites.js";
 import { createCard, createFieldTable, createTable, createText, createWidget, setText } from "./widgets.js";
 
 const REDRAW_INTERVAL_MS = 200;
@@ -196,6 +196,7 @@ function showPage() {
   return widget;
 }
 
+/** @type {import("./sites.js").Site[]} */
 const sites = cluster.sites.map((name) => ({
   name,
   own: name === cluster.node.site,
@@ -204,12 +205,13 @@ const sites = cluster.sites.map((name) => ({
     .flatMap(([region, parts]) => parts.filter((part) => part === `region_local/${splitViewName(region).id}@${name}`))
     .map(openView),
 }));
-const siteCards = sites.map(createSiteCard);
+const siteCards = sites.map((site) => createSiteCard(site, sites));
 const startTimeMs = performance.now();
 let page = showPage();
 
 function redraw() {
   for (const live of liveViews.values()) live.refresh();
+  if (!client.isConnected()) for (const site of sites) site.roundTripsMs = null;
   for (const widget of [page, ...siteCards]) widget.refresh();
   const alarm = performance.now() - startTimeMs < ALARM_GRACE_MS ? "" : describeAlarm(client.isConnected(), sites);
   setText(getElement("alarm"), alarm);
@@ -225,3 +227,4 @@ addEventListener("hashchange", () => {
 // Browsers slow the timers of a hidden tab, so its picture may be old when it is shown again.
 document.addEventListener("visibilitychange", redraw);
 setInterval(redraw, REDRAW_INTERVAL_MS);
+await pollSiteLinks(client, sites);

@@ -16,11 +16,11 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
@@ -99,7 +99,10 @@ public final class KafkaSource implements Source {
         assignPartitions(consumer, START_TIMEOUT);
       } catch (TimeoutException exception) {
         throw new IOException(
-            "no Kafka broker answered at " + options.bootstrapServers() + "; check the address, and security.protocol if the broker needs TLS or SASL", exception);
+            "no Kafka broker answered at "
+                + options.bootstrapServers()
+                + "; check the address, and security.protocol if the broker needs TLS or SASL",
+            exception);
       }
       copyRecords(consumer, new KafkaLagMonitor(admin, sink));
       sink.flushEvents();

@@ -2,12 +2,17 @@ package io.tieline.connectors;
 
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
 import com.hivemq.client.mqtt.lifecycle.MqttClientDisconnectedContext;
 import com.hivemq.client.mqtt.lifecycle.MqttDisconnectSource;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
+import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientConnectedContext;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCode;
 import io.tieline.client.EventWriter;
 import java.io.IOException;
@@ -15,21 +20,16 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.event.Level;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
-import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientConnectedContext;
-import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
-import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
-import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Copies the messages of MQTT 5 topics. It holds a persistent session with QoS 1 and acknowledges a
@@ -176,7 +176,8 @@ public final class MqttSource implements Source {
   /** The library subscribes again by itself, which would hide that the queue is gone. */
   private void checkSession(MqttClientConnectedContext context) {
     if (!((Mqtt5ClientConnectedContext) context).getConnAck().isSessionPresent()) {
-      LOGGER.atLevel(started ? Level.WARN : Level.INFO)
+      LOGGER
+          .atLevel(started ? Level.WARN : Level.INFO)
           .log(
               "{} has no session '{}', so messages from before this connection are not delivered",
               options.broker(),
@@ -210,7 +211,10 @@ public final class MqttSource implements Source {
       }
     } catch (Mqtt5ConnAckException exception) {
       throw new IOException(
-          options.broker() + " refused the client id, user name or password: " + exception.getMqttMessage().getReasonCode(), exception);
+          options.broker()
+              + " refused the client id, user name or password: "
+              + exception.getMqttMessage().getReasonCode(),
+          exception);
     } catch (RuntimeException exception) {
       throw SourceFailures.createFailure("subscribe at " + options.broker(), exception);
     }

@@ -34,12 +34,12 @@ public record MqttTls(
     String description = caFile + " as a PEM certificate";
     try {
       if (caFile != null) {
-        builder.trustManagerFactory(
+        builder = builder.trustManagerFactory(
             new PemTrustOptions().addCertPath(caFile.toString()).getTrustManagerFactory(vertx));
       }
       description = certificateFile + " and " + privateKeyFile + " as a PEM certificate and key";
       if (certificateFile != null && privateKeyFile != null) {
-        builder.keyManagerFactory(
+        builder = builder.keyManagerFactory(
             new PemKeyCertOptions()
                 .setCertPath(certificateFile.toString())
                 .setKeyPath(privateKeyFile.toString())

@@ -1,5 +1,7 @@
 package io.tieline.connectors;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tieline.testkit.process.JavaProcess;
 import io.tieline.testkit.process.PortAllocator;
 import java.nio.file.Files;
@@ -11,14 +13,13 @@ import java.util.Objects;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,12 @@ class KafkaSourceTest extends SourceTestBase {
         ssl.keystore.type=PEM
         ssl.keystore.location=%3$s/../keystore.pem
         """
-            .formatted(address, ports.allocatePort(), directory.resolve("kafka"), securePort, PlainLoginModule.class.getName()));
+            .formatted(
+                address,
+                ports.allocatePort(),
+                directory.resolve("kafka"),
+                securePort,
+                PlainLoginModule.class.getName()));
     StorageTool.execute(
         new String[] {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + configuration},
         System.out);
@@ -114,14 +120,17 @@ class KafkaSourceTest extends SourceTestBase {
                 "%s required username=\"tieline\" password=\"%s\";"
                     .formatted(PlainLoginModule.class.getName(), password));
     return new KafkaSource(
-        new KafkaSource.Options(host + ":" + securePort, TOPIC, List.of(), "test", properties), sink);
+        new KafkaSource.Options(host + ":" + securePort, TOPIC, List.of(), "test", properties),
+        sink);
   }
 
   @Override
   void checkRefusals() throws Exception {
-    assertRefused(sink -> createSource(sink, "127.0.0.1", "ca.pem", "wrong"), "Invalid username or password");
+    assertRefused(
+        sink -> createSource(sink, "127.0.0.1", "ca.pem", "wrong"), "Invalid username or password");
     assertRefused(sink -> createSource(sink, "127.0.0.1", "other/ca.pem", "secret"), "certifi");
-    assertRefused(sink -> createSource(sink, "localhost", "ca.pem", "secret"), "matching localhost");
+    assertRefused(
+        sink -> createSource(sink, "localhost", "ca.pem", "secret"), "matching localhost");
     assertRefused(sink -> createSource(sink, "127.0.0.1", "missing.pem", "secret"), "missing.pem");
   }
 

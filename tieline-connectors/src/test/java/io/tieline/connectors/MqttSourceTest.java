@@ -1,5 +1,6 @@
 package io.tieline.connectors;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.hivemq.client.mqtt.datatypes.MqttQos;
@@ -8,7 +9,6 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import io.tieline.testkit.process.PortAllocator;
 import java.io.File;
 import java.net.URI;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +46,9 @@ class MqttSourceTest extends SourceTestBase {
     assertThat(new ProcessBuilder("mosquitto_passwd", "-U", passwords.toString()).start().waitFor())
         .isZero();
     Path configuration = directory.resolve("mosquitto.conf");
-    Files.writeString(configuration, """
+    Files.writeString(
+        configuration,
+        """
         user %s
         per_listener_settings true
         listener %d 127.0.0.1
@@ -57,7 +59,8 @@ class MqttSourceTest extends SourceTestBase {
         certfile %4$s/broker.pem
         keyfile %4$s/broker.key
         require_certificate true
-        """.formatted(System.getProperty("user.name"), port, securePort, directory));
+        """
+            .formatted(System.getProperty("user.name"), port, securePort, directory));
     broker =
         new ProcessBuilder(findMosquitto().orElseThrow().toString(), "-c", configuration.toString())
             .redirectErrorStream(true)
@@ -98,22 +101,33 @@ class MqttSourceTest extends SourceTestBase {
 
   @Override
   void checkRefusals() throws Exception {
-    assertRefused(sink -> createSource(sink, "127.0.0.1", createTls("ca.pem"), "wrong"), "password: NOT_AUTHORIZED");
-    assertRefused(sink -> createSource(sink, "127.0.0.1", createTls("other/ca.pem"), "secret"), "certifi");
-    assertRefused(sink -> createSource(sink, "localhost", createTls("ca.pem"), "secret"), "matching localhost");
-    assertRefused(sink -> createSource(sink, "127.0.0.1", createTls("missing.pem"), "secret"), "missing.pem");
+    assertRefused(
+        sink -> createSource(sink, "127.0.0.1", createTls("ca.pem"), "wrong"),
+        "password: NOT_AUTHORIZED");
+    assertRefused(
+        sink -> createSource(sink, "127.0.0.1", createTls("other/ca.pem"), "secret"), "certifi");
+    assertRefused(
+        sink -> createSource(sink, "localhost", createTls("ca.pem"), "secret"),
+        "matching localhost");
+    assertRefused(
+        sink -> createSource(sink, "127.0.0.1", createTls("missing.pem"), "secret"), "missing.pem");
     MqttTls anonymous = new MqttTls(directory.resolve("ca.pem"), null, null);
-    assertRefused(sink -> createSource(sink, "127.0.0.1", anonymous, "secret"), "cannot subscribe at mqtts://");
+    assertRefused(
+        sink -> createSource(sink, "127.0.0.1", anonymous, "secret"),
+        "cannot subscribe at mqtts://");
   }
 
   private MqttTls createTls(String caFile) {
     return new MqttTls(
-        directory.resolve(caFile), directory.resolve("broker.pem"), directory.resolve("broker.key"));
+        directory.resolve(caFile),
+        directory.resolve("broker.pem"),
+        directory.resolve("broker.key"));
   }
 
   private Source createSource(MessageSink sink, String host, MqttTls tls, String password) {
     URI uri = URI.create("mqtts://" + host + ":" + securePort);
     return new MqttSource(
-        new MqttSource.Options(uri, List.of("meters/#"), "test", "tieline", password, tls, true), sink);
+        new MqttSource.Options(uri, List.of("meters/#"), "test", "tieline", password, tls, true),
+        sink);
   }
 }

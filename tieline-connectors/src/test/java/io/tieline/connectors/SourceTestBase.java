@@ -1,6 +1,7 @@
 package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tieline.api.ActorAddress;
@@ -17,10 +18,9 @@ import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.local.LocalCluster;
 import io.tieline.testkit.local.LocalClusterOptions;
 import io.tieline.testkit.local.LocalNode;
+import io.tieline.testkit.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Path;
-import io.tieline.testkit.security.CertificateAuthority;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -32,7 +32,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What every source promises, checked between a real broker with TLS and passwords and a real cluster. */
+/**
+ * What every source promises, checked between a real broker with TLS and passwords and a real
+ * cluster.
+ */
 abstract class SourceTestBase {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final ActorAddress TRANSFORMER = ActorAddress.parse("transformer/T1");
@@ -141,7 +144,10 @@ abstract class SourceTestBase {
 
   void assertRefused(Function<MessageSink, Source> factory, String cause) throws Exception {
     RunningSource refused = new RunningSource(factory);
-    assertThatThrownBy(refused::stop).cause().isInstanceOf(IOException.class).hasMessageContaining(cause);
+    assertThatThrownBy(refused::stop)
+        .cause()
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(cause);
     refused.sink.close();
   }
 

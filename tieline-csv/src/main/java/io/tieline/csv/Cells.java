@@ -18,6 +18,7 @@ final class Cells {
 
   /** The value of each cell that has only digits, or {@link #NO_VALUE}. */
   private long[] values = new long[16];
+
   private int count;
 
   Cells(char separator) {
@@ -51,7 +52,9 @@ final class Cells {
       for (end = start; end < limit && (char) (line[end] - '0') <= 9; end++) {
         value = value * 10 + (line[end] - '0');
       }
-      if (end > start && end - start <= Numbers.MAX_SAFE_DIGIT_COUNT && (end == limit || line[end] == separator)) {
+      if (end > start
+          && end - start <= Numbers.MAX_SAFE_DIGIT_COUNT
+          && (end == limit || line[end] == separator)) {
         addRange(start, end, value);
         continue;
       }
@@ -181,6 +184,8 @@ final class Cells {
   }
 
   long getInteger(int index, String name) {
-    return values[index] != NO_VALUE ? values[index] : Numbers.parseInteger(name, text, bounds[2 * index], bounds[2 * index + 1]);
+    return values[index] != NO_VALUE
+        ? values[index]
+        : Numbers.parseInteger(name, text, bounds[2 * index], bounds[2 * index + 1]);
   }
 }

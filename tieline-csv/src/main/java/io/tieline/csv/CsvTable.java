@@ -63,7 +63,7 @@ public final class CsvTable {
     String error = "the input is empty";
     int titleCount = 0;
     while (titleCount < MAX_TITLE_LINE_COUNT && lines.readLine()) {
-String line = lines.copyLine();
+      String line = lines.copyLine();
       if (line.indexOf('\0') >= 0) {
         throw new CsvException(
             "line " + lines.lineCount + ": the input is not UTF-8 text; save it as CSV UTF-8");
@@ -206,7 +206,7 @@ String line = lines.copyLine();
         return false;
       }
     }
-lines.skipLines(joinedCount);
+    lines.skipLines(joinedCount);
     return true;
   }
 

@@ -27,14 +27,15 @@ public final class Numbers {
     int index = firstDigitIndex;
     if (index < end && end - index <= MAX_SAFE_DIGIT_COUNT) {
       long value = 0;
-      for (char digit;
-          index < end && (digit = text[index]) >= '0' && digit <= '9';
-          index++) {
+      for (char digit; index < end && (digit = text[index]) >= '0' && digit <= '9'; index++) {
         value = value * 10 + (digit - '0');
       }
       // pandas writes every integer of a column with empty cells in the second form.
       if (index == end
-          || (index + 2 == end && index > firstDigitIndex && text[index] == '.' && text[index + 1] == '0')) {
+          || (index + 2 == end
+              && index > firstDigitIndex
+              && text[index] == '.'
+              && text[index + 1] == '0')) {
         return negative ? -value : value;
       }
     }

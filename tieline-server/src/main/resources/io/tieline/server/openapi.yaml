@@ -94,6 +94,31 @@ paths:
                   path: {type: array, items: {type: string}, description: The nodes up to the owner; empty if it is unreachable.}
                   owner: {$ref: "#/components/schemas/Finding"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sites:
+    get:
+      operationId: listSites
+      summary: Measure the links between all sites. Needs the role viewer.
+      responses:
+        "200":
+          description: One element per site.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sites]
+                properties:
+                  sites:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, round_trip_ms]
+                      properties:
+                        name: {type: string}
+                        round_trip_ms:
+                          type: [object, "null"]
+                          description: By other site, null for one that did not answer within 800 ms. Null if this node cannot reach the site.
+                          additionalProperties: {type: [integer, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/inputs/{type}/{id}:
     get:
       operationId: listInputs

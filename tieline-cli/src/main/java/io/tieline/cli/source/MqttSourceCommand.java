@@ -2,13 +2,13 @@ package io.tieline.cli.source;
 
 import io.tieline.cli.OutputOptions;
 import io.tieline.connectors.MqttSource;
+import io.tieline.connectors.MqttTls;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import io.tieline.connectors.MqttTls;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,7 +72,14 @@ final class MqttSourceCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     String password = System.getenv().getOrDefault("TIELINE_MQTT_PASSWORD", "");
     MqttSource.Options options =
-        new MqttSource.Options(broker, topicFilters, clientId, username, password, new MqttTls(brokerCaFile, certificateFile, privateKeyFile), !feed.isEmpty());
+        new MqttSource.Options(
+            broker,
+            topicFilters,
+            clientId,
+            username,
+            password,
+            new MqttTls(brokerCaFile, certificateFile, privateKeyFile),
+            !feed.isEmpty());
     return source.runSource(feed, output, sink -> new MqttSource(options, sink));
   }
 }

@@ -42,7 +42,9 @@ public final class ParsedEvents {
       String error = reader.getError();
       if (error == null) {
         events.validEvents.addEvent(
-            reader.idBytes, 0, reader.idLength,
+            reader.idBytes,
+            0,
+            reader.idLength,
             reader.getGeneration(),
             reader.getSequence(),
             reader.getTimestampMs(),

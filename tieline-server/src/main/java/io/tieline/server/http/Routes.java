@@ -8,6 +8,7 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.http.Route.Access;
 import io.tieline.server.metrics.ServerMetrics;
+import io.tieline.server.site.SiteLinkProbe;
 import io.tieline.server.websocket.LinkSocketHandler;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
@@ -56,6 +57,10 @@ final class Routes {
             views);
     DecisionHandler decisions =
         new DecisionHandler(bridge, new AdminClient(bridge.getLoop(), node.getControlClient(), 0));
+    SiteLinkProbe probe =
+        new SiteLinkProbe(
+            bridge.getLoop(), self.site(), node.getDirectory(), node.getControlClient());
+    bridge.getLoop().execute(() -> probe.registerControlMethod(node.getControlServer()));
     ResourceHandler resources = new ResourceHandler();
     return List.of(
         createGet("/v1/views/{type}/{id}", Access.VIEWER, views::getView),
@@ -63,6 +68,7 @@ final class Routes {
         createGet("/v1/explain/{type}/{id}", Access.VIEWER, explain::explainView),
         createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
         createGet("/v1/decisions", Access.VIEWER, decisions::listDecisions),
+        createGet("/v1/sites", Access.VIEWER, new SiteHandler(bridge, probe)::listSites),
         createGet("/v1/links", Access.VIEWER, links::openSocket),
         createGet("/v1/cluster", Access.ANY_TOKEN, this::getCluster),
         createGet(

@@ -3,16 +3,18 @@ package io.tieline.server.security;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.Objects;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 
 /** Writes files that only their owner can read. */
 public final class PrivateFiles {
   private PrivateFiles() {}
 
-  /** Replaces {@code file} atomically and durably. A temporary file has mode 0600 from its creation. */
+  /**
+   * Replaces {@code file} atomically and durably. A temporary file has mode 0600 from its creation.
+   */
   public static void writeText(Path file, String text) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Path temporary = Files.createTempFile(directory, ".tieline", null);

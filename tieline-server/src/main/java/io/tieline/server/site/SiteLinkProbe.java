@@ -1,0 +1,152 @@
+package io.tieline.server.site;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.control.ControlServer;
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the round trip between every pair of sites. It sends nothing unless it is asked, and no
+ * promise depends on it. Belongs to the node's event loop.
+ *
+ * <p>A site answers through any of its catalog's replicas, so one dead node is not a cut.
+ */
+public final class SiteLinkProbe {
+  /** The round trip of a link that did not answer. */
+  public static final long NO_REPLY = -1;
+
+  /** The link to {@code site}. */
+  public record Link(String site, long roundTripMs) {}
+
+  /** The links from {@code site} to the others; null if that site did not answer. */
+  public record SiteLinks(String site, @Nullable List<Link> links) {}
+
+  private static final String LINKS_METHOD = "site.links";
+  private static final long PING_TIMEOUT_NS = 800_000_000L;
+  private static final long REPORT_TIMEOUT_NS = 1_300_000_000L;
+  private static final long REUSE_INTERVAL_NS = 1_000_000_000L;
+
+  private final EventLoop loop;
+  private final String ownSite;
+  private final Directory directory;
+  private final ControlClient client;
+  private @Nullable CompletableFuture<List<Link>> ownLinks;
+  private long measurementStartNs;
+
+  public SiteLinkProbe(EventLoop loop, String ownSite, Directory directory, ControlClient client) {
+    this.loop = loop;
+    this.ownSite = ownSite;
+    this.directory = directory;
+    this.client = client;
+  }
+
+  public void registerControlMethod(ControlServer server) {
+    server.register(LINKS_METHOD, Role.NODE, (request, reply) -> reportOwnLinks(reply));
+  }
+
+  /** Completes within 1.3 s, with one element per site. */
+  public CompletableFuture<List<SiteLinks>> collectLinks(ClusterMap map) {
+    return joinAll(map.getSites().stream().map(site -> fetchLinks(map, site)).toList());
+  }
+
+  private CompletableFuture<SiteLinks> fetchLinks(ClusterMap map, SiteMap site) {
+    CompletableFuture<List<Link>> links =
+        site.name().equals(ownSite)
+            ? measureOwnLinks(map)
+            : callSite(
+                map,
+                site,
+                LINKS_METHOD,
+                REPORT_TIMEOUT_NS,
+                reply ->
+                    reply.readList(
+                        input -> new Link(input.readString(), input.readSignedVarLong())));
+    return links.handle((result, failure) -> new SiteLinks(site.name(), result));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void reportOwnLinks(ControlCallback reply) {
+    ClusterMap map = directory.getMap();
+    if (map == null) {
+      reply.onFailure("the node has not joined a cluster");
+      return;
+    }
+    measureOwnLinks(map)
+        .thenAccept(links -> {
+          WireWriter body = new WireWriter().writeVarLong(links.size());
+          links.forEach(
+              link -> body.writeString(link.site()).writeSignedVarLong(link.roundTripMs()));
+          reply.onSuccess(body);
+        });
+  }
+
+  private CompletableFuture<List<Link>> measureOwnLinks(ClusterMap map) {
+    if (ownLinks == null || loop.getNowNs() - measurementStartNs > REUSE_INTERVAL_NS) {
+      measurementStartNs = loop.getNowNs();
+      ownLinks =
+          joinAll(
+              map.getSites().stream()
+                  .filter(site -> !site.name().equals(ownSite))
+                  .map(site -> pingSite(map, site))
+                  .toList());
+    }
+    return ownLinks;
+  }
+
+  private CompletableFuture<Link> pingSite(ClusterMap map, SiteMap site) {
+    long startNs = loop.getNowNs();
+    return callSite(
+            map,
+            site,
+            ControlServer.ROLE_METHOD,
+            PING_TIMEOUT_NS,
+            reply -> Math.ceilDiv(loop.getNowNs() - startNs, 1_000_000))
+        .handle((roundTripMs, failure) ->
+            new Link(site.name(), failure == null ? roundTripMs : NO_REPLY));
+  }
+
+  /** Completes with the first reply of the site's catalog replicas, and fails if none replies. */
+  private <T> CompletableFuture<T> callSite(
+      ClusterMap map,
+      SiteMap site,
+      String method,
+      long timeoutNs,
+      Function<WireReader, T> decoder) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    List<NodeInfo> nodes =
+        site.catalog().replicas().stream().map(map::findNode).filter(Objects::nonNull).toList();
+    if (nodes.isEmpty()) {
+      return CompletableFuture.failedFuture(new IOException(site.name() + " has no known node"));
+    }
+    int[] pendingCount = {nodes.size()};
+    ControlCallback callback =
+        ControlCallback.of(
+            reply -> result.complete(decoder.apply(reply)),
+            cause -> {
+              if (--pendingCount[0] == 0) {
+                result.completeExceptionally(new IOException(cause));
+              }
+            });
+    nodes.forEach(
+        node -> client.call(node.endpoint(), method, new WireWriter(), timeoutNs, callback));
+    return result;
+  }
+
+  private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(ignored -> futures.stream().map(CompletableFuture::join).toList());
+  }
+}

@@ -1,0 +1,2 @@
+/** The state of the links between sites, for operators. */
+package io.tieline.server.site;
