@@ -34,16 +34,18 @@ public record MqttTls(
     String description = caFile + " as a PEM certificate";
     try {
       if (caFile != null) {
-        builder = builder.trustManagerFactory(
-            new PemTrustOptions().addCertPath(caFile.toString()).getTrustManagerFactory(vertx));
+        builder =
+            builder.trustManagerFactory(
+                new PemTrustOptions().addCertPath(caFile.toString()).getTrustManagerFactory(vertx));
       }
       description = certificateFile + " and " + privateKeyFile + " as a PEM certificate and key";
       if (certificateFile != null && privateKeyFile != null) {
-        builder = builder.keyManagerFactory(
-            new PemKeyCertOptions()
-                .setCertPath(certificateFile.toString())
-                .setKeyPath(privateKeyFile.toString())
-                .getKeyManagerFactory(vertx));
+        builder =
+            builder.keyManagerFactory(
+                new PemKeyCertOptions()
+                    .setCertPath(certificateFile.toString())
+                    .setKeyPath(privateKeyFile.toString())
+                    .getKeyManagerFactory(vertx));
       }
       return builder.build();
     } catch (Exception exception) {
