@@ -23,13 +23,7 @@ Seeds refer to the commit before each fix.
 | Seed 2040035 | A drain had not finished 30 s after the last fault | Transfers to a node with a stalled disk had raised the retry interval, which reaches 128 s | A drain's transfers are repeated every 8 s at most |
 | Seed 3685191 | A partition stayed unreachable after `remove-node` | The command took a group without an owner for drained. The removed node was still its voter and became its owner, which no client could address | A drain waits until every group of the site has an owner |
 | Seed 3445174, and 1 of an earlier 12,000 | **An understated age** after a client slept and its wall clock stepped back 11 ms after waking | Only the event loop remembered a sleep, at its next tick, and a snapshot that the application kept never did. The first response was wrong: the fault model excluded every client that had both faults at any time | `SleepDetector`: any thread's read records the sleep, every snapshot refers to that total, and Linux's boot clock counts too. The TypeScript and Python clients already recorded at each read, and now use a boot clock as well |
-
-### Open
-
-- **An HTTP feed's views can be stale until a meter turns silent** (seeds 3140039 and 3710618, 2 of
-  100,710). A backfill request has no token. If its reading is a meter's newest, in a partition where
-  the feed has no other source, as after a split, the feed does not learn of that partition until its
-  next current reading there or the next change of the map. Values and ages stay right.
+| Seeds 3140039 and 3710618 | After a split, backfill over HTTP left views stale until the meter reported or turned silent | A moved meter lost its feed until its next reading, so the feed dropped the new partition. A backfilled reading then tied the meter to the feed again, and its reply has no token. The same gap let **a moved meter's view stay fresh behind a stopped gateway**, which the simulator had exempted | A moved meter keeps its feed, and feeds ask all partitions at once when a site's topology version changes. Not attaching backfill to a feed was rejected: it turns a false stale into a false fresh |
 
 ### Limits of the design that it showed
 

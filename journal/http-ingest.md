@@ -62,8 +62,11 @@ Resending showed three ways to make no progress:
 | 131,072 look-ups in a cut site blocked the events behind them for 900 ms | Events are taken while their look-ups can start | Of 702,000 mostly cached meters, 46,938 were never offered; now none |
 | The second round for unknown ids queued behind new first rounds | It passes the queue | The second attempt rejects 78,000 to 143,000, not 53,000 |
 
-Unknown ids are not cached, because a topology change may add them. A body with more of them than one request can look up
-finishes only if the gateway drops the rejected rows.
+Unknown ids were at first not cached, because a topology change may add them, so a body with more of them than one request can
+look up never finished if it was resent whole. A cache with a time limit, or one that is cleared when the node's map changes,
+would reject a new meter's reading at a node whose map lags, and a gateway drops rejected readings. The cache therefore holds
+the topology versions that the catalogs confirmed, and a request uses it only once its own first look-up has returned the same
+versions. Until then it starts only one batch of look-ups for cached ids, so that they do not use up its time.
 
 ## Overload
 

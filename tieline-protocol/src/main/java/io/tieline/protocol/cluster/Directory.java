@@ -63,6 +63,14 @@ public interface Directory {
     /** {@code location} is a packed location, {@link #UNKNOWN} or {@link #UNREACHABLE}. */
     void onLocation(int idIndex, long location);
 
+    /**
+     * Replaces {@link #onLocation} with {@link #UNKNOWN} if every site's catalog has confirmed its
+     * topology version after the look-up began. The id stays unknown while those versions last.
+     */
+    default void onUnknown(int idIndex, List<Long> topologyVersions) {
+      onLocation(idIndex, UNKNOWN);
+    }
+
     /** A site has answered that it lacks the id, whose location is still open. */
     default void onAbsent(int idIndex, int siteIndex) {}
   }

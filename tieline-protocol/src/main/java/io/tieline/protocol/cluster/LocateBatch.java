@@ -4,6 +4,7 @@ import io.tieline.protocol.cluster.Directory.LocationListener;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class LocateBatch {
   private final List<Segment> segments = new ArrayList<>();
   private final BitSet openPositions = new BitSet();
   private List<SiteChannel> sites = List.of();
+  private long[] topologyVersions = {};
   private int openRequestCount;
   private boolean confirming;
   private boolean incomplete;
@@ -61,6 +63,7 @@ final class LocateBatch {
 
   private void startRound() {
     openRequestCount = sites.size();
+    topologyVersions = new long[sites.size()];
     for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
       sites.get(siteIndex).send(new SiteRequest(siteIndex), ids.size() <= MAX_URGENT_ID_COUNT);
     }
@@ -71,7 +74,14 @@ final class LocateBatch {
     if (--openRequestCount > 0 || openPositions.isEmpty()) {
       return;
     }
-    if (incomplete || confirming) {
+    if (!incomplete && Arrays.stream(topologyVersions).allMatch(version -> version > 0)) {
+      List<Long> versions = Arrays.stream(topologyVersions).boxed().toList();
+      for (int position : openPositions.stream().toArray()) {
+        Segment segment = findSegment(position);
+        segment.listener().onUnknown(segment.idIndex() + position - segment.offset(), versions);
+      }
+      openPositions.clear();
+    } else if (incomplete || confirming) {
       resolveRemaining(incomplete ? Directory.UNREACHABLE : Directory.UNKNOWN);
     } else {
       confirming = true;
@@ -146,6 +156,7 @@ final class LocateBatch {
     @Override
     public boolean onReply(WireReader reply) {
       boolean complete = reply.readBoolean();
+      topologyVersions[siteIndex] = reply.readVarLong();
       LookupCodec.readMatches(
           reply, positions.length, (index, location) -> resolve(positions[index], location));
       if (complete) {

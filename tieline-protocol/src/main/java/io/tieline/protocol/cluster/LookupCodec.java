@@ -8,7 +8,8 @@ import java.util.List;
 public final class LookupCodec {
   /**
    * Request: whether to confirm absence, and a {@link #writeQuery query}. Reply: whether the whole
-   * site has answered in that way, and the {@link #writeMatches matches}.
+   * site has answered in that way, its topology version if the catalog has just confirmed that
+   * (otherwise 0), and the {@link #writeMatches matches}.
    */
   public static final String LOCATE_METHOD = "site.locate";
 

@@ -43,6 +43,7 @@ final class Feed implements PartitionQueue.TokenListener {
   private final String name;
   private final Map<PartitionQueue, ArrayDeque<Token>> tokens = new LinkedHashMap<>();
   private @Nullable ClusterMap discoveredMap;
+  private long discoveredTopologySum;
   private long nextDiscoveryNs;
   private long nextRequestNs;
 
@@ -79,11 +80,21 @@ final class Feed implements PartitionQueue.TokenListener {
 
   private void updatePartitions(long nowNs) {
     ClusterMap map = router.directory.getMap();
-    if (map != null && map != discoveredMap && nowNs >= nextDiscoveryNs) {
-      discoveredMap = map;
-      nextDiscoveryNs = nowNs + DISCOVERY_INTERVAL_NS;
-      tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
-      router.listQueues(map).forEach(this::addPartition);
+    if (map != null && map != discoveredMap) {
+      // Moved sources bring their feed along, and their views wait for its confirmation.
+      long topologySum =
+          map.getSites().stream()
+              .mapToLong(site -> 2 * site.topologyVersion() + (site.topologyStable() ? 0 : 1))
+              .sum();
+      if (nowNs >= nextDiscoveryNs || topologySum != discoveredTopologySum) {
+        if (nowNs >= nextDiscoveryNs) {
+          discoveredMap = map;
+          nextDiscoveryNs = nowNs + DISCOVERY_INTERVAL_NS;
+        }
+        discoveredTopologySum = topologySum;
+        tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
+        router.listQueues(map).forEach(this::addPartition);
+      }
     }
     for (IngestStream stream : streams) {
       for (Lane lane : stream.getLanes()) {

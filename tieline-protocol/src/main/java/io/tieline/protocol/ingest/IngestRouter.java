@@ -42,6 +42,7 @@ public final class IngestRouter {
   private final Timer tickTimer;
 
   private final Map<Integer, SourceTable> sourceTables = new HashMap<>();
+  private final Map<Integer, UnknownSources> unknownSources = new HashMap<>();
   private final List<PartitionQueue> queues = new ArrayList<>();
   private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
   private final Map<NodeInfo, NodeChannel> channels = new LinkedHashMap<>();
@@ -240,6 +241,10 @@ public final class IngestRouter {
       sourceTables.put(typeIndex, table);
     }
     return table;
+  }
+
+  UnknownSources getUnknownSources(int typeIndex) {
+    return unknownSources.computeIfAbsent(typeIndex, key -> new UnknownSources(loop));
   }
 
   NodeChannel getChannel(NodeInfo node) {

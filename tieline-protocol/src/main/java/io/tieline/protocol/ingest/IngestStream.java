@@ -122,6 +122,11 @@ public final class IngestStream {
     }
     long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
     if (route == SourceTable.NO_ROUTE) {
+      Admission cached =
+          source < 0 ? locator.checkUnknownCache(events.getIdBytes(), idOffset, idLength) : null;
+      if (cached != null) {
+        return cached;
+      }
       String id =
           source >= 0
               ? sources.getId(source)

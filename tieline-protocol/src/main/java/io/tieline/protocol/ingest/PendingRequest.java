@@ -50,6 +50,7 @@ final class PendingRequest {
     stream =
         new IngestStream(
             router, request.typeIndex(), request.feed(), request.backfill(), this::onResult);
+    stream.locator.enableUnknownCache();
     feed =
         request.feed().isEmpty() || request.backfill()
             ? null

@@ -10,10 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a stream's events while their sources are being located, in order per source. An id enters
- * the {@link SourceTable} only once it is found, so unknown ids leave nothing behind.
+ * the {@link SourceTable} only once it is found.
  */
 final class SourceLocator {
   static final int ANY_SITE = Integer.MAX_VALUE;
@@ -28,6 +29,9 @@ final class SourceLocator {
   private static final long ANSWER_WINDOW_NS = 200_000_000L;
 
   private static final long RETRY_DELAY_NS = 50_000_000L;
+
+  /** How long a request waits for its first look-ups to validate the {@link UnknownSources}. */
+  private static final long VALIDATION_TIMEOUT_NS = 400_000_000L;
 
   /** One id and the events that wait for it. */
   private static final class Lookup {
@@ -64,12 +68,38 @@ final class SourceLocator {
   private int unreachableCount;
   private int unansweredIdCount;
   private long windowStartNs;
+  private @Nullable UnknownSources unknownSources;
+  private @Nullable List<Long> confirmedVersions;
+  private long validationDeadlineNs;
 
   SourceLocator(IngestStream stream) {
     this.stream = stream;
     router = stream.router;
     rowLength = EventBuffer.FIRST_FIELD + stream.fieldCount;
     timer = router.loop.createTimer(this::startLookups);
+  }
+
+  /** Only for a stream whose events were all received before its first look-up. */
+  void enableUnknownCache() {
+    unknownSources = router.getUnknownSources(stream.typeIndex);
+    validationDeadlineNs = router.loop.getNowNs() + VALIDATION_TIMEOUT_NS;
+  }
+
+  /**
+   * Returns the admission of an id that earlier requests found unknown; null if it needs a look-up.
+   */
+  IngestStream.@Nullable Admission checkUnknownCache(byte[] id, int offset, int length) {
+    if (unknownSources == null || !unknownSources.containsId(id, offset, length)) {
+      return null;
+    }
+    if (confirmedVersions != null) {
+      return unknownSources.hasVersions(confirmedVersions)
+          ? IngestStream.Admission.UNREGISTERED
+          : null;
+    }
+    return waitingCount >= MAX_IDS_PER_CALL && router.loop.getNowNs() < validationDeadlineNs
+        ? IngestStream.Admission.BUSY
+        : null;
   }
 
   /** Returns whether any lookup is in progress. */
@@ -232,6 +262,15 @@ final class SourceLocator {
             @Override
             public void onLocation(int idIndex, long location) {
               completeLookup(started.get(idIndex), location, nowNs);
+            }
+
+            @Override
+            public void onUnknown(int idIndex, List<Long> topologyVersions) {
+              if (unknownSources != null) {
+                confirmedVersions = topologyVersions;
+                unknownSources.addId(started.get(idIndex).id, topologyVersions);
+              }
+              onLocation(idIndex, Directory.UNKNOWN);
             }
 
             @Override

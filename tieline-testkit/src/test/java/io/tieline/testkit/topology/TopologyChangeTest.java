@@ -127,8 +127,13 @@ final class TopologyChangeTest {
   @ParameterizedTest
   @EnumSource(names = {"COMMITTED", "FROZEN", "SEALED", "ACTIVATED"})
   void aChangeThatWaitsForACutSiteLeavesLocalViewsLive(Phase phase) {
+    // M1 arrives from site b, and has its gateway in site a. A gateway that is cut off would
+    // rightly make it stale.
+    draft.transformers[1] = 4;
+    fixture.applyDraft();
+    fixture.world.runFor(1_000 * MS);
     draft.transformers[0] = 4;
-    draft.transformers[13] = 1;
+    draft.transformers[1] = 1;
     draft.transformers[3] = 2;
     TopologyEditor editor = fixture.createEditor("c");
     TopologyPlan plan = fixture.planDraft(editor);

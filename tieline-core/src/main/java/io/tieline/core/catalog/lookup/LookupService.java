@@ -103,10 +103,17 @@ public final class LookupService {
       int typeIndex, List<String> ids, boolean confirming, ControlCallback reply) {
     SiteMap site = Objects.requireNonNull(directory.getOwnSite());
     SiteSearch search = new SiteSearch(peers, site, typeIndex, ids, confirming, reply);
+    // The confirmed version lets a router cache the unknown ids of a bulk look-up.
+    if (confirming && (index.getShardCount() > 0 || ids.size() > MAX_IMMEDIATE_ID_COUNT)) {
+      searchAfterCatalogCheck(site, search);
+    } else {
+      searchIndexOrPartitions(search);
+    }
+  }
+
+  private void searchIndexOrPartitions(SiteSearch search) {
     if (index.getShardCount() == 0) {
       search.searchPartitions(partitions);
-    } else if (confirming) {
-      searchAfterCatalogCheck(site, search);
     } else {
       search.searchIndex(index);
     }
@@ -129,10 +136,11 @@ public final class LookupService {
           new WireWriter().writeVarLong(site.topologyVersion()),
           ControlCallback.of(
               confirmation -> {
-                if (!started[0] && index.getShardCount() > 0) {
+                if (!started[0]) {
                   started[0] = true;
                   fallbackTimer.cancel();
-                  search.searchIndex(index);
+                  search.confirmVersion();
+                  searchIndexOrPartitions(search);
                 }
               },
               message -> {}));

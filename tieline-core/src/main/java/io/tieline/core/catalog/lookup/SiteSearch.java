@@ -37,6 +37,7 @@ final class SiteSearch {
   private final Map<Integer, List<Integer>> hintedPositions = new HashMap<>();
   private final Set<Integer> uncoveredPartitions = new HashSet<>();
   private int openShardCount;
+  private long confirmedVersion;
 
   /** With {@code confirming}, only proven owners at the site's stable topology version answer. */
   SiteSearch(
@@ -54,6 +55,11 @@ final class SiteSearch {
     this.reply = reply;
     locations = new long[ids.size()];
     Arrays.fill(locations, Directory.UNKNOWN);
+  }
+
+  /** Records that the catalog has confirmed the site's topology version as current and stable. */
+  void confirmVersion() {
+    confirmedVersion = site.topologyVersion();
   }
 
   /** Reads the replicas in {@code host}, and asks every other partition for the remaining ids. */
@@ -148,7 +154,8 @@ final class SiteSearch {
                 reply.onSuccess(
                     LookupCodec.writeMatches(
                         new WireWriter()
-                            .writeBoolean(complete && (!confirming || stableVersion > 0)),
+                            .writeBoolean(complete && (!confirming || stableVersion > 0))
+                            .writeVarLong(confirmedVersion),
                         locations)))
         .start(partitions);
   }

@@ -84,9 +84,8 @@ final class ActorState {
     sources.sequences.importSource(handle, new WireReader(sequences));
     sources.rows[offset + SourceTable.ACTIVITY_MS] = activityMs;
     Feed feed = graph.getFeeds().findFeed(feedName);
-    // A healthy gateway confirms nothing here before it writes here, so until its next event an
-    // active source has no feed. Otherwise its views would be stale for that long.
-    if (feed == null && !feedName.isEmpty() && (silent || feedLost)) {
+    // The feed finds this partition when the site's map announces the change.
+    if (feed == null && !feedName.isEmpty()) {
       feed = graph.getFeeds().findOrAddFeed(feedName);
       if (feed != null) {
         feed.setStatus(feedLost, feedProofWallClockMs);

@@ -24,6 +24,8 @@ final class FaultContext {
   /** Longer than any run, so a command outlasts the faults. */
   private static final long RETRY_TIMEOUT_NS = 600_000_000_000L;
 
+  private static final long MAX_HARMLESS_SKEW_MS = 55_000;
+
   private static final Set<FaultKind> DELAYING_KINDS =
       EnumSet.of(
           FaultKind.PAUSE,
@@ -40,6 +42,7 @@ final class FaultContext {
   final Disruptions disruptions;
 
   private final Map<String, Long> faultEndTimesNs = new HashMap<>();
+  private final Map<String, Long> clockSkewsMs = new HashMap<>();
   private final Set<String> sitesWithLateFrames = new HashSet<>();
   private final Set<String> sitesWithOperation = new HashSet<>();
   private FaultKind kind = FaultKind.KILL;
@@ -56,9 +59,28 @@ final class FaultContext {
   void selectFault(FaultKind newKind, String site, long newDurationNs) {
     if (DELAYING_KINDS.contains(newKind)) {
       sitesWithLateFrames.add(site);
+    } else if (isSettled(site)) {
+      sitesWithLateFrames.remove(site);
     }
     kind = newKind;
     durationNs = newDurationNs;
+    excuseClockSkew(site);
+  }
+
+  void recordNodeClockStep(String site, long stepMs) {
+    clockSkewsMs.merge(site, Math.abs(stepMs), Long::sum);
+    excuseClockSkew(site);
+  }
+
+  /**
+   * A recently started leader takes a logged wall-clock time that is over a minute old for an
+   * outage. With such a skew, any fault or operation that changes a leader can lose the owner time.
+   */
+  private void excuseClockSkew(String site) {
+    if (clockSkewsMs.getOrDefault(site, 0L) > MAX_HARMLESS_SKEW_MS) {
+      long endNs = Math.max(getEndNs(), faultEndTimesNs.getOrDefault(site, 0L));
+      disruptions.recordOwnerTimeLoss(site, endNs + Disruptions.RECOVERY_NS);
+    }
   }
 
   int getFaultCount() {
@@ -121,11 +143,18 @@ final class FaultContext {
     }
   }
 
+  /**
+   * Returns whether a fault of the site's nodes, or the failover after it, lasted until {@code
+   * timeNs}.
+   */
+  boolean hadFaultSince(String site, long timeNs) {
+    Long faultEndNs = faultEndTimesNs.get(site);
+    return faultEndNs != null && timeNs <= faultEndNs + FAILOVER_NS;
+  }
+
   /** Returns whether the site's last fault is long over and all of its nodes have joined again. */
   boolean isSettled(String site) {
-    long nowNs = world.getTimeNs();
-    Long faultEndNs = faultEndTimesNs.get(site);
-    return (faultEndNs == null || nowNs > faultEndNs + FAILOVER_NS)
+    return !hadFaultSince(site, world.getTimeNs())
         && !hasRunningOperation(site)
         && cluster.listNodes(site).stream().allMatch(SimulatedNode::isReady);
   }
@@ -148,6 +177,7 @@ final class FaultContext {
     long endNs = faultEndTimesNs.merge(site, getEndNs(), Math::max);
     disruptions.excuseSite(site, endNs + Disruptions.RECOVERY_NS);
     disruptions.recordOwnerTimeLoss(site, endNs + Disruptions.RECOVERY_NS);
+    disruptions.recordRelayLoss(site);
     if (sitesWithLateFrames.contains(site)) {
       disruptions.recordOwnerTimeDelay(site, endNs + FAILOVER_NS);
     }

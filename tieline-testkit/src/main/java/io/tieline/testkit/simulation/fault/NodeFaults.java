@@ -100,8 +100,7 @@ final class NodeFaults {
       context.excuseHost(host);
       host.getLoop().stepWallClock(stepMs);
       if (host instanceof SimulatedNode) {
-        // A recently started leader takes a logged wall-clock time far in the past for an outage.
-        context.disruptions.recordOwnerTimeLoss(host.getSite(), Long.MAX_VALUE);
+        context.recordNodeClockStep(host.getSite(), stepMs);
       }
       context.beginFault(host + " by " + stepMs + " ms", () -> {});
     }

@@ -24,6 +24,7 @@ final class TopologyChanges {
 
   private final FaultContext context;
   private final GridModel grid;
+  private boolean changing;
 
   TopologyChanges(FaultContext context, GridModel grid) {
     this.context = context;
@@ -54,6 +55,7 @@ final class TopologyChanges {
                   grid.getGraph().views().stream().map(ViewDefinition::address).toList());
           int partitionId = Objects.requireNonNull(current.locateViews().get(address));
           List<PartitionInfo> partitions = current.map().getHomeSite(partitionId).partitions();
+          grid.beginViewMove(address);
           return TopologyPlanner.planMove(
               current, Map.of(address, context.pickElement(partitions).id()));
         });
@@ -61,19 +63,23 @@ final class TopologyChanges {
 
   /** Splits partitions until the site has one for each node. */
   void splitPartitions(String site) {
+    long startNs = context.world.getTimeNs();
     startChange(
         site,
-        (admin, map) ->
-            new PartitionSplitter(admin, map, message -> {})
-                .splitSite(site)
-                .handle((result, failure) -> {
-                  // A split is refused, before it changes anything, while too few nodes are ready.
-                  if (failure != null
-                      && !String.valueOf(failure.getMessage()).contains("ready nodes")) {
-                    throw new CompletionException(failure);
-                  }
-                  return true;
-                }));
+        (admin, map) -> {
+          grid.beginSplit(site);
+          return new PartitionSplitter(admin, map, message -> {})
+              .splitSite(site)
+              .handle((result, failure) -> {
+                // A split is refused, before it changes anything, while too few nodes are ready.
+                if (failure != null
+                    && !(String.valueOf(failure.getMessage()).contains("ready nodes")
+                        && context.hadFaultSince(site, startNs))) {
+                  throw new CompletionException(failure);
+                }
+                return true;
+              });
+        });
   }
 
   private void applyChange(String site, Function<ClusterTopology, TopologyPlan> planner) {
@@ -89,15 +95,18 @@ final class TopologyChanges {
 
   private void startChange(
       String site, BiFunction<AdminClient, ClusterMap, CompletableFuture<?>> command) {
-    if (context.disruptions.isTopologyChanging() || context.hasRunningOperation(site)) {
+    if (changing || context.hasRunningOperation(site)) {
       return;
     }
     context.beginFault(site, () -> {});
-    context.disruptions.beginTopologyChange();
+    changing = true;
     CompletableFuture<?> change =
         command.apply(context.createAdminClient(site), context.cluster.getNewestMap(site));
     context.trackOperation(
         site,
-        change.thenRun(() -> context.disruptions.endTopologyChange(context.world.getTimeNs())));
+        change.thenRun(() -> {
+          changing = false;
+          grid.endChange(context.world.getTimeNs());
+        }));
   }
 }

@@ -53,7 +53,7 @@ public final class CommandChecker {
     if (evidence.status() != ViewStatus.FRESH
         || evidence.ageMs() > MAX_AGE_MS
         || evidence.value() < acknowledgedCount
-        || disruptions.mustBeStale(view.getSites(), site, decidedNs)) {
+        || disruptions.mustBeStale(view, site, decidedNs)) {
       throw new Violation(
           "rule",
           "a command rests on a stale view, which had "

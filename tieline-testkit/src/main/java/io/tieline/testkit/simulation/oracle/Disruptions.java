@@ -1,7 +1,9 @@
 package io.tieline.testkit.simulation.oracle;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,12 +33,8 @@ public final class Disruptions {
   private final Map<String, Long> ownerTimeLossesNs = new HashMap<>();
   private final Map<String, Long> ownerTimeDelaysNs = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
   private long crossSiteExcuseNs;
-  private boolean topologyChanging;
-  private long topologyChangeEndNs;
-
-  /** After a change, a meter and its writer may be in any site, so no site stands alone. */
-  private boolean sitesCoupled;
 
   /** Excuses a reader on {@code host} from having fresh copies. */
   public void excuseHost(String host, long untilNs) {
@@ -79,31 +77,22 @@ public final class Disruptions {
   }
 
   /** A moving meter carries the age that it had at its export, so it loses the transfer's time. */
-  long getOwnerTimeDelayEndNs(String site) {
-    return topologyChanging
-        ? Long.MAX_VALUE
-        : Math.max(topologyChangeEndNs, findTimeNs(ownerTimeDelaysNs, site));
+  long getOwnerTimeDelayEndNs(MeterHistory meter) {
+    return Math.max(meter.getMoveEndNs(), findTimeNs(ownerTimeDelaysNs, meter));
   }
 
-  /** Excuses every site until {@link #endTopologyChange}. */
-  public void beginTopologyChange() {
-    topologyChanging = true;
-    sitesCoupled = true;
+  /**
+   * Call this regularly. Once no fault is in effect, every site must hold the pinned views again.
+   */
+  public void advanceTime(long nowNs) {
+    if (nowNs > crossSiteExcuseNs) {
+      sitesWithoutPinnedViews.clear();
+    }
   }
 
-  public void endTopologyChange(long nowNs) {
-    topologyChanging = false;
-    topologyChangeEndNs = nowNs;
-    excuseCrossSiteLinks(nowNs + RELOCATION_NS);
-  }
-
-  /** By design, the readings of a meter that its writer must locate again hold back no feed. */
-  boolean mayHaveMovedMeters() {
-    return sitesCoupled;
-  }
-
-  public boolean isTopologyChanging() {
-    return topologyChanging;
+  /** Records that all of the site's relays of a view may have restarted together. */
+  public void recordRelayLoss(String site) {
+    sitesWithoutPinnedViews.add(site);
   }
 
   public boolean isHostExcused(String host, long nowNs) {
@@ -111,42 +100,76 @@ public final class Disruptions {
   }
 
   public boolean isSiteExcused(String site, long nowNs) {
-    return topologyChanging
-        || nowNs <= (sitesCoupled ? crossSiteExcuseNs : siteExcusesNs.getOrDefault(site, 0L));
+    return nowNs <= siteExcusesNs.getOrDefault(site, 0L);
   }
 
-  /** Returns whether the views of {@code sites} may be stale in {@code readerSite}. */
-  boolean mayBeStale(List<String> sites, String readerSite, long nowNs) {
-    return sitesCoupled || (sites.size() == 1 && sites.contains(readerSite))
-        ? isSiteExcused(readerSite, nowNs)
+  /** Returns whether the readings that {@code meter} sends in its site may be acknowledged late. */
+  public boolean mayDelayWrites(MeterHistory meter, long nowNs) {
+    return nowNs - RELOCATION_NS <= meter.getMoveEndNs()
+        || isPathExcused(meter.getSites(), meter.getSite(), nowNs);
+  }
+
+  boolean mayBeStale(ViewHistory view, String readerSite, long nowNs) {
+    if (isChanging(view, nowNs) || isPathExcused(view.getSites(), readerSite, nowNs)) {
+      return true;
+    }
+    for (MeterHistory meter : view.getMeters()) {
+      if (view.isMeter() && isPathExcused(meter.getSites(), readerSite, nowNs)) {
+        return true;
+      }
+      for (MeterHistory peer : meter.getFeedDependencies()) {
+        if (nowNs - RELOCATION_NS <= peer.getMoveEndNs()
+            || isPathExcused(peer.getSites(), readerSite, nowNs)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isChanging(ViewHistory view, long nowNs) {
+    return nowNs - RELOCATION_NS <= view.getChangeEndNs();
+  }
+
+  private boolean isPathExcused(Collection<String> sites, String localSite, long nowNs) {
+    return sites.size() == 1 && sites.contains(localSite)
+        ? isSiteExcused(localSite, nowNs)
         : nowNs <= crossSiteExcuseNs;
   }
 
-  boolean mustBeStale(List<String> sites, String readerSite, long nowNs) {
+  boolean mustBeStale(ViewHistory view, String readerSite, long nowNs) {
     for (Cut cut : cuts) {
-      if (!sitesCoupled
+      if (view.getChangeEndNs() < nowNs - STALE_FLAG_NS
           && nowNs > cut.startNs() + STALE_FLAG_NS
           && nowNs < cut.endNs()
           && cut.receivingSites().contains(readerSite)
-          && sites.stream().anyMatch(cut.sendingSites()::contains)) {
+          && view.getSites().stream().anyMatch(cut.sendingSites()::contains)) {
         return true;
       }
     }
     return false;
   }
 
-  /** Returns whether {@code site} must be able to give a new reader each pinned view. */
-  boolean mustHoldPinnedViews(String site, long nowNs) {
-    return !sitesCoupled && !isSiteExcused(site, nowNs) && !ownerTimeLossesNs.containsKey(site);
+  /** Returns whether {@code site} must be able to give a new reader a version of {@code view}. */
+  boolean mustHoldCopy(ViewHistory view, String site, long nowNs) {
+    return view.isPinned()
+        && !isSiteExcused(site, nowNs)
+        && !sitesWithoutPinnedViews.contains(site);
   }
 
   boolean mayHaveLostOwnerTime(String site, long sinceNs) {
-    return findTimeNs(ownerTimeLossesNs, site) >= sinceNs;
+    return ownerTimeLossesNs.getOrDefault(site, 0L) >= sinceNs;
   }
 
-  private long findTimeNs(Map<String, Long> timesBySite, String site) {
-    return sitesCoupled
-        ? timesBySite.values().stream().reduce(0L, Math::max)
-        : timesBySite.getOrDefault(site, 0L);
+  boolean mayHaveLostOwnerTime(MeterHistory meter, long sinceNs) {
+    return findTimeNs(ownerTimeLossesNs, meter) >= sinceNs;
+  }
+
+  private static long findTimeNs(Map<String, Long> timesBySite, MeterHistory meter) {
+    long timeNs = 0;
+    for (String site : meter.getSites()) {
+      timeNs = Math.max(timeNs, timesBySite.getOrDefault(site, 0L));
+    }
+    return timeNs;
   }
 }

@@ -5,6 +5,9 @@ import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The readings of one meter, numbered from 1, with the true times of their sending and
@@ -42,7 +45,13 @@ public final class MeterHistory {
   private final int[] orderedHighestNumbers = new int[RADIX];
   private int acknowledgedCount;
   private int createdCount;
-  private boolean hasFeed;
+  private final Set<String> sites = new TreeSet<>();
+  private List<MeterHistory> feedDependencies = List.of();
+  private boolean hasSingleRouter;
+  private long moveEndNs = Long.MIN_VALUE;
+
+  /** Since when the meter's writer has the route to its present partition. */
+  private long routedNs = Long.MIN_VALUE;
 
   /**
    * From reading {@code swapNumber} on, the meter has a new generation and its sequence restarts.
@@ -50,6 +59,7 @@ public final class MeterHistory {
   public MeterHistory(String id, String site, int digitIndex, long firstSequence, int swapNumber) {
     this.id = id;
     this.site = site;
+    sites.add(site);
     this.firstSequence = firstSequence;
     this.swapNumber = swapNumber;
     usesPower = digitIndex < DIGITS_PER_FIELD;
@@ -62,15 +72,50 @@ public final class MeterHistory {
     return id;
   }
 
+  /** Returns the site of the meter's writer. */
   public String getSite() {
     return site;
   }
 
   /**
-   * Declares that one feed sends all readings, so views must prove that they have the sent ones.
+   * Declares that a Java feed sends all readings, so views must prove that they have the sent ones.
    */
-  public void markAsFed() {
-    hasFeed = true;
+  public void markAsStreamFed() {
+    feedDependencies = List.of(this);
+    hasSingleRouter = true;
+  }
+
+  /** The same for an HTTP feed, whose replies wait for the readings of all {@code feedMeters}. */
+  public void markAsRequestFed(List<MeterHistory> feedMeters) {
+    feedDependencies = feedMeters;
+  }
+
+  /** Records a site that owns the meter from now on. */
+  public void addSite(String ownerSite) {
+    sites.add(ownerSite);
+  }
+
+  public void beginMove() {
+    moveEndNs = NEVER;
+    routedNs = NEVER;
+  }
+
+  public void endMove(long nowNs) {
+    moveEndNs = Math.min(moveEndNs, nowNs);
+  }
+
+  /** Returns every site that has owned the meter, where a router's cached route may still lead. */
+  Set<String> getSites() {
+    return sites;
+  }
+
+  long getMoveEndNs() {
+    return moveEndNs;
+  }
+
+  /** Returns the meters whose writes can delay the confirmations of this meter's feed. */
+  List<MeterHistory> getFeedDependencies() {
+    return feedDependencies;
   }
 
   /** Returns the number of a new reading, or 0 once the digit's range is used up. */
@@ -113,6 +158,9 @@ public final class MeterHistory {
     }
     if (acknowledgementTimesNs[number] == NEVER) {
       acknowledgementTimesNs[number] = nowNs;
+      if (hasSingleRouter && sendTimesNs[number] > moveEndNs) {
+        routedNs = Math.min(routedNs, nowNs);
+      }
       int highestNumber = Math.max(number, getHighestNumber(acknowledgedCount));
       orderedTimesNs[acknowledgedCount] = nowNs;
       orderedHighestNumbers[acknowledgedCount++] = highestNumber;
@@ -134,8 +182,9 @@ public final class MeterHistory {
     return acknowledgedCount;
   }
 
-  boolean hasFeed() {
-    return hasFeed;
+  /** A reading that a router sends along an outdated route holds back no confirmation. */
+  boolean isInFeedProof(int number) {
+    return !feedDependencies.isEmpty() && getSendTimeNs(number) > routedNs;
   }
 
   int decodeNumber(long powerW, long energyWh) {

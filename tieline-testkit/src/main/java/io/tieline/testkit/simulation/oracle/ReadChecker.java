@@ -58,9 +58,7 @@ public final class ReadChecker {
           "P4", notFound ? "the actor is reported as not found" : "the copy disappeared");
     }
     checkStaleIsExcused("there is no copy", nowNs);
-    if (view.isPinned()
-        && !disruptions.isHostExcused(host, nowNs)
-        && disruptions.mustHoldPinnedViews(site, nowNs)) {
+    if (!disruptions.isHostExcused(host, nowNs) && disruptions.mustHoldCopy(view, site, nowNs)) {
       throw createViolation(
           "P4", "the site has no last version of a view that it must always hold");
     }
@@ -79,8 +77,7 @@ public final class ReadChecker {
       provenTimeNs = Long.MIN_VALUE;
       return;
     }
-    if (freshness.ageMs() == Freshness.UNKNOWN
-        || disruptions.mustBeStale(view.getSites(), site, nowNs)) {
+    if (freshness.ageMs() == Freshness.UNKNOWN || disruptions.mustBeStale(view, site, nowNs)) {
       throw createViolation("P4", "the copy is cut off or has no proof, but reads " + freshness);
     }
     if (current == null || current.meterCount() != current.meters().size()) {
@@ -131,8 +128,7 @@ public final class ReadChecker {
       // The next reading may be withheld as backfill, so the one after it decides.
       long unheldSendNs =
           Math.max(meter.getSendTimeNs(heldNumber + 1), meter.getSendTimeNs(heldNumber + 2));
-      if (meter.hasFeed()
-          && !disruptions.mayHaveMovedMeters()
+      if (meter.isInFeedProof(heldNumber + 1)
           && unheldSendNs < claimedNs
           && !mayBeSilent(meter, requiredNumber, claimedNs + freshness.ageMs() * NS_PER_MS)) {
         throw createViolation(
@@ -169,8 +165,7 @@ public final class ReadChecker {
       int number = current.numbers()[index];
       long lastActiveNs =
           Math.max(
-              meter.getAcknowledgementTimeNs(number),
-              disruptions.getOwnerTimeDelayEndNs(meter.getSite()));
+              meter.getAcknowledgementTimeNs(number), disruptions.getOwnerTimeDelayEndNs(meter));
       if (number == 0 || lastActiveNs < claimedNs - silentAfterNs - SILENCE_TOLERANCE_NS) {
         minCount++;
       }
@@ -195,12 +190,11 @@ public final class ReadChecker {
   private boolean mayBeSilent(MeterHistory meter, int number, long nowNs) {
     return number == 0
         || meter.getSendTimeNs(number) < nowNs - silentAfterNs + SILENCE_TOLERANCE_NS
-        || disruptions.mayHaveLostOwnerTime(meter.getSite(), meter.getSendTimeNs(number));
+        || disruptions.mayHaveLostOwnerTime(meter, meter.getSendTimeNs(number));
   }
 
   private void checkStaleIsExcused(String observation, long nowNs) {
-    if (!disruptions.isHostExcused(host, nowNs)
-        && !disruptions.mayBeStale(view.getSites(), site, nowNs)) {
+    if (!disruptions.isHostExcused(host, nowNs) && !disruptions.mayBeStale(view, site, nowNs)) {
       boolean isLocal = view.getSites().size() == 1 && view.getSites().contains(site);
       throw createViolation(isLocal ? "P6" : "P4", "no fault excuses that " + observation);
     }

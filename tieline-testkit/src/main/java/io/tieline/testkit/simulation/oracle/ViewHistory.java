@@ -5,6 +5,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewSnapshot;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,14 +33,35 @@ public final class ViewHistory {
   private final ActorAddress address;
   private final TreeMap<Long, List<MeterHistory>> metersByTopologyVersion = new TreeMap<>();
   private final Map<Long, long[]> rowsByVersion = new HashMap<>();
-  private final List<String> sites;
   private final TreeMap<Long, Version> versions = new TreeMap<>();
+  private List<String> sites = List.of();
+  private long changeEndNs = Long.MIN_VALUE;
 
-  /** {@code sites} own the actor or anything that it links, directly or not. */
-  public ViewHistory(ActorAddress address, List<MeterHistory> meters, List<String> sites) {
+  public ViewHistory(ActorAddress address, List<MeterHistory> meters) {
     this.address = address;
     recordMeters(0, meters);
-    this.sites = List.copyOf(sites);
+  }
+
+  /** {@code ownerSites} own the actor or anything that it links, directly or not. */
+  public void setSites(Collection<String> ownerSites) {
+    sites = List.copyOf(ownerSites);
+  }
+
+  /** Records that a topology change moves or edits the actor, or something that it links. */
+  public void beginChange() {
+    changeEndNs = MeterHistory.NEVER;
+  }
+
+  public boolean isChanging() {
+    return changeEndNs == MeterHistory.NEVER;
+  }
+
+  public void endChange(long nowNs) {
+    changeEndNs = Math.min(changeEndNs, nowNs);
+  }
+
+  long getChangeEndNs() {
+    return changeEndNs;
   }
 
   public ActorAddress getAddress() {

@@ -10,17 +10,24 @@ import io.tieline.grid.topology.Transformer;
 import io.tieline.testkit.simulation.oracle.MeterHistory;
 import io.tieline.testkit.simulation.oracle.ViewHistory;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** A small random grid with the history of each meter and view. */
 public final class GridModel {
   private final Map<String, MeterHistory> meters = new LinkedHashMap<>();
   private final Map<ActorAddress, ViewHistory> views = new LinkedHashMap<>();
+  private final Map<ActorAddress, ViewDefinition> appliedViews = new LinkedHashMap<>();
+  private final Map<ActorAddress, String> ownerSites = new LinkedHashMap<>();
   private final List<Transformer> transformers = new ArrayList<>();
   private final Map<String, String> settings;
   private Graph graph;
@@ -92,12 +99,83 @@ public final class GridModel {
     graph = GridGraph.build(new Topology(transformers), settings);
   }
 
-  /** Records that the present graph is applied as {@code topologyVersion}. */
+  /** Records that the present graph is being applied as {@code topologyVersion}. */
   public void recordTopology(long topologyVersion) {
-    graph
-        .views()
-        .forEach(
-            view -> getView(view.address()).recordMeters(topologyVersion, collectMeters(view)));
+    Set<MeterHistory> movedMeters = new LinkedHashSet<>();
+    for (ViewDefinition definition : graph.views()) {
+      ViewHistory view = getView(definition.address());
+      List<MeterHistory> viewMeters = collectMeters(definition);
+      Stream.concat(viewMeters.stream(), view.getMeters().stream())
+          .filter(meter -> viewMeters.contains(meter) != view.getMeters().contains(meter))
+          .forEach(meter -> {
+            movedMeters.add(meter);
+            view.beginChange();
+          });
+      view.recordMeters(topologyVersion, viewMeters);
+      ViewDefinition previous = Objects.requireNonNull(appliedViews.get(definition.address()));
+      if (!Set.copyOf(previous.inputs()).equals(Set.copyOf(definition.inputs()))) {
+        view.beginChange();
+      }
+      recordDefinition(definition, selectOwnerSite(definition));
+    }
+    beginMove(movedMeters);
+  }
+
+  /** Records that {@code address} is moving to another partition of its site. */
+  public void beginViewMove(ActorAddress address) {
+    ViewDefinition definition = Objects.requireNonNull(appliedViews.get(address));
+    getView(address).beginChange();
+    beginMove(definition.sourceIds().stream().map(meters::get).toList());
+  }
+
+  /** Records that any actor of {@code site} may be moving to another partition. */
+  public void beginSplit(String site) {
+    appliedViews.keySet().stream()
+        .filter(address -> site.equals(ownerSites.get(address)))
+        .forEach(this::beginViewMove);
+  }
+
+  /** Records that the change has finished at {@code nowNs}. */
+  public void endChange(long nowNs) {
+    views.values().forEach(view -> view.endChange(nowNs));
+    meters.values().forEach(meter -> meter.endMove(nowNs));
+  }
+
+  /** Marks the meters, and every view above them or above a changing view. */
+  private void beginMove(Collection<MeterHistory> movedMeters) {
+    movedMeters.forEach(MeterHistory::beginMove);
+    for (ViewHistory view : views.values()) {
+      ViewDefinition definition = appliedViews.get(view.getAddress());
+      if (!Collections.disjoint(view.getMeters(), movedMeters)
+          || (definition != null
+              && definition.inputs().stream().anyMatch(input -> getView(input).isChanging()))) {
+        view.beginChange();
+      }
+    }
+  }
+
+  /** An aggregate keeps its site for as long as one of its inputs is there. */
+  private String selectOwnerSite(ViewDefinition definition) {
+    String site = Objects.requireNonNull(ownerSites.get(definition.address()));
+    return definition.inputs().stream().map(ownerSites::get).anyMatch(site::equals)
+        ? site
+        : definition.site();
+  }
+
+  private void recordDefinition(ViewDefinition definition, String site) {
+    ViewHistory view = getView(definition.address());
+    appliedViews.put(definition.address(), definition);
+    String previousSite = ownerSites.put(definition.address(), site);
+    if (previousSite != null && !previousSite.equals(site)) {
+      view.beginChange();
+    }
+    TreeSet<String> sites = new TreeSet<>(List.of(site));
+    definition.inputs().forEach(input -> sites.addAll(getView(input).getSites()));
+    view.setSites(sites);
+    for (String id : definition.sourceIds()) {
+      Objects.requireNonNull(meters.get(id)).addSite(site);
+      getView(new ActorAddress(GridTypes.METER, id)).setSites(List.of(site));
+    }
   }
 
   public ViewHistory getView(ActorAddress address) {
@@ -117,16 +195,14 @@ public final class GridModel {
             id, site, digitIndex, firstSequence, random.nextInt(2, MeterHistory.RADIX));
     meters.put(id, meter);
     ActorAddress address = new ActorAddress(GridTypes.METER, id);
-    views.put(address, new ViewHistory(address, List.of(meter), List.of(site)));
+    views.put(address, new ViewHistory(address, List.of(meter)));
     return id;
   }
 
   private void addView(ViewDefinition definition) {
-    TreeSet<String> sites = new TreeSet<>(List.of(definition.site()));
-    definition.inputs().forEach(input -> sites.addAll(getView(input).getSites()));
     views.put(
-        definition.address(),
-        new ViewHistory(definition.address(), collectMeters(definition), List.copyOf(sites)));
+        definition.address(), new ViewHistory(definition.address(), collectMeters(definition)));
+    recordDefinition(definition, definition.site());
   }
 
   private List<MeterHistory> collectMeters(ViewDefinition definition) {

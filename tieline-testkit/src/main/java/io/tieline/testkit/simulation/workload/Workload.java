@@ -109,6 +109,7 @@ public final class Workload {
     ReadingWriter gateway =
         new StreamWriter(world, gateways.getLast(), gatewayHasFeed ? "gateway-" + site : "");
     boolean requestsHaveFeed = random.nextInt(3) == 0;
+    List<MeterHistory> requestFeedMeters = new ArrayList<>();
     ReadingWriter requests =
         requestsHaveFeed
             ? new RequestWriter(world, () -> cluster.listNodes(site), disruptions, "http-" + site)
@@ -116,8 +117,11 @@ public final class Workload {
     for (MeterHistory meter : grid.listMeters()) {
       if (meter.getSite().equals(site)) {
         boolean usesGateway = random.nextInt(3) > 0;
-        if (usesGateway ? gatewayHasFeed : requestsHaveFeed) {
-          meter.markAsFed();
+        if (usesGateway && gatewayHasFeed) {
+          meter.markAsStreamFed();
+        } else if (!usesGateway && requestsHaveFeed) {
+          requestFeedMeters.add(meter);
+          meter.markAsRequestFed(requestFeedMeters);
         }
         if (usesGateway || requestsHaveFeed) {
           locallyWrittenMeters.add(meter);
@@ -144,12 +148,13 @@ public final class Workload {
 
   private void checkReads() {
     long nowNs = world.getTimeNs();
+    disruptions.advanceTime(nowNs);
     for (ViewReader reader : readers) {
       readCount += reader.checkReads(nowNs);
     }
     for (MeterHistory meter : locallyWrittenMeters) {
       if (meter.findOldestPendingNs() < nowNs - ACKNOWLEDGEMENT_LIMIT_NS
-          && !disruptions.isSiteExcused(meter.getSite(), nowNs)) {
+          && !disruptions.mayDelayWrites(meter, nowNs)) {
         throw new Violation(
             "P6",
             "no fault in " + meter.getSite() + " excuses that " + describePendingReading(meter));

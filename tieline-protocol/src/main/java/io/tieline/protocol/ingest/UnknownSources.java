@@ -1,0 +1,65 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ids of one type that every site lacks at one set of topology versions. It lets the resend of
+ * a request continue where the look-ups of the last attempt ran out of time.
+ *
+ * <p>A topology change can add any of the ids, and this router's map may not show that yet. A
+ * request therefore uses the ids only after one of its own look-ups has returned the same versions.
+ */
+final class UnknownSources {
+  /** Above the readings and the bytes of the largest request. */
+  private static final int MAX_ID_COUNT = 2_000_000;
+
+  private static final int MAX_CHARACTER_COUNT = 32 << 20;
+  private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
+
+  private final EventLoop loop;
+  private final Timer expiryTimer;
+  private @Nullable SourceTable ids;
+  private List<Long> topologyVersions = List.of();
+  private long characterCount;
+  private long lastUseNs;
+
+  UnknownSources(EventLoop loop) {
+    this.loop = loop;
+    expiryTimer = loop.createTimer(this::expireIds);
+  }
+
+  /** Adds an id, and drops those that were absent at other versions. */
+  void addId(String id, List<Long> versions) {
+    if (ids == null
+        || !versions.equals(topologyVersions)
+        || ids.getCount() >= MAX_ID_COUNT
+        || characterCount > MAX_CHARACTER_COUNT) {
+      ids = new SourceTable(loop.getRandom().nextLong());
+      topologyVersions = versions;
+      characterCount = 0;
+    }
+    int previousCount = ids.getCount();
+    characterCount += ids.addSource(id) == previousCount ? id.length() : 0;
+    lastUseNs = loop.getNowNs();
+    expiryTimer.scheduleBy(lastUseNs + IDLE_TIMEOUT_NS);
+  }
+
+  boolean containsId(byte[] id, int offset, int length) {
+    return ids != null && ids.findSource(id, offset, length) >= 0;
+  }
+
+  boolean hasVersions(List<Long> versions) {
+    return topologyVersions.equals(versions);
+  }
+
+  private void expireIds() {
+    if (loop.getNowNs() - lastUseNs >= IDLE_TIMEOUT_NS) {
+      ids = null;
+    } else {
+      expiryTimer.scheduleBy(lastUseNs + IDLE_TIMEOUT_NS);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.core.topology.TopologyEditor;
+import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** HTTP-style requests across changes of the topology. */
+final class RequestIngestTest {
+  private static final long START_MS = 1_700_000_000_000L;
+
+  private final GridDraft draft = new GridDraft();
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, draft.buildGraph(Map.of()));
+  private final SimulatedClient client = cluster.addClient("a");
+  private @Nullable FeedToken token;
+
+  private static EventBuffer createEvents(List<String> ids, long sequence) {
+    EventBuffer events = new EventBuffer(3);
+    long[] fields = {1, ActorSchema.NULL, ActorSchema.NULL};
+    ids.forEach(id -> events.addEvent(id, 0, sequence, START_MS + sequence, fields, 0));
+    return events;
+  }
+
+  private IngestReply postEvents(EventBuffer events, String feed, boolean backfill) {
+    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
+    cluster
+        .listNodes("a")
+        .getFirst()
+        .getNode()
+        .getIngestRouter()
+        .submit(new IngestRequest(0, events, feed, backfill, token, 1_100 * MS), reply::complete);
+    return cluster.waitForResult(reply);
+  }
+
+  private void runIdleFeed(long durationMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 200) {
+      token = postEvents(new EventBuffer(3), "gateway", false).feedToken();
+      cluster.getWorld().runFor(200 * MS);
+    }
+  }
+
+  private CompletableFuture<?> startChange() {
+    TopologyEditor editor =
+        new TopologyEditor(cluster.createAdminClient("a"), cluster.getNewestMap("a"));
+    return editor
+        .readTopology()
+        .thenCompose(current ->
+            editor.applyPlan(TopologyPlanner.planChange(current, draft.buildGraph(Map.of()))));
+  }
+
+  /** Moves M0, the feed's only meter, to a partition that has never had the feed. */
+  private ViewSubscription moveMeterOfIdleFeed() {
+    token = postEvents(createEvents(List.of("M0"), 1), "gateway", false).feedToken();
+    draft.transformers[0] = 6;
+    CompletableFuture<?> change = startChange();
+    for (int round = 0; round < 50 && !change.isDone(); round++) {
+      runIdleFeed(200);
+    }
+    assertThat(change).isCompleted();
+    ViewSubscription view =
+        client.getLinkClient().subscribe(ActorAddress.parse("transformer/T6"), updated -> {});
+    runIdleFeed(600);
+    return view;
+  }
+
+  private @Nullable StaleReason getStaleReason(ViewSubscription view) {
+    return Objects.requireNonNull(view.getSnapshot())
+        .getFreshness(client.getLoop().getNowNs(), client.getLoop().getWallClockMs())
+        .reason();
+  }
+
+  @Test
+  void backfillForAMovedMeterLeavesItsViewFresh() {
+    ViewSubscription view = moveMeterOfIdleFeed();
+    assertThat(postEvents(createEvents(List.of("M0"), 2), "gateway", true).getResult(0))
+        .isEqualTo(EventResult.SAVED);
+    for (int round = 0; round < 15; round++) {
+      runIdleFeed(200);
+      assertThat(getStaleReason(view)).isNull();
+    }
+  }
+
+  @Test
+  void aStoppedFeedMakesTheViewOfAMovedMeterStale() {
+    ViewSubscription view = moveMeterOfIdleFeed();
+    assertThat(getStaleReason(view)).isNull();
+    cluster.getWorld().runFor(1_200 * MS);
+    assertThat(getStaleReason(view)).isEqualTo(StaleReason.FEED_BEHIND);
+  }
+
+  private static long countResults(IngestReply reply, EventResult result) {
+    return IntStream.range(0, reply.results().length)
+        .filter(index -> reply.getResult(index) == result)
+        .count();
+  }
+
+  @Test
+  void aBodyOfUnknownMetersFinishesWhenResentAndAnAddedMeterIsThenAccepted() {
+    cluster
+        .getNetwork()
+        .setBaseConditions(PathConditions.withDelay(MS / 10), PathConditions.withDelay(50 * MS));
+    int idCount = 300_000;
+    int addedIndex = 20_000;
+    EventBuffer events =
+        createEvents(
+            IntStream.range(0, idCount)
+                .mapToObj(index -> index == addedIndex ? "M30" : "X" + index)
+                .toList(),
+            1);
+    long rejectedCount = countResults(postEvents(events, "", false), EventResult.UNKNOWN_SOURCE);
+    assertThat(rejectedCount).as("one attempt is too short").isLessThan(idCount);
+    for (int attempt = 0; attempt < 5 && rejectedCount < idCount; attempt++) {
+      rejectedCount = countResults(postEvents(events, "", false), EventResult.UNKNOWN_SOURCE);
+    }
+    assertThat(rejectedCount).isEqualTo(idCount);
+
+    draft.transformers[30] = 6;
+    cluster.waitForResult(startChange());
+    EventResult result = EventResult.OVERLOADED;
+    for (int attempt = 0; attempt < 5 && result.isRetryable(); attempt++) {
+      result = postEvents(events, "", false).getResult(addedIndex);
+    }
+    assertThat(result.isAcknowledged()).as("result %s", result).isTrue();
+  }
+}
