@@ -19,6 +19,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Remote inputs](view-inputs.md) | View inputs in the log or beside it, and fan-in |
 | | [Region inputs](region-inputs.md) | A region that links transformers against one that links substations |
 | | [Links](links.md) | Conflation, resume, proofs, credit and routes |
+| [Row path](row-path.md) | Pacing at the first hop, rows in columns, deltas passed on as bytes |
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
 | | [Timing](timing.md) | What made real processes late: TLS, the JIT compiler, redials, overload and failover |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |

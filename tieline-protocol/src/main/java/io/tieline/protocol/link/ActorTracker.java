@@ -61,15 +61,13 @@ final class ActorTracker {
   void moveToTable(@Nullable CopyTable table) {
     freezeSnapshot();
     if (copy != null) {
-      copy.tracker = null;
-      copy.table.snapshots.trackers.remove(this);
+      copy.table.snapshots.removeTracker(copy.slot);
       copy.table.releaseCopy(copy, false);
       copy = null;
     }
     if (table != null) {
       copy = table.acquireCopy(address, false);
-      copy.tracker = this;
-      table.snapshots.trackers.add(this);
+      table.snapshots.addTracker(copy.slot, this);
       trackers.scheduleRefresh(this);
       List.copyOf(observers).forEach(Observer::onLocationChanged);
     }
@@ -87,7 +85,7 @@ final class ActorTracker {
   /** Publishes the state of the copy, and returns whether readers must be told. */
   boolean refreshSnapshot() {
     Copy source = copy;
-    ProofGroup group = source == null ? null : source.group;
+    ProofGroup group = source == null ? null : source.getGroup();
     if (source == null || group == null || schema == null) {
       freezeSnapshot();
       if (needsLocation()) {
@@ -98,15 +96,15 @@ final class ActorTracker {
     Publication previous = publication;
     boolean updated = false;
     if (readerCount > 0
-        && (previous == null || previous.snapshot().getVersion() <= source.version)) {
+        && (previous == null || previous.snapshot().getVersion() <= source.getVersion())) {
       TimedProof proof = source.table.snapshots.createTimedProof(group.proof);
       ViewSnapshot earlier = getSnapshot();
       updated =
           earlier == null
-              || earlier.getVersion() < source.version
+              || earlier.getVersion() < source.getVersion()
               || proof.endsStaleness(earlier.getTimedProof());
       ViewSnapshot snapshot =
-          new ViewSnapshot(address, schema, source.version, source.row.clone(), proof);
+          new ViewSnapshot(address, schema, source.getVersion(), source.getRow(), proof);
       publication = new Publication(snapshot, group, group.sharedProof);
     } else {
       freezeSnapshot();

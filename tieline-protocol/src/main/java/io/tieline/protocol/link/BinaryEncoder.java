@@ -50,18 +50,23 @@ final class BinaryEncoder implements FrameEncoder {
   }
 
   @Override
-  public void writeRow(int linkId, Copy copy, long heldVersion) {
-    copy.published = true;
-    if (heldVersion == copy.baseVersion && copy.baseRow.length == copy.row.length) {
-      LinkFormat.writeTag(output, LinkFormat.DELTA_ROW, linkId)
-          .writeVarLong(copy.version - heldVersion);
-      LinkFormat.writeDifferences(output, copy.row, copy.baseRow);
-    } else {
-      LinkFormat.writeTag(output, LinkFormat.FULL_ROW, linkId)
-          .writeVarLong(copy.version)
-          .writeVarLong(copy.row.length);
-      LinkFormat.writeFields(output, copy.row);
+  public boolean writeDelta(int linkId, RowTable table, int slot, long heldVersion) {
+    int startLength = output.getLength();
+    LinkFormat.writeTag(output, LinkFormat.DELTA_ROW, linkId);
+    boolean written = table.writeDelta(slot, heldVersion, output);
+    if (!written) {
+      output.truncate(startLength);
     }
+    return written;
+  }
+
+  @Override
+  public void writeRow(int linkId, Copy copy) {
+    long[] row = copy.getRow();
+    LinkFormat.writeTag(output, LinkFormat.FULL_ROW, linkId)
+        .writeVarLong(copy.getVersion())
+        .writeVarLong(row.length);
+    LinkFormat.writeFields(output, row);
   }
 
   @Override

@@ -2,9 +2,11 @@ package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +32,13 @@ final class CopyTable implements RowTable {
   final ProofGroups groups = new ProofGroups();
   final Set<PublisherChannel> channels = new LinkedHashSet<>();
   final SharedSnapshots snapshots;
+  final RowColumns rows = new RowColumns();
+
+  /** The slots whose latest subscription the upstream channel has answered. */
+  final BitSet confirmedSlots = new BitSet();
+
+  /** By slot: the head of the list of links that serve the copy. */
+  @Nullable PublishedLink[] firstLinks = {};
 
   /** Whether a caller of {@link RowTables#getTable} may hold this object. */
   boolean permanent;
@@ -37,7 +46,7 @@ final class CopyTable implements RowTable {
   private final EventLoop loop;
   private final Map<ActorAddress, Copy> copiesByAddress = new HashMap<>();
   private final ArrayDeque<Integer> freeSlots = new ArrayDeque<>();
-  private @Nullable Copy[] copies = new Copy[8];
+  private @Nullable Copy[] copies = {};
   private int slotLimit;
   private boolean maintenanceDue;
   private Listener[] listeners = {};
@@ -59,10 +68,11 @@ final class CopyTable implements RowTable {
     Copy copy = copiesByAddress.get(address);
     if (copy == null) {
       if (slotLimit == copies.length) {
-        copies = Arrays.copyOf(copies, 2 * slotLimit);
+        setCapacity(slotLimit + slotLimit / 4 + 5);
       }
       copy = new Copy(this, address, freeSlots.isEmpty() ? slotLimit++ : freeSlots.remove());
       copies[copy.slot] = copy;
+      rows.clearRow(copy.slot);
       copiesByAddress.put(address, copy);
       copy.background = background;
       routeSelector.addCopy(copy);
@@ -73,6 +83,13 @@ final class CopyTable implements RowTable {
       setBackground(copy, false);
     }
     return copy;
+  }
+
+  private void setCapacity(int slotCount) {
+    copies = Arrays.copyOf(copies, slotCount);
+    firstLinks = Arrays.copyOf(firstLinks, slotCount);
+    rows.setCapacity(slotCount);
+    groups.setSlotCapacity(slotCount);
   }
 
   private void setBackground(Copy copy, boolean background) {
@@ -96,6 +113,7 @@ final class CopyTable implements RowTable {
     groups.leaveGroup(copy);
     copiesByAddress.remove(copy.address);
     copies[copy.slot] = null;
+    confirmedSlots.clear(copy.slot);
     freeSlots.add(copy.slot);
   }
 
@@ -151,7 +169,7 @@ final class CopyTable implements RowTable {
       }
       copy.state = State.PRESENT;
       proofsChanged = true;
-      markChanged(copy);
+      markChanged(copy.slot);
     }
   }
 
@@ -159,20 +177,18 @@ final class CopyTable implements RowTable {
     if (copy.state != State.GONE) {
       copy.state = State.GONE;
       groups.leaveGroup(copy);
-      markChanged(copy);
+      markChanged(copy.slot);
     }
   }
 
-  void markChanged(Copy copy) {
-    for (PublishedLink link = copy.firstLink; link != null; link = link.nextOfCopy) {
+  void markChanged(int slot) {
+    for (PublishedLink link = firstLinks[slot]; link != null; link = link.nextOfCopy) {
       link.stream.markChanged(link);
     }
     for (Listener listener : listeners) {
-      listener.onSlotChanged(copy.slot);
+      listener.onSlotChanged(slot);
     }
-    if (copy.tracker != null) {
-      snapshots.markChanged(copy.tracker);
-    }
+    snapshots.markSlotChanged(slot);
   }
 
   void setProof(ProofSource source, Proof proof) {
@@ -226,8 +242,9 @@ final class CopyTable implements RowTable {
     nextMaintenanceNs = nowNs + MAINTENANCE_INTERVAL_NS;
     maintenanceDue = false;
     for (Copy copy : listCopies()) {
-      if (copy.group != null && copy.group.retainedProof != null) {
-        joinSource(copy, copy.group.source);
+      ProofGroup group = copy.getGroup();
+      if (group != null && group.retainedProof != null) {
+        joinSource(copy, group.source);
       }
       if (copy.foregroundCount > 0 || (copy.background && copy.referenceCount > 0)) {
         continue;
@@ -243,7 +260,7 @@ final class CopyTable implements RowTable {
     commitChanges();
   }
 
-  private Copy getCopy(int slot) {
+  Copy getCopy(int slot) {
     return Objects.requireNonNull(copies[slot], "slot is not acquired");
   }
 
@@ -259,24 +276,27 @@ final class CopyTable implements RowTable {
 
   @Override
   public State getState(int slot) {
-    return getCopy(slot).state;
+    return groups.findSlotGroup(slot) != null ? State.PRESENT : getCopy(slot).state;
   }
 
   @Override
   public long getVersion(int slot) {
-    return Math.max(0, getCopy(slot).version);
+    return Math.max(0, rows.getVersion(slot));
   }
 
   @Override
   public int readRow(int slot, long[] destination) {
-    long[] row = getCopy(slot).row;
-    System.arraycopy(row, 0, destination, 0, row.length);
-    return row.length;
+    return rows.readRow(slot, destination);
+  }
+
+  @Override
+  public boolean writeDelta(int slot, long heldVersion, WireWriter output) {
+    return rows.writeDelta(slot, heldVersion, output);
   }
 
   @Override
   public int getProofGroup(int slot) {
-    return Objects.requireNonNull(getCopy(slot).group, "slot is not present").number;
+    return Objects.requireNonNull(groups.findSlotGroup(slot), "slot is not present").number;
   }
 
   @Override

@@ -17,8 +17,16 @@ public interface FrameEncoder {
   /** Takes a link out of its group, because the partition does not have the actor. */
   void writeLeave(int linkId, int serial);
 
-  /** Writes the row of {@code copy} for a subscriber that holds the lower {@code heldVersion}. */
-  void writeRow(int linkId, Copy copy, long heldVersion);
+  /**
+   * Writes the row in {@code slot} as a delta from the lower {@code heldVersion}. Returns false if
+   * the encoding or the table has no such delta.
+   */
+  default boolean writeDelta(int linkId, RowTable table, int slot, long heldVersion) {
+    return false;
+  }
+
+  /** Writes the full row of {@code copy}. */
+  void writeRow(int linkId, Copy copy);
 
   /** Sends the frame. Unless {@code creditRequestId} is 0, the subscriber echoes it at once. */
   void sendFrame(long creditRequestId);

@@ -35,7 +35,6 @@ final class LinkFormat {
   private static final int KIND_BITS = 3;
   private static final long NS_PER_US = 1_000;
   private static final StaleReason[] REASONS = StaleReason.values();
-  private static final long[] ZERO_ROW = new long[RowLayout.MAX_LENGTH];
 
   private LinkFormat() {}
 
@@ -84,21 +83,15 @@ final class LinkFormat {
         : new Proof(Proof.NO_TIME, input.readVarLong(), reason);
   }
 
+  /** Writes a bit mask of the fields that are not zero, then their values. */
   static void writeFields(WireWriter output, long[] row) {
-    writeDifferences(output, row, ZERO_ROW);
-  }
-
-  /** Writes a bit mask of the fields that differ from {@code base}, then the differences. */
-  static void writeDifferences(WireWriter output, long[] row, long[] base) {
     long mask = 0;
     for (int index = 0; index < row.length; index++) {
-      long difference = row[index] - base[index];
-      mask |= ((difference | -difference) >>> 63) << index;
+      mask |= (row[index] == 0 ? 0L : 1L) << index;
     }
     output.writeVarLong(mask);
     for (; mask != 0; mask &= mask - 1) {
-      int index = Long.numberOfTrailingZeros(mask);
-      output.writeSignedVarLong(row[index] - base[index]);
+      output.writeSignedVarLong(row[Long.numberOfTrailingZeros(mask)]);
     }
   }
 }

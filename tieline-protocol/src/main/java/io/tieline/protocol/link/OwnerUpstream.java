@@ -9,8 +9,24 @@ import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Fills a table from the partition that this node owns, one whole sweep per callback. */
+/**
+ * Fills a table from the partition that this node owns, one whole sweep per callback.
+ *
+ * <p>Rows that depend on this partition alone are swept once per interval, which reduces the rows
+ * and frames of every later hop. Rows with remote inputs are swept after each commit, so a change
+ * is delayed only once on its path. Each class has its own proof groups, which only the sweeps of
+ * that class renew.
+ */
 final class OwnerUpstream implements Upstream, RowTable.Listener {
+  /** See journal/row-path.md for the CPU and lag at other intervals. */
+  private static final long FIRST_HOP_INTERVAL_NS = 30_000_000L;
+
+  private static final long FIRST_HOP_COMMIT_WAIT_NS = 10_000_000L;
+  private static final long LATER_HOP_COMMIT_WAIT_NS = 20_000_000L;
+
+  /** How many rows are read before the first is compared, so that their cache misses overlap. */
+  private static final int BATCH_ROW_COUNT = 32;
+
   /** A proof group of the owner that copies follow. */
   private static final class OwnerGroup {
     final int number;
@@ -29,21 +45,40 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     }
   }
 
+  /** The rows that are swept together, and their groups by the owner's number. */
+  private record RowClass(SweepSchedule schedule, Map<Integer, OwnerGroup> groups) {
+    RowClass(long intervalNs, long commitWaitNs) {
+      this(new SweepSchedule(intervalNs, commitWaitNs), new HashMap<>());
+    }
+  }
+
   final RowTable ownedTable;
+
+  private final EventLoop loop;
   private final CopyTable table;
   private final Timer sweepTimer;
-  private final CopyBatch batch = new CopyBatch();
-  private final BitSet changedSlots = new BitSet();
-  private final Map<Integer, OwnerGroup> groups = new HashMap<>();
-  private final long[] row = new long[RowLayout.MAX_LENGTH];
+  private final RowClass firstHop = new RowClass(FIRST_HOP_INTERVAL_NS, FIRST_HOP_COMMIT_WAIT_NS);
+  private final RowClass laterHop = new RowClass(0, LATER_HOP_COMMIT_WAIT_NS);
+  private final RowClass[] classes = {laterHop, firstHop};
+
+  /** The slots to copy now. A new one does not wait for the sweep of its class. */
+  private final BitSet dueSlots = new BitSet();
+
+  private final int[] batchSlots = new int[BATCH_ROW_COUNT];
+  private final int[] batchTableSlots = new int[BATCH_ROW_COUNT];
+  private final int[] batchLengths = new int[BATCH_ROW_COUNT];
+  private final long[][] batchRows = new long[BATCH_ROW_COUNT][RowLayout.MAX_LENGTH];
 
   // By the owner's slot.
-  private @Nullable Copy[] copies = new Copy[8];
+  private final BitSet acquiredSlots = new BitSet();
+  private final BitSet laterHopSlots = new BitSet();
+  private int[] tableSlots = new int[8];
   private @Nullable OwnerGroup[] groupsBySlot = new OwnerGroup[8];
 
   private long sweepNumber;
 
   OwnerUpstream(EventLoop loop, RowTable ownedTable, CopyTable table) {
+    this.loop = loop;
     this.ownedTable = ownedTable;
     this.table = table;
     sweepTimer = loop.createTimer(this::runSweep);
@@ -54,19 +89,21 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   @Override
   public void addCopy(Copy copy) {
     int slot = ownedTable.acquire(copy.address);
-    if (slot >= copies.length) {
-      copies = Arrays.copyOf(copies, 2 * slot);
+    if (slot >= tableSlots.length) {
+      tableSlots = Arrays.copyOf(tableSlots, 2 * slot);
       groupsBySlot = Arrays.copyOf(groupsBySlot, 2 * slot);
     }
-    copies[slot] = copy;
+    tableSlots[slot] = copy.slot;
     copy.upstreamId = slot;
-    changedSlots.set(slot);
+    acquiredSlots.set(slot);
+    laterHopSlots.set(slot, ownedTable.hasRemoteInputs(slot));
+    dueSlots.set(slot);
     onUpdate();
   }
 
   @Override
   public void removeCopy(Copy copy) {
-    copies[copy.upstreamId] = null;
+    acquiredSlots.clear(copy.upstreamId);
     setGroup(copy.upstreamId, null);
     ownedTable.release(copy.upstreamId);
   }
@@ -80,27 +117,40 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   @Override
   public void onSlotChanged(int slot) {
-    changedSlots.set(slot);
+    getRowClass(slot).schedule().markChanged(slot);
+  }
+
+  private RowClass getRowClass(int slot) {
+    return laterHopSlots.get(slot) ? laterHop : firstHop;
   }
 
   @Override
   public void onUpdate() {
+    for (RowClass rowClass : classes) {
+      rowClass.schedule().requestSweep();
+    }
     sweepTimer.scheduleBy(0);
   }
 
-  /** Copies the rows first: a copy that leaves a group must not get that group's next proof. */
   private void runSweep() {
     sweepNumber++;
-    for (int slot = changedSlots.nextSetBit(0);
-        slot >= 0 && slot < copies.length;
-        slot = changedSlots.nextSetBit(slot + 1)) {
-      if (batch.addCopy(copies[slot])) {
-        updateBatch();
+    copyRows(dueSlots);
+    for (RowClass rowClass : classes) {
+      SweepSchedule schedule = rowClass.schedule();
+      if (schedule.tryStartSweep(loop.getNowNs())) {
+        // The rows come first: a copy that leaves a group must not get that group's next proof.
+        copyRows(schedule.changedSlots);
+        renewProofs(rowClass);
+      } else if (!rowClass.groups().isEmpty() || !schedule.changedSlots.isEmpty()) {
+        sweepTimer.scheduleBy(schedule.getDeadlineNs());
       }
     }
-    updateBatch();
-    changedSlots.clear();
-    for (Iterator<OwnerGroup> iterator = groups.values().iterator(); iterator.hasNext(); ) {
+    table.commitChanges();
+  }
+
+  private void renewProofs(RowClass rowClass) {
+    for (Iterator<OwnerGroup> iterator = rowClass.groups().values().iterator();
+        iterator.hasNext(); ) {
       OwnerGroup group = iterator.next();
       if (group.memberCount == 0) {
         iterator.remove();
@@ -108,47 +158,68 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
         table.setProof(group.source, readProof(group));
       }
     }
-    table.commitChanges();
   }
 
-  private void updateBatch() {
-    batch.prefetchCopies();
-    for (int index = 0; index < batch.getSize(); index++) {
-      Copy copy = batch.getCopy(index);
-      if (copy != null) {
-        updateCopy(copy.upstreamId, copy);
+  /** Copies the rows of {@code slots}, and clears it. */
+  private void copyRows(BitSet slots) {
+    slots.and(acquiredSlots);
+    int count = 0;
+    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+      RowTable.State state = ownedTable.getState(slot);
+      if (state != RowTable.State.PRESENT) {
+        detachCopy(slot, state);
+        continue;
+      }
+      batchSlots[count] = slot;
+      batchTableSlots[count] = tableSlots[slot];
+      batchLengths[count] = ownedTable.readRow(slot, batchRows[count]);
+      if (++count == BATCH_ROW_COUNT) {
+        applyBatch(count);
+        count = 0;
       }
     }
-    batch.clear();
+    applyBatch(count);
+    slots.clear();
   }
 
-  private void updateCopy(int slot, Copy copy) {
-    RowTable.State state = ownedTable.getState(slot);
-    if (state != RowTable.State.PRESENT) {
-      if (state == RowTable.State.GONE) {
-        table.markGone(copy);
-      } else if (groupsBySlot[slot] != null) {
-        table.joinSource(copy, new ProofSource(Proof.NONE));
+  private void detachCopy(int slot, RowTable.State state) {
+    Copy copy = table.getCopy(tableSlots[slot]);
+    if (state == RowTable.State.GONE) {
+      table.markGone(copy);
+    } else if (groupsBySlot[slot] != null) {
+      table.joinSource(copy, new ProofSource(Proof.NONE));
+    }
+    setGroup(slot, null);
+  }
+
+  private void applyBatch(int count) {
+    table.rows.loadRows(batchTableSlots, count);
+    for (int index = 0; index < count; index++) {
+      int slot = batchSlots[index];
+      int tableSlot = batchTableSlots[index];
+      long version = ownedTable.getVersion(slot);
+      if (version > table.rows.getVersion(tableSlot)) {
+        table.rows.setRow(tableSlot, version, batchRows[index], batchLengths[index]);
+        table.markChanged(tableSlot);
       }
-      setGroup(slot, null);
-      return;
-    }
-    long version = ownedTable.getVersion(slot);
-    if (version > copy.version) {
-      int length = ownedTable.readRow(slot, row);
-      System.arraycopy(row, 0, copy.beginUpdate(version, length), 0, length);
-      table.markChanged(copy);
-    }
-    int number = ownedTable.getProofGroup(slot);
-    OwnerGroup group = groupsBySlot[slot];
-    if (group == null || group.number != number) {
-      group = groups.computeIfAbsent(number, key -> new OwnerGroup(key, ownedTable.getProof(key)));
-      setGroup(slot, group);
-      if (readProof(group).timeNs() < group.source.proof.timeNs()) {
-        table.setProof(group.source, group.currentProof);
+      int number = ownedTable.getProofGroup(slot);
+      OwnerGroup group = groupsBySlot[slot];
+      if (group == null || group.number != number) {
+        joinGroup(slot, number);
       }
-      table.joinSource(copy, group.source);
     }
+  }
+
+  private void joinGroup(int slot, int number) {
+    OwnerGroup group =
+        getRowClass(slot)
+            .groups()
+            .computeIfAbsent(number, key -> new OwnerGroup(key, ownedTable.getProof(key)));
+    setGroup(slot, group);
+    if (readProof(group).timeNs() < group.source.proof.timeNs()) {
+      table.setProof(group.source, group.currentProof);
+    }
+    table.joinSource(table.getCopy(tableSlots[slot]), group.source);
   }
 
   private Proof readProof(OwnerGroup group) {

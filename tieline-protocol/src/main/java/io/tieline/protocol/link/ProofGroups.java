@@ -2,6 +2,7 @@ package io.tieline.protocol.link;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,17 @@ import org.jspecify.annotations.Nullable;
 final class ProofGroups {
   private final List<@Nullable ProofGroup> groups = new ArrayList<>();
   private final ArrayDeque<Integer> freeNumbers = new ArrayDeque<>();
+  private @Nullable ProofGroup[] groupsBySlot = {};
   private int retainingGroupCount;
+
+  void setSlotCapacity(int slotCount) {
+    groupsBySlot = Arrays.copyOf(groupsBySlot, slotCount);
+  }
+
+  /** Returns null unless the copy in {@code slot} is present. */
+  @Nullable ProofGroup findSlotGroup(int slot) {
+    return groupsBySlot[slot];
+  }
 
   /** Returns one more than the highest group number. */
   int getNumberLimit() {
@@ -27,14 +38,14 @@ final class ProofGroups {
 
   /** Makes {@code copy} follow {@code source}, and returns whether its group changed. */
   boolean joinSource(Copy copy, ProofSource source) {
-    ProofGroup previous = copy.group;
+    ProofGroup previous = groupsBySlot[copy.slot];
     ProofGroup next = selectGroup(previous, source);
     if (next == previous) {
       return false;
     }
     next.memberCount++;
     leaveGroup(copy);
-    copy.group = next;
+    groupsBySlot[copy.slot] = next;
     return true;
   }
 
@@ -72,8 +83,8 @@ final class ProofGroups {
   }
 
   void leaveGroup(Copy copy) {
-    ProofGroup group = copy.group;
-    copy.group = null;
+    ProofGroup group = groupsBySlot[copy.slot];
+    groupsBySlot[copy.slot] = null;
     if (group != null && --group.memberCount == 0) {
       groups.set(group.number, null);
       freeNumbers.add(group.number);

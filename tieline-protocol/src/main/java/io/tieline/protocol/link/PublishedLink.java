@@ -6,6 +6,13 @@ import org.jspecify.annotations.Nullable;
 final class PublishedLink {
   final PublisherStream stream;
   final Copy copy;
+
+  /** The slot of {@link #copy}. */
+  final int slot;
+
+  /** The link's index in its stream. */
+  final int index;
+
   final int id;
   final int serial;
 
@@ -16,33 +23,32 @@ final class PublishedLink {
   @Nullable PublishedLink previousOfCopy;
   @Nullable PublishedLink nextOfCopy;
 
-  /** Whether the link is in its stream's queue of changes. */
+  /** Whether the link waits for the present or the next sweep of its stream. */
   boolean queued;
-
-  boolean closed;
 
   PublishedLink(PublisherStream stream, Copy copy, int id, int serial, long heldVersion) {
     this.stream = stream;
     this.copy = copy;
+    slot = copy.slot;
     this.id = id;
     this.serial = serial;
     this.heldVersion = heldVersion;
-    nextOfCopy = copy.firstLink;
+    nextOfCopy = copy.table.firstLinks[slot];
     if (nextOfCopy != null) {
       nextOfCopy.previousOfCopy = this;
     }
-    copy.firstLink = this;
+    copy.table.firstLinks[slot] = this;
+    index = stream.addLink(this);
   }
 
   void close() {
-    closed = true;
     if (nextOfCopy != null) {
       nextOfCopy.previousOfCopy = previousOfCopy;
     }
     if (previousOfCopy != null) {
       previousOfCopy.nextOfCopy = nextOfCopy;
     } else {
-      copy.firstLink = nextOfCopy;
+      copy.table.firstLinks[slot] = nextOfCopy;
     }
     previousOfCopy = null;
     nextOfCopy = null;

@@ -1,8 +1,11 @@
 package io.tieline.protocol.link;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +41,20 @@ final class PublisherStream {
 
   private final Publisher publisher;
   private final PublisherChannel channel;
-  private final ArrayDeque<PublishedLink> changedLinks = new ArrayDeque<>(0);
   private final Map<Integer, SentGroup> groups = new LinkedHashMap<>();
   private final ArrayDeque<SentGroup> capturedGroups = new ArrayDeque<>(0);
+  private final ArrayDeque<Integer> freeIndexes = new ArrayDeque<>(0);
+  private @Nullable PublishedLink[] links = {};
+  private int indexLimit;
+
+  /** The indexes of the links that wait for the next sweep. */
+  private BitSet changedLinks = new BitSet(0);
+
+  /** The indexes of the present sweep's links. Those below {@link #sweepIndex} are done. */
+  private BitSet sweepLinks = new BitSet(0);
+
+  private int sweepIndex;
   private int sweepLinkCount;
-  private int closedLinkCount;
   private boolean proofsChanged;
   private long nextCaptureNs;
   private long nextSweepNs;
@@ -53,10 +65,20 @@ final class PublisherStream {
     this.kind = kind;
   }
 
+  /** Returns the index of a new link. Sweeps follow the order of indexes. */
+  int addLink(PublishedLink link) {
+    int index = freeIndexes.isEmpty() ? indexLimit++ : freeIndexes.remove();
+    if (index == links.length) {
+      links = Arrays.copyOf(links, index + index / 4 + 2);
+    }
+    links[index] = link;
+    return index;
+  }
+
   void markChanged(PublishedLink link) {
     if (!link.queued) {
       link.queued = true;
-      changedLinks.add(link);
+      changedLinks.set(link.index);
       scheduleIfDue();
     }
   }
@@ -74,20 +96,13 @@ final class PublisherStream {
 
   void onLinkClosed(PublishedLink link) {
     leaveGroup(link);
-    // Closed links stay queued, but must not pile up while the subscriber gives no credit.
-    if (link.queued && ++closedLinkCount > changedLinks.size() / 2) {
-      for (int index = 0, count = changedLinks.size(), end = sweepLinkCount;
-          index < count;
-          index++) {
-        PublishedLink queuedLink = changedLinks.remove();
-        if (!queuedLink.closed) {
-          changedLinks.add(queuedLink);
-        } else if (index < end) {
-          sweepLinkCount--;
-        }
-      }
-      closedLinkCount = 0;
+    if (link.queued && !changedLinks.get(link.index)) {
+      sweepLinkCount--;
     }
+    changedLinks.clear(link.index);
+    sweepLinks.clear(link.index);
+    links[link.index] = null;
+    freeIndexes.add(link.index);
   }
 
   boolean hasWork() {
@@ -116,7 +131,9 @@ final class PublisherStream {
     do {
       if (sweepLinkCount > 0) {
         sweepLinkCount--;
-        writeLink(encoder, changedLinks.remove());
+        int index = sweepLinks.nextSetBit(sweepIndex);
+        sweepIndex = index + 1;
+        writeLink(encoder, Objects.requireNonNull(links[index]));
       } else {
         SentGroup group = capturedGroups.remove();
         if (group.capturedProof != null) {
@@ -127,7 +144,12 @@ final class PublisherStream {
   }
 
   private void beginSweep() {
-    sweepLinkCount = changedLinks.size();
+    BitSet previousLinks = sweepLinks;
+    previousLinks.clear();
+    sweepLinks = changedLinks;
+    changedLinks = previousLinks;
+    sweepIndex = 0;
+    sweepLinkCount = sweepLinks.cardinality();
     long intervalNs =
         kind == StreamKind.BACKGROUND
             ? StreamKind.BACKGROUND_INTERVAL_NS
@@ -150,14 +172,10 @@ final class PublisherStream {
 
   private void writeLink(FrameEncoder encoder, PublishedLink link) {
     link.queued = false;
-    if (link.closed) {
-      closedLinkCount--;
-      return;
-    }
-    Copy copy = link.copy;
-    ProofGroup source = copy.group;
+    CopyTable table = channel.table;
+    ProofGroup source = table.groups.findSlotGroup(link.slot);
     if (source == null) {
-      if (copy.state == RowTable.State.GONE) {
+      if (link.copy.state == RowTable.State.GONE) {
         leaveGroup(link);
         encoder.writeLeave(link.id, link.serial);
       }
@@ -169,9 +187,12 @@ final class PublisherStream {
     } else {
       joinGroup(encoder, link, source);
     }
-    if (copy.version > link.heldVersion) {
-      encoder.writeRow(link.id, copy, link.heldVersion);
-      link.heldVersion = copy.version;
+    long version = table.rows.getVersion(link.slot);
+    if (version > link.heldVersion) {
+      if (!encoder.writeDelta(link.id, table, link.slot, link.heldVersion)) {
+        encoder.writeRow(link.id, link.copy);
+      }
+      link.heldVersion = version;
       publisher.sentRowCount++;
     }
   }

@@ -4,8 +4,11 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.ViewSnapshot.TimedProof;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -13,7 +16,8 @@ import java.util.Set;
  * group, so that a renewal costs nothing per subscription.
  */
 final class SharedSnapshots {
-  final Set<ActorTracker> trackers = new LinkedHashSet<>();
+  private final Map<Integer, ActorTracker> trackersBySlot = new LinkedHashMap<>();
+  private final BitSet trackedSlots = new BitSet();
 
   private final LinkCache cache;
   private final ProofGroups groups;
@@ -22,6 +26,23 @@ final class SharedSnapshots {
   SharedSnapshots(LinkCache cache, ProofGroups groups) {
     this.cache = cache;
     this.groups = groups;
+  }
+
+  void addTracker(int slot, ActorTracker tracker) {
+    trackersBySlot.put(slot, tracker);
+    trackedSlots.set(slot);
+  }
+
+  void removeTracker(int slot) {
+    trackersBySlot.remove(slot);
+    trackedSlots.clear(slot);
+  }
+
+  void markSlotChanged(int slot) {
+    ActorTracker tracker = trackedSlots.get(slot) ? trackersBySlot.get(slot) : null;
+    if (tracker != null) {
+      markChanged(tracker);
+    }
   }
 
   void markChanged(ActorTracker tracker) {
@@ -45,7 +66,7 @@ final class SharedSnapshots {
   }
 
   void publishChanges(boolean proofsChanged) {
-    if (changedTrackers.isEmpty() && (!proofsChanged || trackers.isEmpty())) {
+    if (changedTrackers.isEmpty() && (!proofsChanged || trackersBySlot.isEmpty())) {
       return;
     }
     Set<ActorTracker> updatedTrackers = new LinkedHashSet<>();
@@ -76,8 +97,8 @@ final class SharedSnapshots {
       }
     }
     if (!recoveredGroups.isEmpty()) {
-      for (ActorTracker tracker : trackers) {
-        if (tracker.copy != null && recoveredGroups.contains(tracker.copy.group)) {
+      for (ActorTracker tracker : trackersBySlot.values()) {
+        if (tracker.copy != null && recoveredGroups.contains(tracker.copy.getGroup())) {
           updatedTrackers.add(tracker);
         }
       }

@@ -94,7 +94,7 @@ final class SubscriberChannel implements Upstream {
   @Override
   public void addCopy(Copy copy) {
     copy.upstreamId = NOT_SUBSCRIBED;
-    copy.confirmed = false;
+    table.confirmedSlots.clear(copy.slot);
     queueSubscription(copy);
   }
 
@@ -145,19 +145,20 @@ final class SubscriberChannel implements Upstream {
     while (!copies.isEmpty() && output.getLength() < limitBytes) {
       Copy copy = copies.remove();
       if (table.findCopy(copy.slot) == copy) {
-        if (copy.confirmed && copy.group != null) {
+        ProofGroup group = copy.getGroup();
+        if (table.confirmedSlots.get(copy.slot) && group != null) {
           // The rows of the replaced link are ignored from now on, so its proofs must be too.
-          table.joinSource(copy, new ProofSource(copy.group.selectProof()));
+          table.joinSource(copy, new ProofSource(group.selectProof()));
           proofsDetached = true;
         }
-        copy.confirmed = false;
+        table.confirmedSlots.clear(copy.slot);
         lastSerial = lastSerial % Integer.MAX_VALUE + 1;
         copy.upstreamId = lastSerial;
         LinkFormat.writeTag(output, LinkFormat.SUBSCRIBE, copy.slot)
             .writeVarLong(lastSerial)
             .writeVarLong(settings.findTypeIndex(copy.address.type()))
             .writeString(copy.address.id())
-            .writeVarLong(copy.version - Copy.NO_VERSION)
+            .writeVarLong(copy.getVersion() - Copy.NO_VERSION)
             .writeBoolean(copy.background);
       }
     }
@@ -194,10 +195,10 @@ final class SubscriberChannel implements Upstream {
     if (copy == null || copy.upstreamId != serial) {
       return;
     }
-    if (!copy.confirmed && selectedKind.priority != LinkPriority.HIGH) {
+    if (!table.confirmedSlots.get(slot) && selectedKind.priority != LinkPriority.HIGH) {
       table.resumeSlot = slot + 1;
     }
-    copy.confirmed = true;
+    table.confirmedSlots.set(slot);
     if (group < 0) {
       table.markGone(copy);
       return;

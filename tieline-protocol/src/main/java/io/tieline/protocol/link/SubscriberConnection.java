@@ -150,7 +150,6 @@ final class SubscriberConnection implements Dialer.Listener {
     try {
       readRecords(frame);
     } finally {
-      cache.rowDecoder.applyDeltas();
       changedChannels.forEach(channel -> channel.table.commitChanges());
       changedChannels.clear();
     }
@@ -161,23 +160,16 @@ final class SubscriberConnection implements Dialer.Listener {
     while (frame.hasRemaining()) {
       long tag = LinkFormat.readTag(frame);
       int id = LinkFormat.getId(tag);
-      if (LinkFormat.getKind(tag) == LinkFormat.DELTA_ROW) {
-        cache.rowDecoder.readDeltaRow(frame, findCopy(channel, id));
-        continue;
-      }
-      cache.rowDecoder.applyDeltas();
+      CopyTable table = channel == null ? null : channel.table;
       switch (LinkFormat.getKind(tag)) {
-        case LinkFormat.FULL_ROW -> cache.rowDecoder.readFullRow(frame, findCopy(channel, id));
+        case LinkFormat.DELTA_ROW -> cache.rowDecoder.readDeltaRow(frame, table, id);
+        case LinkFormat.FULL_ROW -> cache.rowDecoder.readFullRow(frame, table, id);
         case LinkFormat.SELECT_STREAM -> channel = selectStream(id, frame.readEnum(STREAM_KINDS));
         case LinkFormat.STATUS -> readStatus(frame, channels.get(id));
         case LinkFormat.END -> readEnd(frame);
         default -> readProofRecord(frame, channel, tag);
       }
     }
-  }
-
-  private static @Nullable Copy findCopy(@Nullable SubscriberChannel channel, int slot) {
-    return channel == null ? null : channel.table.findCopy(slot);
   }
 
   private @Nullable SubscriberChannel selectStream(int channelId, StreamKind kind) {

@@ -32,6 +32,11 @@ public final class WireWriter {
     return this;
   }
 
+  /** Drops what was written after the first {@code newLength} bytes. */
+  public void truncate(int newLength) {
+    length = Math.min(length, newLength);
+  }
+
   public int getLength() {
     return length;
   }

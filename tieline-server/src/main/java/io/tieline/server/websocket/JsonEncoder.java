@@ -78,7 +78,7 @@ final class JsonEncoder implements AddressSession.Transport {
   }
 
   @Override
-  public void writeRow(int linkId, Copy copy, long heldVersion) {
+  public void writeRow(int linkId, Copy copy) {
     beginMessage("row", linkId).append(',').append(rows.encodeMembers(copy, settings)).append('}');
   }
 

@@ -98,7 +98,7 @@ class AddressSessionTest implements AddressSession.Transport {
   }
 
   @Override
-  public void writeRow(int linkId, Copy copy, long heldVersion) {
+  public void writeRow(int linkId, Copy copy) {
     addRecord("row " + linkId + " at " + copy.getVersion());
   }
 

@@ -200,6 +200,24 @@ class LinkFlowControlTest {
   }
 
   @Test
+  void onlyRowsWithoutRemoteInputsAreConflatedAtTheOwner() {
+    assertThat(countRowsInOneSecond("transformer")).isBetween(32L, 35L);
+    assertThat(countRowsInOneSecond("region")).isBetween(95L, 101L);
+  }
+
+  /** Returns how often an actor that changes every 10 ms is sent to one subscriber. */
+  private static long countRowsInOneSecond(String type) {
+    LinkTestCluster site = new LinkTestCluster(1, 1, 3);
+    List<ModelActor> actors = site.addActors(type, "a0", 1);
+    site.subscribeAll("a1", actors);
+    site.startTraffic(actors, 1, () -> true);
+    site.runFor(SECOND);
+    long rowCount = site.getNode("a0").links.getServer().getSentRowCount();
+    site.runFor(SECOND);
+    return site.getNode("a0").links.getServer().getSentRowCount() - rowCount;
+  }
+
+  @Test
   void regionOverTwoLossyCrossingsIsRarelyStale() {
     LinkTestCluster grid = new LinkTestCluster(3, 4, 3);
     ModelActor region = grid.getRegion("a0");

@@ -100,6 +100,11 @@ final class ModelTable implements RowTable {
   }
 
   @Override
+  public boolean hasRemoteInputs(int slot) {
+    return slots.get(slot).actor.address.type().equals("region");
+  }
+
+  @Override
   public long getVersion(int slot) {
     return slots.get(slot).version;
   }

@@ -114,6 +114,12 @@ final class OwnedRowTable implements RowTable, GraphObserver {
   }
 
   @Override
+  public boolean hasRemoteInputs(int number) {
+    int view = viewsBySlot.getInt(number);
+    return view != NONE && groups.getViewGroup(view).hasRemoteInputs();
+  }
+
+  @Override
   public long getVersion(int number) {
     int view = viewsBySlot.getInt(number);
     if (view != NONE) {

@@ -34,6 +34,10 @@ final class ProofGroups {
       this.number = number;
     }
 
+    boolean hasRemoteInputs() {
+      return dependencies.stream().anyMatch(bit -> bit % 2 == 1);
+    }
+
     int getNumber() {
       return number;
     }

@@ -6,12 +6,14 @@ import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.InputCodec;
 import io.tieline.core.partition.state.ViewNode;
 import io.tieline.core.partition.state.ViewTable;
+import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.RowTables;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -40,14 +42,23 @@ final class RemoteInputs {
   private final List<InputProof> proofs = new ArrayList<>();
   private final BitSet remoteViews = new BitSet();
   private final BitSet changedViews = new BitSet();
+
+  /** The changed inputs whose logged status may differ from their group's. */
+  private final BitSet statusCheckViews = new BitSet();
+
   private final InputCodec codec;
-  private final int[] blockViews = new int[InputCodec.BLOCK_VIEW_COUNT];
   private final WireWriter records = new WireWriter();
   private final long[] row = new long[RowLayout.MAX_LENGTH];
 
   // By view index.
   private final int[] slots;
   private final Group[] groups;
+
+  /**
+   * The version of the row that this owner last proposed, whose successors are logged as deltas.
+   */
+  private final long[] proposedVersions;
+
   private final InputProof[] proofsByView;
 
   private boolean sweepInFlight;
@@ -76,6 +87,8 @@ final class RemoteInputs {
 
     slots = new int[views.getCount()];
     groups = new Group[views.getCount()];
+    proposedVersions = new long[views.getCount()];
+    Arrays.fill(proposedVersions, Copy.NO_VERSION);
     proofsByView = new InputProof[views.getCount()];
     for (int view = 0; view < views.getCount(); view++) {
       createInputProof(view);
@@ -163,10 +176,12 @@ final class RemoteInputs {
     for (InputTable table : tables.values()) {
       if (table.captureProofs()) {
         changedViews.or(remoteViews);
+        statusCheckViews.or(remoteViews);
       }
     }
     if (proposeChanges()) {
       changedViews.clear();
+      statusCheckViews.clear();
       proofs.forEach(proof -> proof.capture(log.getNowNs()));
     }
     // Progress that renews nothing would only make linked partitions wake each other for ever.
@@ -190,6 +205,7 @@ final class RemoteInputs {
     group.lastProvenNs =
         group.memberCount == 0 ? lastProvenNs : Math.min(group.lastProvenNs, lastProvenNs);
     groups[view] = group;
+    statusCheckViews.set(view);
     countMember(view, group, 1);
   }
 
@@ -209,13 +225,12 @@ final class RemoteInputs {
     records.reset();
     int view = changedViews.nextSetBit(0);
     while (view >= 0) {
-      int count = 0;
-      for (; view >= 0 && count < blockViews.length; view = changedViews.nextSetBit(view + 1)) {
-        blockViews[count++] = view;
-        views.loadInput(view);
-      }
-      for (int index = 0; index < count; index++) {
-        addRecords(blockViews[index]);
+      for (int count = 0; view >= 0 && count < InputCodec.BLOCK_VIEW_COUNT; count++) {
+        addRowRecord(view);
+        if (statusCheckViews.get(view)) {
+          addStatusRecord(view);
+        }
+        view = changedViews.nextSetBit(view + 1);
       }
       codec.writeBlock(records);
       if (records.getLength() >= MAX_ENTRY_BYTES && !proposeRecords()) {
@@ -232,15 +247,24 @@ final class RemoteInputs {
     return index >= 0;
   }
 
-  private void addRecords(int view) {
-    Group group = groups[view];
-    RowTable table = group.table.rows;
+  private void addRowRecord(int view) {
+    RowTable table = groups[view].table.rows;
+    long loggedVersion = views.getRemoteVersion(view);
+    long version = groups[view].number < 0 ? Copy.NO_VERSION : table.getVersion(slots[view]);
     // After a failover the table may be behind the log. Its proof then holds for the logged row
     // too.
-    if (group.number >= 0 && table.getVersion(slots[view]) > views.getRemoteVersion(view)) {
-      table.readRow(slots[view], row);
-      codec.addRow(view, table.getVersion(slots[view]), row);
+    if (version > loggedVersion) {
+      long heldVersion = proposedVersions[view] == loggedVersion ? loggedVersion : Copy.NO_VERSION;
+      if (!codec.addDelta(view, table, slots[view], heldVersion)) {
+        table.readRow(slots[view], row);
+        codec.addRow(view, version, row);
+      }
+      proposedVersions[view] = version;
     }
+  }
+
+  private void addStatusRecord(int view) {
+    Group group = groups[view];
     if (group.status == Status.FRESH && views.isStale(view)) {
       codec.addFresh(view);
     } else if (group.status == Status.STALE && !views.isStale(view)) {

@@ -2,6 +2,7 @@ package io.tieline.core.partition.state;
 
 import static io.tieline.core.partition.state.ViewTable.ROW;
 
+import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 
@@ -48,6 +49,18 @@ public final class InputCodec {
       int index = Long.numberOfTrailingZeros(mask);
       payloads.writeSignedVarLong(row[index] - rows[offset + index]);
     }
+  }
+
+  /**
+   * Adds the row in {@code slot} of {@code table} without reading it or the logged row. Returns
+   * false if the table has no delta from {@code heldVersion}, whose row must be the logged one.
+   */
+  public boolean addDelta(int view, RowTable table, int slot, long heldVersion) {
+    boolean written = table.writeDelta(slot, heldVersion, payloads);
+    if (written) {
+      addHeader(view, KIND_ROW);
+    }
+    return written;
   }
 
   public void addFresh(int view) {

@@ -1,0 +1,162 @@
+package io.tieline.protocol.link;
+
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * The rows of one {@link CopyTable}, by slot, in one array per field. An update changes few fields
+ * and a sweep visits slots in ascending order, so a sweep reads a few arrays sequentially.
+ *
+ * <p>Each slot also has the encoded {@link RowDelta} from the last version that a consumer took,
+ * its <i>base</i>. All links of the slot share it, and relays and the log pass its bytes on without
+ * encoding them again. A consumer that holds another version needs the full row.
+ */
+final class RowColumns {
+  /** A longer delta is not stored, because it saves little against the full row. */
+  private static final int MAX_DELTA_BYTES = 32;
+
+  /** Never read. Storing it keeps the compiler from removing the loads of {@link #loadRows}. */
+  long loadedSum;
+
+  private final RowDelta computedDelta = new RowDelta();
+  private final WireWriter encodedDelta = new WireWriter(2 * MAX_DELTA_BYTES);
+  private long[][] columns = {};
+  private long[] versions = {};
+
+  /** {@link Copy#NO_VERSION} for a slot without a delta. */
+  private long[] baseVersions = {};
+
+  /** Whether a consumer has taken the present version, which is then the next base. */
+  private boolean[] consumed = {};
+
+  private byte[] rowLengths = {};
+  private byte[] deltaLengths = {};
+  private byte[] deltas = {};
+
+  void setCapacity(int slotCount) {
+    for (int field = 0; field < columns.length; field++) {
+      columns[field] = Arrays.copyOf(columns[field], slotCount);
+    }
+    versions = Arrays.copyOf(versions, slotCount);
+    baseVersions = Arrays.copyOf(baseVersions, slotCount);
+    consumed = Arrays.copyOf(consumed, slotCount);
+    rowLengths = Arrays.copyOf(rowLengths, slotCount);
+    deltaLengths = Arrays.copyOf(deltaLengths, slotCount);
+    deltas = Arrays.copyOf(deltas, slotCount * MAX_DELTA_BYTES);
+  }
+
+  void clearRow(int slot) {
+    versions[slot] = Copy.NO_VERSION;
+    rowLengths[slot] = 0;
+    clearDelta(slot);
+  }
+
+  private void clearDelta(int slot) {
+    baseVersions[slot] = Copy.NO_VERSION;
+    consumed[slot] = false;
+  }
+
+  long getVersion(int slot) {
+    return versions[slot];
+  }
+
+  int getRowLength(int slot) {
+    return rowLengths[slot];
+  }
+
+  int readRow(int slot, long[] destination) {
+    int length = rowLengths[slot];
+    for (int field = 0; field < length; field++) {
+      destination[field] = columns[field][slot];
+    }
+    return length;
+  }
+
+  /** Brings the first {@code count} of {@code slots} into the cache, with overlapping misses. */
+  void loadRows(int[] slots, int count) {
+    long sum = 0;
+    for (long[] column : columns) {
+      for (int index = 0; index < count; index++) {
+        sum += column[slots[index]];
+      }
+    }
+    loadedSum += sum;
+  }
+
+  /** Replaces the row with the first {@code length} values of {@code row}. */
+  void setRow(int slot, long version, long[] row, int length) {
+    if (length != rowLengths[slot]) {
+      setRowLength(slot, length);
+    }
+    RowDelta delta = computedDelta;
+    long mask = 0;
+    for (int field = 0; field < length; field++) {
+      long difference = row[field] - columns[field][slot];
+      delta.differences[field] = difference;
+      mask |= (difference | -difference) >>> (Long.SIZE - 1) << field;
+    }
+    delta.mask = mask;
+    delta.versionIncrement = version - versions[slot];
+    addDifferences(slot, delta);
+    encodeDelta(slot, delta);
+  }
+
+  private void setRowLength(int slot, int length) {
+    while (columns.length < length) {
+      columns = Arrays.copyOf(columns, columns.length + 1);
+      columns[columns.length - 1] = new long[versions.length];
+    }
+    rowLengths[slot] = (byte) length;
+    clearDelta(slot);
+  }
+
+  /** Applies {@code delta}, which was decoded from the given range of {@code bytes}. */
+  void applyDelta(int slot, RowDelta delta, byte[] bytes, int offset, int length) {
+    addDifferences(slot, delta);
+    if (consumed[slot]) {
+      storeDelta(slot, delta, bytes, offset, length);
+    } else {
+      encodeDelta(slot, delta);
+    }
+  }
+
+  private void addDifferences(int slot, RowDelta delta) {
+    versions[slot] += delta.versionIncrement;
+    for (long mask = delta.mask; mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      columns[field][slot] += delta.differences[field];
+    }
+  }
+
+  /** Stores an applied delta, merged with the previous one if no consumer has taken that. */
+  private void encodeDelta(int slot, RowDelta delta) {
+    if (!consumed[slot]) {
+      if (baseVersions[slot] == Copy.NO_VERSION) {
+        return;
+      }
+      delta.addEncoded(new WireReader(deltas, slot * MAX_DELTA_BYTES, deltaLengths[slot]));
+    }
+    delta.write(encodedDelta.reset());
+    storeDelta(slot, delta, encodedDelta.getArray(), 0, encodedDelta.getLength());
+  }
+
+  private void storeDelta(int slot, RowDelta delta, byte[] bytes, int offset, int length) {
+    clearDelta(slot);
+    if (length <= MAX_DELTA_BYTES) {
+      baseVersions[slot] = versions[slot] - delta.versionIncrement;
+      deltaLengths[slot] = (byte) length;
+      System.arraycopy(bytes, offset, deltas, slot * MAX_DELTA_BYTES, length);
+    }
+  }
+
+  /** See {@link RowTable#writeDelta}. */
+  boolean writeDelta(int slot, long heldVersion, WireWriter output) {
+    consumed[slot] = true;
+    if (heldVersion != baseVersions[slot] || heldVersion == Copy.NO_VERSION) {
+      return false;
+    }
+    output.writeRaw(deltas, slot * MAX_DELTA_BYTES, deltaLengths[slot]);
+    return true;
+  }
+}
