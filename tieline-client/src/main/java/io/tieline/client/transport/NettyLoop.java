@@ -8,7 +8,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.ScheduledFuture;
-import io.tieline.protocol.runtime.Clocks;
 import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.runtime.ConnectionAcceptor;
 import io.tieline.protocol.runtime.ConnectionListener;
@@ -16,6 +15,7 @@ import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.protocol.runtime.EventLog;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Service;
+import io.tieline.protocol.runtime.SleepDetector;
 import io.tieline.protocol.runtime.Timer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -183,8 +183,8 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   }
 
   @Override
-  public Clocks getClocks() {
-    return SystemClocks.INSTANCE;
+  public SleepDetector getSleepDetector() {
+    return SystemClocks.SLEEP_DETECTOR;
   }
 
   @Override

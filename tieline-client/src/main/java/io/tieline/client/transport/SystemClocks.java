@@ -1,6 +1,7 @@
 package io.tieline.client.transport;
 
 import io.tieline.protocol.runtime.Clocks;
+import io.tieline.protocol.runtime.SleepDetector;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +11,7 @@ import java.nio.file.Path;
 
 /** The operating system's clocks. Java 17 reaches Linux's CLOCK_BOOTTIME only through procfs. */
 final class SystemClocks implements Clocks {
-  static final SystemClocks INSTANCE = new SystemClocks();
+  static final SleepDetector SLEEP_DETECTOR = new SleepDetector(new SystemClocks());
 
   private static final String UPTIME_FILE = "/proc/uptime";
 

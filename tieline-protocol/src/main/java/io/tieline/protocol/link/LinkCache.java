@@ -7,6 +7,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.SleepDetector;
 import io.tieline.protocol.runtime.Timer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,7 +64,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
     this.policy = policy;
     this.ownedTables = ownedTables;
     silenceTimeoutNs = nodeName.isEmpty() ? CLIENT_SILENCE_TIMEOUT_NS : NODE_SILENCE_TIMEOUT_NS;
-    sleepDetector = nodeName.isEmpty() ? new SleepDetector(loop.getClocks()) : null;
+    sleepDetector = nodeName.isEmpty() ? loop.getSleepDetector() : null;
     trackers = new ActorTrackers(this);
     reads = new CachedReads(loop, trackers);
     tickTimer = loop.createTimer(this::runTick);

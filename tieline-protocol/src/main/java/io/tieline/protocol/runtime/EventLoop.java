@@ -17,8 +17,8 @@ public interface EventLoop {
   /** Returns Unix milliseconds. The wall clock can step, so no safety property may depend on it. */
   long getWallClockMs();
 
-  /** Returns the clocks for readers on other threads. */
-  Clocks getClocks();
+  /** Returns the detector that all loops of the process share. Any thread may use it. */
+  SleepDetector getSleepDetector();
 
   RandomGenerator getRandom();
 

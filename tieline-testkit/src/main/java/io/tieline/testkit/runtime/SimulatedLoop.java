@@ -10,6 +10,7 @@ import io.tieline.protocol.runtime.EventLog;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Peer;
 import io.tieline.protocol.runtime.Service;
+import io.tieline.protocol.runtime.SleepDetector;
 import io.tieline.protocol.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -47,6 +48,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   private boolean paused;
   private boolean asleep;
   private final boolean hasBootClock;
+  private final SleepDetector sleepDetector;
   private long sleptNs;
   private boolean sleptSinceClockRead;
   private boolean steppedBackSinceClockRead;
@@ -60,6 +62,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
     clockOriginNs = random.nextLong(1_000_000_000L, 1_000_000_000_000L);
     hasBootClock = clockOriginNs % 2 == 0;
     trueOriginNs = world.getTimeNs();
+    sleepDetector = new SleepDetector(this);
   }
 
   public String getHost() {
@@ -209,8 +212,8 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   }
 
   @Override
-  public Clocks getClocks() {
-    return this;
+  public SleepDetector getSleepDetector() {
+    return sleepDetector;
   }
 
   @Override

@@ -1,6 +1,4 @@
-package io.tieline.protocol.link;
-
-import io.tieline.protocol.runtime.Clocks;
+package io.tieline.protocol.runtime;
 
 /**
  * Sums the time for which a client's machine slept with its monotonic clock stopped. Thread-safe:
@@ -12,7 +10,7 @@ import io.tieline.protocol.runtime.Clocks;
  * its boot clock. Without a boot clock, a sleep and a backward step between the same two calls
  * offset each other.
  */
-final class SleepDetector {
+public final class SleepDetector {
   private static final long NS_PER_MS = 1_000_000;
 
   /** Above the rounding of the wall clock. */
@@ -30,7 +28,7 @@ final class SleepDetector {
   private final Clocks clocks;
   private volatile State state;
 
-  SleepDetector(Clocks clocks) {
+  public SleepDetector(Clocks clocks) {
     this.clocks = clocks;
     long wallNs = clocks.readWallClockMs() * NS_PER_MS;
     long bootNs = clocks.readBootClockNs();
@@ -39,7 +37,7 @@ final class SleepDetector {
   }
 
   /** Returns the total time asleep until the given recent readings of the clocks. */
-  long getSleptNs(long nowNs, long wallClockMs) {
+  public long getSleptNs(long nowNs, long wallClockMs) {
     State current = state;
     boolean isContinuous =
         Math.abs(wallClockMs * NS_PER_MS - nowNs - current.wallOffsetNs()) < MIN_STEP_NS;

@@ -1,8 +1,7 @@
-package io.tieline.protocol.link;
+package io.tieline.protocol.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.protocol.runtime.Clocks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
