@@ -9,6 +9,7 @@ import io.tieline.core.topology.TopologyDiff;
 import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlan;
 import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.server.admin.AdminSession;
@@ -19,8 +20,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,6 +38,9 @@ import picocli.CommandLine.Spec;
     name = "apply",
     description = "Add, remove and move actors so that the cluster matches a topology file.")
 final class ApplyCommand implements Callable<Integer> {
+  private static final long MIN_RETRY_DELAY_MS = 200;
+  private static final long MAX_RETRY_DELAY_MS = 1_000;
+
   private record Result(
       boolean changed,
       boolean applied,
@@ -40,6 +48,8 @@ final class ApplyCommand implements Callable<Integer> {
       long sourceCount,
       long removedSourceCount,
       boolean needsConfirmation,
+      List<String> unreachableSites,
+      List<String> pendingSites,
       List<TopologyDiff.Group> diff) {}
 
   @Parameters(paramLabel = "FILE", description = "The whole new topology.")
@@ -54,7 +64,8 @@ final class ApplyCommand implements Callable<Integer> {
   @Option(
       names = "--timeout-seconds",
       paramLabel = "N",
-      description = "How long to retry each step. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to wait for other changes and unreachable sites. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds = 120;
 
   @Mixin private ConnectionOptions connection;
@@ -79,16 +90,92 @@ final class ApplyCommand implements Callable<Integer> {
       TopologyEditor editor =
           session.runOperation(
               admin -> CompletableFuture.completedFuture(new TopologyEditor(admin, map)));
-      TopologyPlan plan =
-          TopologyPlanner.planChange(session.runOperation(admin -> editor.readTopology()), target);
-      printDiff(plan.diff());
-      if (!dryRun) {
-        confirmRemovals(plan.diff());
-        applyPlan(session, editor, plan);
-      }
-      printResult(plan);
-      return 0;
+      return applyTarget(session, editor, target);
     }
+  }
+
+  /**
+   * Plans again whenever a site becomes reachable or unreachable, or another change comes first.
+   */
+  private int applyTarget(AdminSession session, TopologyEditor editor, Graph target)
+      throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    TopologyPlan appliedPlan = null;
+    String reportedProblem = "";
+    while (true) {
+      TopologyPlan plan = null;
+      String problem;
+      try {
+        plan = planAndApply(session, editor, target);
+        appliedPlan = dryRun || plan.isEmpty() ? appliedPlan : plan;
+        problem = describePendingSites(plan);
+      } catch (AdminException exception) {
+        problem = Objects.requireNonNull(exception.getMessage());
+      }
+      boolean expired = System.nanoTime() - deadlineNs >= 0;
+      if (plan != null && (problem.isEmpty() || dryRun || expired)) {
+        printResult(appliedPlan == null ? plan : appliedPlan, plan);
+        return problem.isEmpty() || dryRun ? 0 : 1;
+      }
+      if (expired) {
+        throw new IOException(
+            "the file is "
+                + (appliedPlan == null ? "not" : "only partly")
+                + " applied after "
+                + timeoutSeconds
+                + " s: "
+                + problem);
+      }
+      if (!problem.equals(reportedProblem)) {
+        reportedProblem = problem;
+        command.commandLine().getErr().println(problem);
+        command.commandLine().getErr().flush();
+      }
+      Thread.sleep(ThreadLocalRandom.current().nextLong(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS));
+    }
+  }
+
+  /** Throws {@link AdminException} if another attempt may succeed. */
+  private TopologyPlan planAndApply(AdminSession session, TopologyEditor editor, Graph target)
+      throws IOException, InterruptedException {
+    TopologyPlan plan =
+        TopologyPlanner.planChange(
+            runRetryableStep(session, () -> editor.readTopologyOnce(partitionId -> true)), target);
+    printDiff(plan.diff());
+    if (dryRun) {
+      return plan;
+    }
+    confirmRemovals(plan.diff());
+    ChangeStatus change = runRetryableStep(session, () -> editor.commitPlanOnce(plan));
+    try {
+      session.runOperation(admin -> editor.waitUntilFinished(plan, change));
+    } catch (IOException exception) {
+      throw new IOException(
+          "the change is committed, and the cluster will finish it when its sites can reach each other: "
+              + exception.getMessage(),
+          exception);
+    }
+    return plan;
+  }
+
+  private static <T> T runRetryableStep(AdminSession session, Supplier<CompletableFuture<T>> step)
+      throws IOException, InterruptedException {
+    try {
+      return session.runOperation(admin -> step.get());
+    } catch (IOException exception) {
+      if (exception.getCause() instanceof AdminException retryable) {
+        throw retryable;
+      }
+      throw exception;
+    }
+  }
+
+  private static String describePendingSites(TopologyPlan plan) {
+    return plan.pendingSites().isEmpty()
+        ? ""
+        : "the reachable sites match the file; waiting for the unreachable sites "
+            + plan.pendingSites()
+            + ", which it also changes";
   }
 
   private void printDiff(TopologyDiff diff) {
@@ -125,31 +212,40 @@ final class ApplyCommand implements Callable<Integer> {
     }
   }
 
-  private static void applyPlan(AdminSession session, TopologyEditor editor, TopologyPlan plan)
-      throws IOException, InterruptedException {
-    ChangeStatus change = session.runOperation(admin -> editor.commitPlan(plan));
-    try {
-      if (!plan.isEmpty()) {
-        session.runOperation(admin -> editor.waitUntilFinished(change));
-      }
-    } catch (IOException exception) {
-      throw new IOException(
-          "the change is committed, and the cluster will finish it when its sites can reach each other: "
-              + exception.getMessage(),
-          exception);
-    }
-  }
-
-  private void printResult(TopologyPlan plan) {
+  /** {@code plan} is the last one that changed something, if there is one. */
+  private void printResult(TopologyPlan plan, TopologyPlan lastPlan) {
     TopologyDiff diff = plan.diff();
     boolean applied = !dryRun && !plan.isEmpty();
+    List<SiteMap> sites = lastPlan.base().map().getSites();
     long version =
         applied
             ? plan.version()
-            : plan.base().map().getSites().stream()
-                .mapToLong(SiteMap::topologyVersion)
-                .max()
-                .orElseThrow();
+            : sites.stream().mapToLong(SiteMap::topologyVersion).max().orElseThrow();
+    List<String> unreachableSites =
+        lastPlan.base().unreachableSites().stream().map(index -> sites.get(index).name()).toList();
+    String summary;
+    if (applied) {
+      summary = "topology version " + version + " is in force";
+    } else if (plan.isEmpty()) {
+      summary =
+          (unreachableSites.isEmpty() ? "the cluster" : "each reachable site")
+              + " already has this topology";
+    } else {
+      summary =
+          "dry run: nothing was changed"
+              + (diff.needsConfirmation() ? "; applying this file needs --yes" : "");
+    }
+    if (!lastPlan.pendingSites().isEmpty()) {
+      summary +=
+          "; the file also changes the unreachable sites "
+              + lastPlan.pendingSites()
+              + ": apply it there, or again after the heal";
+    } else if (!unreachableSites.isEmpty()) {
+      summary +=
+          "; the file leaves the unreachable sites "
+              + unreachableSites
+              + " as they were last known";
+    }
     output.printResult(
         new Result(
             !plan.isEmpty(),
@@ -158,12 +254,9 @@ final class ApplyCommand implements Callable<Integer> {
             diff.getSourceCount(),
             diff.getRemovedSourceCount(),
             diff.needsConfirmation(),
+            unreachableSites,
+            lastPlan.pendingSites(),
             diff.listGroups()),
-        plan.isEmpty()
-            ? "the cluster already has this topology"
-            : applied
-                ? "topology version " + version + " is in force"
-                : "dry run: nothing was changed"
-                    + (diff.needsConfirmation() ? "; applying this file needs --yes" : ""));
+        summary);
   }
 }

@@ -2,6 +2,7 @@ package io.tieline.core.partition;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
+import io.tieline.core.partition.change.SiteLink;
 import io.tieline.core.partition.state.DefinitionCodec;
 import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.PartitionState;
@@ -18,6 +19,15 @@ public final class TopologyCommands {
 
   private TopologyCommands() {}
 
+  /** Defines a partition whose views have no parent in another site. */
+  public static List<byte[]> encodeDefinition(
+      ClusterSettings settings,
+      long topologyVersion,
+      List<ViewDefinition> views,
+      ToIntFunction<ActorAddress> partitionIds) {
+    return encodeDefinition(settings, topologyVersion, views, partitionIds, List.of());
+  }
+
   /**
    * Returns the commands that define a partition's actors. Submit them in order; each is
    * idempotent, and the last one activates the partition.
@@ -29,8 +39,10 @@ public final class TopologyCommands {
       ClusterSettings settings,
       long topologyVersion,
       List<ViewDefinition> views,
-      ToIntFunction<ActorAddress> partitionIds) {
-    WireWriter definition = DefinitionCodec.encode(settings, views, partitionIds);
+      ToIntFunction<ActorAddress> partitionIds,
+      List<SiteLink> siteLinks) {
+    WireWriter definition =
+        DefinitionCodec.encode(settings, views, partitionIds).writeList(siteLinks, SiteLink::write);
     int length = definition.getLength();
     int chunkCount = Math.ceilDiv(length, CHUNK_BYTES);
     if (chunkCount > PartitionState.MAX_CHUNK_COUNT) {

@@ -3,30 +3,39 @@ package io.tieline.core.topology;
 import io.tieline.api.ActorAddress;
 import io.tieline.core.partition.change.ChangeSchedule;
 import io.tieline.core.partition.change.PartitionEdit;
-import io.tieline.core.partition.change.PartitionEdit.Departure;
+import io.tieline.core.partition.change.PartitionEdit.Move;
 import io.tieline.core.partition.change.PartitionTopology;
+import io.tieline.core.partition.change.SiteLink;
 import io.tieline.core.partition.change.ViewEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the edit of one partition. Add views in an order in which inputs come first. */
 final class EditBuilder {
+  private final int partitionId;
+  private final Set<SiteLink> oldSiteLinks;
   private final List<ViewEntry> oldViews;
   private final Map<ActorAddress, Integer> oldPositions = new HashMap<>();
   private final List<ViewEntry> views = new ArrayList<>();
   private final Map<ActorAddress, Integer> positions = new HashMap<>();
-  private final List<Departure> departures = new ArrayList<>();
-  private final List<ActorAddress> arrivals = new ArrayList<>();
+  private final Set<SiteLink> siteLinks = new LinkedHashSet<>();
+  private final List<Move> departures = new ArrayList<>();
+  private final List<Move> arrivals = new ArrayList<>();
+  private final List<ActorAddress> unprovenViews = new ArrayList<>();
   private boolean changed;
   private boolean gainsActors;
 
-  EditBuilder(PartitionTopology topology) {
+  EditBuilder(int partitionId, PartitionTopology topology) {
+    this.partitionId = partitionId;
+    oldSiteLinks = new HashSet<>(topology.siteLinks());
     oldViews = topology.views();
     oldViews.forEach(view -> oldPositions.put(view.address(), oldPositions.size()));
   }
@@ -46,11 +55,11 @@ final class EditBuilder {
   }
 
   /** Returns the position of an input, which is added as a remote input unless it is there. */
-  int linkInput(ActorAddress address, int partitionId, long topologyVersion) {
+  int linkInput(ActorAddress address, int inputPartitionId, long topologyVersion) {
     if (!positions.containsKey(address)) {
       addView(
           new ViewEntry(
-              address, partitionId, topologyVersion, List.of(), List.of(), "", List.of()));
+              address, inputPartitionId, topologyVersion, List.of(), List.of(), "", List.of()));
     }
     return Objects.requireNonNull(positions.get(address));
   }
@@ -64,25 +73,41 @@ final class EditBuilder {
     changed = true;
   }
 
-  /** Records an actor that is new to the partition, with or without an earlier state. */
-  void addActor(ActorAddress address, boolean imported) {
+  void addSiteLink(SiteLink link) {
+    siteLinks.add(link);
+  }
+
+  void addUnprovenView(ActorAddress address) {
+    unprovenViews.add(address);
+  }
+
+  void markActorGained() {
     gainsActors = true;
-    if (imported) {
-      arrivals.add(address);
-    }
+  }
+
+  void addArrival(ActorAddress address, int originId) {
+    gainsActors = true;
+    arrivals.add(new Move(address, originId));
   }
 
   void addDeparture(ActorAddress address, int destinationId) {
     changed = true;
-    departures.add(new Departure(address, destinationId));
+    departures.add(new Move(address, destinationId));
   }
 
   boolean isChanged() {
-    return changed;
+    return changed || !siteLinks.equals(oldSiteLinks);
   }
 
-  PartitionEdit createEdit(long minimumVersion) {
+  PartitionEdit createEdit(long minimumVersion, ChangeSchedule schedule) {
     return new PartitionEdit(
-        views, departures, arrivals, gainsActors ? minimumVersion : 0, ChangeSchedule.EMPTY);
+        partitionId,
+        views,
+        List.copyOf(siteLinks),
+        departures,
+        arrivals,
+        unprovenViews,
+        gainsActors ? minimumVersion : 0,
+        schedule);
   }
 }

@@ -100,36 +100,50 @@ public final class PartitionSplitter {
 
   private CompletableFuture<SiteMap> splitPartitions(
       SiteMap site, Function<ClusterTopology, Map<Integer, Integer>> partCounter) {
-    return editor
-        .readTopology()
+    int siteIndex = site.getIndex();
+    return admin
+        .retryStep(
+            "read the topology",
+            attempt ->
+                editor
+                    .readTopologyOnce(id -> false)
+                    .thenApply(topology -> requireSite(topology, site)))
         .thenCompose(before -> {
           Map<Integer, Integer> partCounts = partCounter.apply(before);
           int newCount = partCounts.values().stream().mapToInt(count -> count - 1).sum();
           if (newCount == 0) {
             progressListener.accept("site " + site.name() + " needs no split");
-            return CompletableFuture.completedFuture(true);
+            return CompletableFuture.completedFuture(null);
           }
           progressListener.accept("moving views to " + newCount + " new partitions");
           return createPartitions(
-                  before,
-                  site.getIndex(),
-                  newCount - listEmptyPartitions(before, site.getIndex()).size())
-              .thenCompose(current ->
-                  editor.applyPlan(
-                      TopologyPlanner.planMove(
-                          current, planDestinations(current, site.getIndex(), partCounts))));
+                  before, siteIndex, newCount - listEmptyPartitions(before, siteIndex).size())
+              .thenCompose(ignored ->
+                  editor.applyChange(
+                      partCounts::containsKey,
+                      current ->
+                          TopologyPlanner.planMove(
+                              current,
+                              planDestinations(
+                                  requireSite(current, site), siteIndex, partCounts))));
         })
         .thenCompose(ignored -> admin.readSite(site));
   }
 
-  private CompletableFuture<ClusterTopology> createPartitions(
+  private static ClusterTopology requireSite(ClusterTopology topology, SiteMap site) {
+    if (topology.unreachableSites().contains(site.getIndex())) {
+      throw new AdminException("site " + site.name() + " is unreachable");
+    }
+    return topology;
+  }
+
+  private CompletableFuture<?> createPartitions(
       ClusterTopology topology, int siteIndex, int count) {
     SiteMap site = topology.map().getSites().get(siteIndex);
     return count <= 0
-        ? CompletableFuture.completedFuture(topology)
+        ? CompletableFuture.completedFuture(true)
         : new PartitionCreator(admin, topology.map())
-            .createPartitions(site, count, site.topologyVersion())
-            .thenCompose(created -> editor.readTopology());
+            .createPartitions(site, count, site.topologyVersion());
   }
 
   private static Map<ActorAddress, Integer> planDestinations(

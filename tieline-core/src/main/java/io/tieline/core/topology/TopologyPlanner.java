@@ -4,149 +4,151 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
 import io.tieline.core.catalog.placement.GraphValidator;
-import io.tieline.core.partition.change.ChangeSchedule;
-import io.tieline.core.partition.change.ChangeSchedule.Transfer;
-import io.tieline.core.partition.change.PartitionEdit;
-import io.tieline.core.partition.change.PartitionEdit.Departure;
+import io.tieline.core.catalog.placement.SiteDigests;
+import io.tieline.core.partition.change.PartitionEdit.Move;
 import io.tieline.core.partition.change.PartitionTopology;
+import io.tieline.core.partition.change.SiteLink;
 import io.tieline.core.partition.change.ViewEntry;
-import io.tieline.core.rule.RuleBook;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the edits that turn a cluster's topology into a target graph.
+ * Computes the edits that turn the topology of a cluster's reachable sites into a target graph.
  *
  * <p>A view gets the new topology version if its partition, its sources or its links change, or if
  * one of its inputs gets it. Every other view keeps its version, and so stays fresh throughout.
  */
 public final class TopologyPlanner {
-  /**
-   * A former owner goes on marking a frozen source as silent, and updating a view, until it
-   * activates. The new owner's versions start this far above all that were read: weeks of entries.
-   */
-  private static final long VERSION_MARGIN = 1L << 32;
-
   private final ClusterTopology current;
   private final long version;
   private final Map<ActorAddress, Integer> oldPartitionIds;
   private final Map<ActorAddress, Integer> partitionIds;
-  private final Map<Integer, EditBuilder> builders = new TreeMap<>();
+  private final CutChecker cutChecker;
+  private final PlanAssembler assembler;
   private final Map<ActorAddress, Long> versions = new HashMap<>();
-  private final Set<Transfer> transfers = new LinkedHashSet<>();
-  private final List<PinnedView> pinnedViews = new ArrayList<>();
   private final TopologyDiff diff = new TopologyDiff();
+
+  /** The views that get the new version only to make a parent in an unreachable site stale. */
+  private final Set<ActorAddress> markerViews = new HashSet<>();
+
+  /** The views that depend on an unreachable site. */
+  private final Set<ActorAddress> cutViews = new HashSet<>();
 
   /** By type and id: the present view of each source that the target has not yet listed. */
   private final Map<String, Map<String, ActorAddress>> unlistedSources = new HashMap<>();
+
+  private @Nullable ActorAddress addedActor;
 
   private TopologyPlanner(ClusterTopology current, Map<ActorAddress, Integer> partitionIds) {
     this.current = current;
     this.partitionIds = partitionIds;
     version = current.getNextVersion();
     oldPartitionIds = current.locateViews();
-    current
-        .partitions()
-        .forEach((partitionId, part) -> {
-          builders.put(partitionId, new EditBuilder(part.topology()));
-          for (ViewEntry view : part.topology().views()) {
-            Map<String, ActorAddress> views = getUnlistedSources(view.sourceType());
-            view.sourceIds().forEach(id -> views.put(id, view.address()));
-          }
-        });
+    cutChecker = new CutChecker(current, oldPartitionIds);
+    assembler = new PlanAssembler(current, version);
+    for (ClusterTopology.Part part : current.partitions().values()) {
+      for (ViewEntry view : part.topology().views()) {
+        Map<String, ActorAddress> views = getUnlistedSources(view.sourceType());
+        view.sourceIds().forEach(id -> views.put(id, view.address()));
+      }
+    }
   }
 
   /**
-   * Plans the change to {@code target}.
+   * Plans the change to {@code target}. {@code current} must list all sources.
    *
    * @throws IllegalArgumentException if the graph is invalid, or takes away the actor of a rule
+   * @throws io.tieline.protocol.admin.AdminException if the change needs an unreachable site
    */
   public static TopologyPlan planChange(ClusterTopology current, Graph target) {
     GraphValidator.validateGraph(
         target,
         current.map().getSettings(),
         current.map().getSites().stream().map(SiteMap::name).toList());
-    return new TopologyPlanner(current, ViewPlacer.placeViews(current, target)).createPlan(target);
+    ViewPlacer placer = new ViewPlacer(current, target);
+    return new TopologyPlanner(current, placer.getPartitionIds()).planTarget(target, placer);
   }
 
-  /** Plans to move views, with their sources, to the partitions in {@code destinationIds}. */
+  /**
+   * Plans to move views, with their sources, to other partitions of their sites, and to relink the
+   * views that have missed a change. {@code current} must list the sources of the views that move.
+   */
   public static TopologyPlan planMove(
       ClusterTopology current, Map<ActorAddress, Integer> destinationIds) {
     Map<ActorAddress, Integer> partitionIds = current.locateViews();
     destinationIds.forEach((address, partitionId) -> {
-      if (partitionIds.put(address, partitionId) == null
-          || !current.partitions().containsKey(partitionId)) {
+      Integer originId = partitionIds.put(address, partitionId);
+      if (originId == null
+          || !current.partitions().containsKey(partitionId)
+          || PartitionInfo.getSiteIndex(originId) != PartitionInfo.getSiteIndex(partitionId)) {
         throw new IllegalArgumentException(
-            "the cluster lacks the view " + address + " or the partition " + partitionId);
+            "no reachable site has both the view " + address + " and the partition " + partitionId);
       }
     });
-    return new TopologyPlanner(current, partitionIds).createPlan(current.toGraph());
+    TopologyPlanner planner = new TopologyPlanner(current, partitionIds);
+    planner.planViews(current.toGraph().views(), planner.cutChecker.listCutLinks());
+    return planner.assembler.createPlan(
+        index -> current.map().getSites().get(index).summary(), planner.diff);
   }
 
-  private TopologyPlan createPlan(Graph target) {
+  private TopologyPlan planTarget(Graph target, ViewPlacer placer) {
     long sourceCount = countUnlistedSources();
-    target.views().forEach(this::planView);
-    diff.setSourceCounts(sourceCount, countUnlistedSources());
-    current.partitions().forEach((partitionId, part) -> planRemovals(partitionId, part.topology()));
-    List<Integer> siteIndexes =
-        current.map().getSites().stream()
-            .filter(this::isSiteChanged)
-            .map(SiteMap::getIndex)
-            .toList();
-    if (!siteIndexes.isEmpty() && builders.values().stream().noneMatch(EditBuilder::isChanged)) {
-      // Only attributes of pinned views change, but the change needs a coordinator.
-      builders.values().iterator().next().markChanged();
-      return createEdits(
-          Stream.concat(
-                  siteIndexes.stream(),
-                  Stream.of(PartitionInfo.getSiteIndex(builders.keySet().iterator().next())))
-              .distinct()
-              .toList());
+    List<SiteLink> cutLinks = new ArrayList<>();
+    for (ViewDefinition view : target.views()) {
+      if (!partitionIds.containsKey(view.address())) {
+        sourceCount += view.sourceIds().size();
+        checkSourcesStay(view, placer.getSiteIndex(view.address()));
+        view.inputs().stream()
+            .filter(partitionIds::containsKey)
+            .forEach(input -> cutLinks.add(new SiteLink(input, view.address())));
+      }
     }
-    return createEdits(siteIndexes);
+    List<ViewDefinition> views = cutChecker.selectReachableViews(target, placer::getSiteIndex);
+    List<SiteLink> changedLinks = cutChecker.selectChangedLinks(cutLinks, placer::getSiteIndex);
+    changedLinks.forEach(link -> markerViews.add(link.input()));
+    changedLinks.stream()
+        .map(SiteLink::parent)
+        .distinct()
+        .forEach(parent ->
+            diff.addActor(parent, TopologyDiff.Kind.CHANGED, "gets other inputs after the heal"));
+    planViews(views, cutLinks);
+    diff.setSourceCounts(sourceCount, countUnlistedSources());
+    SiteDigests digests =
+        new SiteDigests(target, current.map().getSites().size(), placer::getSiteIndex);
+    if (addedActor != null) {
+      cutChecker.checkAddition(addedActor, digests);
+    }
+    return assembler.createPlan(digests::createSummary, diff);
   }
 
-  private TopologyPlan createEdits(List<Integer> siteIndexes) {
-    long minimumVersion =
-        VERSION_MARGIN
-            + current.partitions().values().stream()
-                .mapToLong(ClusterTopology.Part::newestVersion)
-                .max()
-                .orElse(0);
-    TreeMap<Integer, PartitionEdit> edits = new TreeMap<>();
-    builders.forEach((partitionId, builder) -> {
-      if (builder.isChanged()) {
-        PartitionEdit edit = builder.createEdit(minimumVersion);
-        RuleBook.checkDepartures(
-            Objects.requireNonNull(current.partitions().get(partitionId)).topology().rules(),
-            edit.listDepartingActors());
-        edits.put(partitionId, edit);
+  /** Throws if a view of an unreachable site takes a source from a reachable one. */
+  private void checkSourcesStay(ViewDefinition view, int siteIndex) {
+    Map<String, ActorAddress> oldViews = getUnlistedSources(view.sourceType());
+    for (String id : view.sourceIds()) {
+      ActorAddress oldView = oldViews.get(id);
+      if (oldView != null) {
+        throw cutChecker.createMoveException(
+            new ActorAddress(view.sourceType(), id),
+            PartitionInfo.getSiteIndex(Objects.requireNonNull(oldPartitionIds.get(oldView))),
+            siteIndex);
       }
-    });
-    if (!edits.isEmpty()) {
-      ChangeSchedule schedule =
-          new ChangeSchedule(
-              List.copyOf(edits.keySet()),
-              List.copyOf(transfers),
-              siteIndexes,
-              pinnedViews.stream()
-                  .filter(
-                      view -> siteIndexes.contains(PartitionInfo.getSiteIndex(view.partitionId())))
-                  .toList());
-      edits.put(edits.firstKey(), edits.firstEntry().getValue().withSchedule(schedule));
     }
-    return new TopologyPlan(current, version, edits, diff);
+  }
+
+  private void planViews(List<ViewDefinition> views, List<SiteLink> cutLinks) {
+    views.forEach(this::planView);
+    cutLinks.forEach(link -> getBuilder(getPartitionId(link.input())).addSiteLink(link));
+    current.partitions().forEach((partitionId, part) -> planRemovals(partitionId, part.topology()));
   }
 
   private void planView(ViewDefinition view) {
@@ -154,14 +156,13 @@ public final class TopologyPlanner {
     int partitionId = getPartitionId(address);
     EditBuilder builder = getBuilder(partitionId);
     Integer oldPartitionId = oldPartitionIds.get(address);
-    ViewEntry old =
-        oldPartitionId == null ? null : getBuilder(oldPartitionId).findOldEntry(address);
+    EditBuilder oldBuilder = getBuilder(oldPartitionId == null ? partitionId : oldPartitionId);
+    ViewEntry old = oldPartitionId == null ? null : oldBuilder.findOldEntry(address);
     List<String> gainedIds = planSources(view, partitionId);
     List<Long> parameters = ViewEntry.trimParameters(view.parameters());
     boolean relinked = true;
     if (oldPartitionId == null || old == null) {
-      diff.addActor(address, TopologyDiff.Kind.ADDED, "in " + getSiteName(partitionId));
-      builder.addActor(address, false);
+      planAddition(address, partitionId, "in " + getSiteName(partitionId));
     } else if (oldPartitionId != partitionId) {
       diff.addActor(
           address,
@@ -183,16 +184,19 @@ public final class TopologyPlanner {
           !sameInputs
               || !gainedIds.isEmpty()
               || old.sourceIds().size() != view.sourceIds().size()
+              || markerViews.contains(address)
               || view.inputs().stream().anyMatch(input -> hasOtherVersion(builder, input));
-    }
-    if (relinked) {
-      builder.markChanged();
     }
     versions.put(address, relinked || old == null ? version : old.topologyVersion());
     List<Integer> inputs =
-        view.inputs().stream()
-            .map(input -> builder.linkInput(input, getPartitionId(input), getVersion(input)))
-            .toList();
+        view.inputs().stream().map(input -> planLink(input, address, oldBuilder)).toList();
+    if (relinked) {
+      builder.markChanged();
+      // The versions that it expects of unreachable inputs may be older than those of the others.
+      if (cutViews.contains(address)) {
+        builder.addUnprovenView(address);
+      }
+    }
     builder.addView(
         new ViewEntry(
             address,
@@ -204,13 +208,32 @@ public final class TopologyPlanner {
             gainedIds));
     ClusterSettings settings = current.map().getSettings();
     if (settings.schemas().get(settings.findTypeIndex(address.type())).pinned()) {
-      pinnedViews.add(new PinnedView(address, partitionId, view.attributes()));
+      assembler.addPinnedView(new PinnedView(address, partitionId, view.attributes()));
     }
+  }
+
+  /** Returns the position of {@code input} in the edit of the parent's partition. */
+  private int planLink(ActorAddress input, ActorAddress parent, EditBuilder oldBuilder) {
+    int partitionId = getPartitionId(parent);
+    Integer inputPartitionId = partitionIds.get(input);
+    if (inputPartitionId == null || cutViews.contains(input)) {
+      cutViews.add(parent);
+    }
+    if (inputPartitionId == null) {
+      ViewEntry old = Objects.requireNonNull(oldBuilder.findOldEntry(input));
+      return getBuilder(partitionId)
+          .linkInput(input, old.remotePartitionId(), old.topologyVersion());
+    }
+    if (PartitionInfo.getSiteIndex(inputPartitionId) != PartitionInfo.getSiteIndex(partitionId)) {
+      getBuilder(inputPartitionId).addSiteLink(new SiteLink(input, parent));
+    }
+    return getBuilder(partitionId).linkInput(input, inputPartitionId, getVersion(input));
   }
 
   private boolean hasOtherVersion(EditBuilder builder, ActorAddress input) {
     ViewEntry old = builder.findOldEntry(input);
-    return old == null || old.topologyVersion() != getVersion(input);
+    return old == null
+        || (partitionIds.containsKey(input) && old.topologyVersion() != getVersion(input));
   }
 
   /** Returns the ids of the sources that {@code view} gains in {@code partitionId}. */
@@ -221,8 +244,7 @@ public final class TopologyPlanner {
       ActorAddress source = new ActorAddress(view.sourceType(), id);
       ActorAddress oldView = oldViews.remove(id);
       if (oldView == null) {
-        diff.addActor(source, TopologyDiff.Kind.ADDED, "under " + view.address());
-        getBuilder(partitionId).addActor(source, false);
+        planAddition(source, partitionId, "under " + view.address());
         gainedIds.add(id);
         continue;
       }
@@ -241,34 +263,31 @@ public final class TopologyPlanner {
     return gainedIds;
   }
 
+  private void planAddition(ActorAddress address, int partitionId, String detail) {
+    diff.addActor(address, TopologyDiff.Kind.ADDED, detail);
+    getBuilder(partitionId).markActorGained();
+    addedActor = Objects.requireNonNullElse(addedActor, address);
+  }
+
   private void planTransfer(ActorAddress address, int originId, int destinationId) {
     getBuilder(originId).addDeparture(address, destinationId);
-    getBuilder(destinationId).addActor(address, true);
-    transfers.add(new Transfer(originId, destinationId));
+    getBuilder(destinationId).addArrival(address, originId);
+    assembler.addTransfer(originId, destinationId);
   }
 
   private void planRemovals(int partitionId, PartitionTopology topology) {
     for (ViewEntry view : topology.views()) {
       if (!view.isRemote() && !partitionIds.containsKey(view.address())) {
         diff.addActor(view.address(), TopologyDiff.Kind.REMOVED, "in " + getSiteName(partitionId));
-        getBuilder(partitionId).addDeparture(view.address(), Departure.REMOVED);
+        getBuilder(partitionId).addDeparture(view.address(), Move.REMOVED);
       }
       for (ActorAddress source : view.listSources()) {
         if (getUnlistedSources(source.type()).containsKey(source.id())) {
           diff.addActor(source, TopologyDiff.Kind.REMOVED, "under " + view.address());
-          getBuilder(partitionId).addDeparture(source, Departure.REMOVED);
+          getBuilder(partitionId).addDeparture(source, Move.REMOVED);
         }
       }
     }
-  }
-
-  private boolean isSiteChanged(SiteMap site) {
-    List<PinnedView> siteViews =
-        pinnedViews.stream()
-            .filter(view -> PartitionInfo.getSiteIndex(view.partitionId()) == site.getIndex())
-            .toList();
-    return site.partitions().stream().anyMatch(partition -> getBuilder(partition.id()).isChanged())
-        || !site.withPartitions(site.partitions(), siteViews).equals(site);
   }
 
   private Map<String, ActorAddress> getUnlistedSources(String type) {
@@ -280,7 +299,7 @@ public final class TopologyPlanner {
   }
 
   private EditBuilder getBuilder(int partitionId) {
-    return Objects.requireNonNull(builders.get(partitionId));
+    return assembler.getBuilder(partitionId);
   }
 
   private int getPartitionId(ActorAddress view) {

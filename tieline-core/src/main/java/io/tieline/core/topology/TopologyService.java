@@ -19,16 +19,22 @@ import io.tieline.protocol.wire.WireWriter;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * A node's part in topology changes. For each partition that it owns, it answers reads and exports,
- * activates a sealed edit when the site's map has its version, and coordinates a committed change.
+ * activates a sealed edit when the site's map has its version, coordinates a committed change, and
+ * repairs links after a cut.
  */
 public final class TopologyService {
   /** Request: a partition id. Reply: its {@link ChangeStatus}. */
   static final String STATUS_METHOD = "topology.status";
 
-  /** Request: a partition id, an offset. Reply: status, newest version, total length, one chunk. */
+  /**
+   * Request: a partition id, whether to list sources, an offset. Reply: status, newest version,
+   * total length, one chunk.
+   */
   static final String READ_METHOD = "topology.read";
 
   /**
@@ -47,7 +53,11 @@ public final class TopologyService {
   private final PartitionHost host;
   private final AdminClient admin;
   private final Timer checkTimer;
+  private final LinkRepairer repairer;
+
+  // The ids of the changes for which a coordinator is running.
   private final Set<Long> coordinatedChangeIds = new HashSet<>();
+  private final Set<Long> delegatedChangeIds = new HashSet<>();
 
   public TopologyService(
       EventLoop loop,
@@ -59,6 +69,9 @@ public final class TopologyService {
     this.directory = directory;
     this.host = host;
     admin = new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+    repairer =
+        new LinkRepairer(
+            loop, directory, host, admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
     checkTimer = loop.createTimer(this::checkPartitions);
     Runnable requestCheck = () -> checkTimer.scheduleBy(loop.getNowNs());
     directory.addMapListener(requestCheck);
@@ -95,7 +108,7 @@ public final class TopologyService {
   }
 
   private static void writeTopology(PartitionState state, WireReader request, WireWriter reply) {
-    WireWriter topology = state.describeTopology().write(new WireWriter());
+    WireWriter topology = state.describeTopology(request.readBoolean()).write(new WireWriter());
     int offset = Math.min(request.readVarInt(), topology.getLength());
     state
         .getChange()
@@ -124,6 +137,7 @@ public final class TopologyService {
   }
 
   private void checkPartitions() {
+    repairer.requestProbe();
     SiteMap site = directory.getOwnSite();
     for (int partitionId : host.listPartitionIds()) {
       PartitionState state = host.findOwnedState(partitionId);
@@ -132,8 +146,20 @@ public final class TopologyService {
       }
       checkTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS);
       ChangeStatus status = state.getChange().getStatus();
-      if (status.coordinatorId() == partitionId && coordinatedChangeIds.add(status.changeId())) {
-        startCoordinator(status, state.getChange().getSchedule());
+      ChangeSchedule schedule = state.getChange().getSchedule();
+      if (status.coordinatorId() == partitionId) {
+        startCoordinator(
+            status,
+            coordinatedChangeIds,
+            steps -> new ChangeCoordinator(steps, schedule).completeChange());
+      }
+      if (!schedule.partitionIds().isEmpty()
+          && !status.phase().isBefore(Phase.DELEGATED)
+          && status.phase().isBefore(Phase.SITE_RELEASED)) {
+        startCoordinator(
+            status,
+            delegatedChangeIds,
+            steps -> new SiteCoordinator(steps, schedule, site.getIndex()).completeSite());
       }
       if (status.phase() == Phase.SEALED && site.topologyVersion() >= status.version()) {
         host.activateChange(partitionId);
@@ -142,11 +168,17 @@ public final class TopologyService {
   }
 
   /** After a failure, the next check starts another coordinator. */
-  private void startCoordinator(ChangeStatus status, ChangeSchedule schedule) {
-    new ChangeCoordinator(admin, () -> Objects.requireNonNull(directory.getMap()), status, schedule)
-        .completeChange()
+  private void startCoordinator(
+      ChangeStatus status,
+      Set<Long> runningIds,
+      Function<ChangeSteps, CompletableFuture<?>> coordinator) {
+    if (!runningIds.add(status.changeId())) {
+      return;
+    }
+    coordinator
+        .apply(new ChangeSteps(admin, () -> Objects.requireNonNull(directory.getMap()), status))
         .whenComplete((result, failure) -> {
-          coordinatedChangeIds.remove(status.changeId());
+          runningIds.remove(status.changeId());
           if (failure != null) {
             loop.getLog()
                 .logWarning(

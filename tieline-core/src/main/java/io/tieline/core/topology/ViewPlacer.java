@@ -5,18 +5,20 @@ import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
 import io.tieline.core.catalog.placement.PlacementLimits;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * Chooses the partition of each view of a target graph.
+ * Chooses the site of each view of a target graph and, in a reachable site, its partition.
  *
  * <p>An existing view stays where it is, unless the graph names another site for it and none of its
  * inputs is left in its present site. Any other view joins the smallest partition among those that
@@ -25,40 +27,66 @@ import java.util.stream.Stream;
 final class ViewPlacer {
   private final ClusterMap map;
   private final Map<ActorAddress, Integer> partitionIds = new HashMap<>();
+  private final Map<ActorAddress, Integer> siteIndexes = new HashMap<>();
   private final Map<Integer, Long> sourceCounts = new HashMap<>();
 
   /** By a site followed by a prefix of a placement path. */
   private final Map<List<String>, Set<Integer>> partitionsByPrefix = new HashMap<>();
 
-  private ViewPlacer(ClusterTopology current) {
+  ViewPlacer(ClusterTopology current, Graph target) {
     map = current.map();
     for (int partitionId : current.partitions().keySet()) {
       addPrefix(List.of(map.getHomeSite(partitionId).name()), partitionId);
     }
-  }
-
-  static Map<ActorAddress, Integer> placeViews(ClusterTopology current, Graph target) {
-    ViewPlacer placer = new ViewPlacer(current);
-    Map<ActorAddress, Integer> oldPartitionIds = current.locateViews();
-    Map<ActorAddress, String> sites = new HashMap<>();
+    Map<ActorAddress, Integer> oldPartitionIds = locateUnreachableViews(current);
+    oldPartitionIds.putAll(current.locateViews());
     List<ViewDefinition> unplaced = new ArrayList<>();
     for (ViewDefinition view : target.views()) {
+      int namedSite = Objects.requireNonNull(map.findSite(view.site())).getIndex();
       Integer partitionId = oldPartitionIds.get(view.address());
-      String oldSite = partitionId == null ? "" : current.map().getHomeSite(partitionId).name();
       boolean keepsSite =
-          view.site().equals(oldSite)
-              || (view.sourceIds().isEmpty()
-                  && view.inputs().stream().anyMatch(input -> oldSite.equals(sites.get(input))));
+          partitionId != null
+              && keepsSite(view, namedSite, PartitionInfo.getSiteIndex(partitionId));
+      int siteIndex =
+          partitionId != null && keepsSite ? PartitionInfo.getSiteIndex(partitionId) : namedSite;
+      siteIndexes.put(view.address(), siteIndex);
+      if (current.unreachableSites().contains(siteIndex)) {
+        continue;
+      }
       if (partitionId != null && keepsSite) {
-        sites.put(view.address(), oldSite);
-        placer.assignView(view, partitionId);
+        assignView(view, partitionId);
       } else {
-        sites.put(view.address(), view.site());
         unplaced.add(view);
       }
     }
-    unplaced.forEach(view -> placer.assignView(view, placer.selectPartition(view)));
-    return placer.partitionIds;
+    unplaced.forEach(view -> assignView(view, selectPartition(view)));
+  }
+
+  /** Returns the partition of each view in a reachable site. */
+  Map<ActorAddress, Integer> getPartitionIds() {
+    return partitionIds;
+  }
+
+  int getSiteIndex(ActorAddress view) {
+    return Objects.requireNonNull(siteIndexes.get(view));
+  }
+
+  private boolean keepsSite(ViewDefinition view, int namedSite, int oldSite) {
+    return namedSite == oldSite
+        || (view.sourceIds().isEmpty()
+            && view.inputs().stream().anyMatch(input -> getSiteIndex(input) == oldSite));
+  }
+
+  /** Returns the last known partition of those views that are pinned or linked. */
+  private static Map<ActorAddress, Integer> locateUnreachableViews(ClusterTopology current) {
+    Map<ActorAddress, Integer> locations = new HashMap<>();
+    current
+        .listUnreachableInputs()
+        .forEach(input -> locations.put(input.address(), input.remotePartitionId()));
+    current.unreachableSites().stream()
+        .flatMap(index -> current.map().getSites().get(index).pinnedViews().stream())
+        .forEach(view -> locations.put(view.address(), view.partitionId()));
+    return locations;
   }
 
   private void assignView(ViewDefinition view, int partitionId) {
@@ -84,8 +112,7 @@ final class ViewPlacer {
         return smallest.get();
       }
     }
-    throw new IllegalArgumentException(
-        "view " + view.address() + " is in the site " + view.site() + ", which has no partition");
+    throw new IllegalStateException("site " + view.site() + " has no partition");
   }
 
   private long getSourceCount(int partitionId) {

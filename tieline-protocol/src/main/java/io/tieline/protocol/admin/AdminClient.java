@@ -53,6 +53,11 @@ public final class AdminClient {
     this.retryTimeoutNs = retryTimeoutNs;
   }
 
+  /** Returns a client on the same connections that retries for at most {@code timeoutNs}. */
+  public AdminClient withRetryTimeout(long timeoutNs) {
+    return new AdminClient(loop, control, Math.min(retryTimeoutNs, timeoutNs));
+  }
+
   public EventLoop getLoop() {
     return loop;
   }

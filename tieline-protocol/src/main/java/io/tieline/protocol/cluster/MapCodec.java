@@ -43,13 +43,14 @@ public final class MapCodec {
         .writeString(site.name())
         .writeVarLong(site.version())
         .writeList(site.nodes(), MapCodec::writeNode);
-    return writePartition(output, site.catalog())
+    writePartition(output, site.catalog())
         .writeList(site.partitions(), MapCodec::writePartition)
         .writeList(site.pinnedViews(), MapCodec::writePinnedView)
         .writeList(site.drainingNodes(), WireWriter::writeString)
         .writeVarLong(site.topologyVersion())
         .writeBoolean(site.topologyStable())
         .writeList(site.reservedPartitions(), MapCodec::writePartition);
+    return site.summary().write(output);
   }
 
   public static SiteMap readSite(WireReader input) {
@@ -63,7 +64,8 @@ public final class MapCodec {
         input.readList(WireReader::readString),
         input.readVarLong(),
         input.readBoolean(),
-        input.readList(MapCodec::readPartition));
+        input.readList(MapCodec::readPartition),
+        SiteSummary.read(input));
   }
 
   public static WireWriter writeNode(WireWriter output, NodeInfo node) {

@@ -27,7 +27,8 @@ public record SiteMap(
     List<String> drainingNodes,
     long topologyVersion,
     boolean topologyStable,
-    List<PartitionInfo> reservedPartitions) {
+    List<PartitionInfo> reservedPartitions,
+    SiteSummary summary) {
   private static final Comparator<PinnedView> VIEW_ORDER =
       Comparator.comparing((PinnedView view) -> view.address().type())
           .thenComparing(view -> view.address().id());
@@ -48,7 +49,18 @@ public record SiteMap(
       PartitionInfo catalog,
       List<PartitionInfo> partitions,
       List<PinnedView> pinnedViews) {
-    this(name, version, nodes, catalog, partitions, pinnedViews, List.of(), 1, true, List.of());
+    this(
+        name,
+        version,
+        nodes,
+        catalog,
+        partitions,
+        pinnedViews,
+        List.of(),
+        1,
+        true,
+        List.of(),
+        SiteSummary.EMPTY);
   }
 
   public int getIndex() {
@@ -81,7 +93,8 @@ public record SiteMap(
         drainingNodes,
         topologyVersion,
         topologyStable,
-        reservedPartitions);
+        reservedPartitions,
+        summary);
   }
 
   public SiteMap withNodes(List<NodeInfo> newNodes, List<String> newDrainingNodes) {
@@ -95,7 +108,8 @@ public record SiteMap(
         newDrainingNodes,
         topologyVersion,
         topologyStable,
-        reservedPartitions);
+        reservedPartitions,
+        summary);
   }
 
   /** Returns a copy in which {@code group} is added, or replaces the group with its id. */
@@ -111,7 +125,8 @@ public record SiteMap(
           drainingNodes,
           topologyVersion,
           topologyStable,
-          reservedPartitions);
+          reservedPartitions,
+          summary);
     }
     return withPartitions(
         Stream.concat(
@@ -131,7 +146,8 @@ public record SiteMap(
         drainingNodes,
         topologyVersion,
         topologyStable,
-        reservedPartitions);
+        reservedPartitions,
+        summary);
   }
 
   public SiteMap withReservedPartitions(List<PartitionInfo> reserved) {
@@ -145,7 +161,8 @@ public record SiteMap(
         drainingNodes,
         topologyVersion,
         topologyStable,
-        reserved);
+        reserved,
+        summary);
   }
 
   public SiteMap withTopology(long newTopologyVersion, boolean stable) {
@@ -159,6 +176,22 @@ public record SiteMap(
         drainingNodes,
         newTopologyVersion,
         stable,
-        reservedPartitions);
+        reservedPartitions,
+        summary);
+  }
+
+  public SiteMap withSummary(SiteSummary newSummary) {
+    return new SiteMap(
+        name,
+        version,
+        nodes,
+        catalog,
+        partitions,
+        pinnedViews,
+        drainingNodes,
+        topologyVersion,
+        topologyStable,
+        reservedPartitions,
+        newSummary);
   }
 }

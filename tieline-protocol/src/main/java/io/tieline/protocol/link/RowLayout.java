@@ -8,7 +8,11 @@ public final class RowLayout {
   /** The index of the flag bits. */
   public static final int FLAGS = 0;
 
-  /** The index of the topology version that the row reflects. */
+  /**
+   * The index of the topology version that the row reflects. A negative one makes the row stale. It
+   * is {@link #MIXED_TOPOLOGY}, or the negated version of a view that has just moved and may be
+   * behind its former owner; the view's parents can use such a row.
+   */
   public static final int TOPOLOGY_VERSION = 1;
 
   /** The index of the application's first field. */
@@ -25,8 +29,10 @@ public final class RowLayout {
 
   private RowLayout() {}
 
-  /** Returns whether {@code row} may count a moved actor twice or not at all. */
+  /**
+   * Returns whether {@code row} may count a moved actor twice or not at all, or lag an earlier row.
+   */
   public static boolean hasMixedTopology(long[] row) {
-    return row[TOPOLOGY_VERSION] == MIXED_TOPOLOGY;
+    return row[TOPOLOGY_VERSION] < 0;
   }
 }

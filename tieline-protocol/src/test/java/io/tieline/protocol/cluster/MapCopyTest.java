@@ -125,7 +125,12 @@ final class MapCopyTest {
         random.nextBoolean() ? List.of() : List.of("n1"),
         random.nextInt(3),
         random.nextBoolean(),
-        random.nextBoolean() ? List.of() : List.of(new PartitionInfo(size + 1, List.of("n1"))));
+        random.nextBoolean() ? List.of() : List.of(new PartitionInfo(size + 1, List.of("n1"))),
+        new SiteSummary(
+            random.nextLong(),
+            random.nextLong(),
+            SiteVersions.create(2, index -> random.nextInt(9)),
+            List.of(random.nextInt(2))));
   }
 
   private List<Integer> selectNumbers(int size) {

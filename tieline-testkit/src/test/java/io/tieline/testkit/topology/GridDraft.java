@@ -45,6 +45,36 @@ final class GridDraft {
     System.arraycopy(new int[] {0, 0, 1, 3, 1, 3, 2, 4}, 0, substations, 0, 8);
   }
 
+  void copyFrom(GridDraft other) {
+    System.arraycopy(other.transformers, 0, transformers, 0, transformers.length);
+    System.arraycopy(other.substations, 0, substations, 0, substations.length);
+    System.arraycopy(other.regions, 0, regions, 0, regions.length);
+    System.arraycopy(other.sites, 0, sites, 0, sites.length);
+    System.arraycopy(other.ratingsVa, 0, ratingsVa, 0, ratingsVa.length);
+    meterCount = other.meterCount;
+  }
+
+  /** Takes over what {@code other} says about the transformers and meters of {@code side}. */
+  void copySites(GridDraft other, List<String> side) {
+    for (int meter = 0; meter < MAX_METER_COUNT; meter++) {
+      if (hasMeter(meter, side) || other.hasMeter(meter, side)) {
+        transformers[meter] = other.transformers[meter];
+      }
+    }
+    for (int transformer = 0; transformer < MAX_TRANSFORMER_COUNT; transformer++) {
+      if (side.contains(sites[transformer])) {
+        substations[transformer] = other.substations[transformer];
+        sites[transformer] = other.sites[transformer];
+        ratingsVa[transformer] = other.ratingsVa[transformer];
+      }
+    }
+    meterCount = Math.max(meterCount, other.meterCount);
+  }
+
+  private boolean hasMeter(int meter, List<String> side) {
+    return transformers[meter] >= 0 && side.contains(sites[transformers[meter]]);
+  }
+
   void removeTransformer(int transformer) {
     Arrays.setAll(
         transformers, meter -> transformers[meter] == transformer ? -1 : transformers[meter]);

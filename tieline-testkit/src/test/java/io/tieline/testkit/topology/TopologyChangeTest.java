@@ -113,9 +113,10 @@ final class TopologyChangeTest {
   void aTransformerThatIsRemovedDuringAPartitionIsGoneAfterTheHeal() {
     draft.removeTransformer(1);
     TopologyEditor editor = fixture.createEditor("a");
-    ChangeStatus change = cluster.waitForResult(editor.commitPlan(fixture.planDraft(editor)));
+    TopologyPlan plan = fixture.planDraft(editor);
+    ChangeStatus change = cluster.waitForResult(editor.commitPlan(plan));
     cluster.getNetwork().isolate("c");
-    cluster.waitForResult(editor.waitUntilFinished(change));
+    cluster.waitForResult(editor.waitUntilFinished(plan, change));
     fixture.world.runFor(3_000 * MS);
 
     assertThat(fixture.getSubscription("c", "transformer/T1").getState())
@@ -235,15 +236,7 @@ final class TopologyChangeTest {
   /** Waits until the coordinator has reached {@code phase}, and returns its id. */
   private int waitForPhase(TopologyPlan plan, Phase phase) {
     int coordinatorId = plan.edits().keySet().iterator().next();
-    cluster.waitUntil(
-        "the phase " + phase,
-        20_000 * MS,
-        () -> {
-          ChangeStatus status = fixture.findStatus(coordinatorId);
-          return status != null
-              && status.version() == plan.version()
-              && !status.phase().isBefore(phase);
-        });
+    fixture.waitForPhase(plan, coordinatorId, phase);
     return coordinatorId;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.core.partition.change.ChangeStatus;
+import io.tieline.core.partition.change.ChangeStatus.Phase;
 import io.tieline.core.partition.state.PartitionState;
 import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.core.topology.TopologyEditor;
@@ -13,6 +14,7 @@ import io.tieline.core.topology.TopologyPlan;
 import io.tieline.core.topology.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * meters of one topology, each once and with all readings that are older than its age.
  */
 final class TopologyFixture {
-  final GridDraft draft = new GridDraft();
+  final GridDraft draft;
   final SimulatedCluster cluster;
   final SimulatedWorld world;
 
@@ -62,6 +64,11 @@ final class TopologyFixture {
   private long activeMeters;
 
   TopologyFixture(long seed, Map<String, String> settings, boolean usesFeeds) {
+    this(seed, settings, usesFeeds, new GridDraft());
+  }
+
+  TopologyFixture(long seed, Map<String, String> settings, boolean usesFeeds, GridDraft draft) {
+    this.draft = draft;
     this.settings = settings;
     world = new SimulatedWorld(seed);
     cluster =
@@ -91,9 +98,13 @@ final class TopologyFixture {
     world.runFor(2_000 * MS);
   }
 
+  Graph buildDraft() {
+    return draft.buildGraph(settings);
+  }
+
   /** Returns the draft's graph, and accepts its sums from now on. */
   Graph recordDraft() {
-    Graph graph = draft.buildGraph(settings);
+    Graph graph = buildDraft();
     history.add(GridDraft.computeMasks(graph));
     return graph;
   }
@@ -109,7 +120,8 @@ final class TopologyFixture {
   }
 
   TopologyEditor createEditor(String site) {
-    return createEditor(cluster.createAdminClient(site));
+    ClusterMap map = cluster.listNodes(site).getFirst().getNode().getDirectory().getMap();
+    return new TopologyEditor(cluster.createAdminClient(site), Objects.requireNonNull(map));
   }
 
   TopologyPlan planDraft(TopologyEditor editor) {
@@ -159,6 +171,66 @@ final class TopologyFixture {
     PartitionState state =
         owner == null ? null : owner.getNode().getPartitionHost().findOwnedState(partitionId);
     return state == null ? null : state.getChange().getStatus();
+  }
+
+  /** Applies the draft to the sites that {@code site} can reach. */
+  TopologyPlan applyDraftFrom(String site) {
+    Graph graph = recordDraft();
+    TopologyEditor editor = createEditor(site);
+    TopologyPlan plan =
+        TopologyPlanner.planChange(cluster.waitForResult(editor.readTopology()), graph);
+    cluster.waitForResult(editor.applyPlan(plan));
+    return plan;
+  }
+
+  /** Heals the network, and waits as long as P5 allows until the nodes have relinked all views. */
+  void healAndWaitForRepair() {
+    cluster.getNetwork().heal();
+    long healNs = world.getTimeNs();
+    cluster.waitUntil(
+        "no site has skipped another, and every view is fresh",
+        10_000 * MS,
+        () ->
+            cluster.getNewestMap("a").getSites().stream()
+                    .allMatch(site -> site.summary().skippedSites().isEmpty())
+                && history.getLast().keySet().stream().allMatch(view -> isProven(view, healNs)));
+  }
+
+  private boolean isProven(ActorAddress view, long timeNs) {
+    if (getSubscription("a", view.toString()).getSnapshot() == null) {
+      // An added actor is looked up again only after a delay.
+      return false;
+    }
+    Freshness freshness = getFreshness("a", view.toString());
+    return freshness.reason() == null && world.getTimeNs() - freshness.ageMs() * MS > timeNs;
+  }
+
+  /** Waits until a partition has reached {@code phase} of {@code plan}. */
+  void waitForPhase(TopologyPlan plan, int partitionId, Phase phase) {
+    cluster.waitUntil(
+        "the phase " + phase,
+        20_000 * MS,
+        () -> {
+          ChangeStatus status = findStatus(partitionId);
+          return status != null
+              && status.version() == plan.version()
+              && !status.phase().isBefore(phase);
+        });
+  }
+
+  /** Checks that each of {@code meters} gets a reading acknowledged within the next second. */
+  void checkSaving(int... meters) {
+    long startNs = world.getTimeNs();
+    world.runFor(1_000 * MS);
+    for (int meter : meters) {
+      assertThat(countAcknowledged(1L << meter, world.getTimeNs()))
+          .as("acknowledged readings of M%d", meter)
+          .isGreaterThan(countAcknowledged(1L << meter, startNs));
+    }
+  }
+
+  private long countAcknowledged(long mask, long timeNs) {
+    return sumOverMeters(mask, (gateway, meter) -> gateway.countAcknowledged(meter, timeNs));
   }
 
   /** Stops the load, and checks that every copy shows the last draft with each reading once. */

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Which nodes hold which part of a site's id index. Every node derives it from the map. */
-final class IndexLayout {
+public final class IndexLayout {
   /** Up to this many nodes, asking one replica of every partition takes at most three requests. */
   private static final int MAX_UNINDEXED_NODE_COUNT = 9;
 
@@ -41,7 +41,7 @@ final class IndexLayout {
   }
 
   /** Returns FNV-1a over the UTF-16 code units, with the finalizer of SplitMix64. */
-  static long hashId(int seed, String id) {
+  public static long hashId(int seed, String id) {
     long hash = 0xCBF29CE484222325L + seed * 0x9E3779B97F4A7C15L;
     for (int index = 0; index < id.length(); index++) {
       hash = (hash ^ id.charAt(index)) * 0x100000001B3L;

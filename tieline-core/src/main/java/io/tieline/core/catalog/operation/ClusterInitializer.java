@@ -1,9 +1,11 @@
 package io.tieline.core.catalog.operation;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
 import io.tieline.core.catalog.placement.Placement;
 import io.tieline.core.catalog.placement.PlacementPlanner;
 import io.tieline.core.partition.TopologyCommands;
+import io.tieline.core.partition.change.SiteLink;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -16,8 +18,11 @@ import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -52,6 +57,7 @@ public final class ClusterInitializer {
   private final ClusterDefinition definition;
   private final Consumer<String> progressListener;
   private final Placement placement;
+  private final Map<Integer, List<SiteLink>> siteLinksByPartition = new HashMap<>();
   private final long inputChecksum;
   private int loadedCount;
 
@@ -68,6 +74,7 @@ public final class ClusterInitializer {
     placement =
         PlacementPlanner.planPlacement(
             definition.graph(), definition.nodes(), definition.settings(), definition.limits());
+    definition.graph().views().forEach(this::addSiteLinks);
     inputChecksum = computeChecksum();
   }
 
@@ -212,7 +219,23 @@ public final class ClusterInitializer {
         settings,
         FIRST_TOPOLOGY_VERSION,
         views,
-        input -> Objects.requireNonNull(placement.partitionsByView().get(input)));
+        this::getPartitionId,
+        siteLinksByPartition.getOrDefault(partitionId, List.of()));
+  }
+
+  private void addSiteLinks(ViewDefinition view) {
+    int siteIndex = PartitionInfo.getSiteIndex(getPartitionId(view.address()));
+    for (ActorAddress input : view.inputs()) {
+      if (PartitionInfo.getSiteIndex(getPartitionId(input)) != siteIndex) {
+        siteLinksByPartition
+            .computeIfAbsent(getPartitionId(input), id -> new ArrayList<>())
+            .add(new SiteLink(input, view.address()));
+      }
+    }
+  }
+
+  private int getPartitionId(ActorAddress view) {
+    return Objects.requireNonNull(placement.partitionsByView().get(view));
   }
 
   /** Returns the CRC-32C of everything that a run sends, without the cluster's identity. */

@@ -8,6 +8,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteSummary;
 import io.tieline.protocol.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +41,15 @@ public final class PlacementPlanner {
     nodesBySite.forEach((name, siteNodes) ->
         sites.add(planSite(sites.size(), siteNodes, graph, settings, limits, partitionsByView)));
     Map<Integer, List<ViewDefinition>> viewsByPartition = new TreeMap<>();
+    SiteDigests digests =
+        new SiteDigests(
+            graph,
+            sites.size(),
+            view -> PartitionInfo.getSiteIndex(Objects.requireNonNull(partitionsByView.get(view))));
+    sites.replaceAll(site -> site.withSummary(digests.createSummary(site.getIndex())));
+    sites.forEach(site ->
+        site.partitions()
+            .forEach(partition -> viewsByPartition.put(partition.id(), new ArrayList<>())));
     for (ViewDefinition view : graph.views()) {
       viewsByPartition
           .computeIfAbsent(
@@ -60,8 +70,11 @@ public final class PlacementPlanner {
     List<String> nodeNames = nodes.stream().map(NodeInfo::name).sorted().toList();
     List<ViewDefinition> views =
         graph.views().stream().filter(view -> view.site().equals(siteName)).toList();
+    // A site without views gets an empty partition, which topology changes can lock and fill.
     List<List<ViewDefinition>> viewGroups =
-        new ViewPartitioner(views).createPartitions(nodes.size(), limits);
+        views.isEmpty()
+            ? List.of(views)
+            : new ViewPartitioner(views).createPartitions(nodes.size(), limits);
     List<PartitionInfo> partitions = new ArrayList<>();
     List<PinnedView> pinnedViews = new ArrayList<>();
     for (int index = 0; index < viewGroups.size(); index++) {
@@ -79,7 +92,17 @@ public final class PlacementPlanner {
         new PartitionInfo(
             PartitionInfo.createId(siteIndex, 0), selectReplicas(nodeNames, nodes.size() - 1));
     return new SiteMap(
-        siteName, 1, nodes, catalog, partitions, pinnedViews, List.of(), 0, false, List.of());
+        siteName,
+        1,
+        nodes,
+        catalog,
+        partitions,
+        pinnedViews,
+        List.of(),
+        0,
+        false,
+        List.of(),
+        SiteSummary.EMPTY);
   }
 
   private static List<String> selectReplicas(List<String> nodeNames, int ownerIndex) {

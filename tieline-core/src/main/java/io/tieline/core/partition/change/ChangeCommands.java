@@ -17,6 +17,9 @@ public final class ChangeCommands {
   /** The limit on an encoded edit. */
   public static final int MAX_EDIT_BYTES = 128 << 20;
 
+  /** Part of the refusal of a command whose change has lost the partition's lock. */
+  public static final String CONFLICT_MESSAGE = "another topology change has locked the partition";
+
   /** Ordinals are logged. */
   public enum Operation {
     LOCK,

@@ -1,5 +1,6 @@
 package io.tieline.core.partition.change;
 
+import io.tieline.protocol.cluster.SiteVersions;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 
@@ -9,10 +10,14 @@ import io.tieline.protocol.wire.WireWriter;
  * @param version the topology version that the change creates; increases with each lock
  * @param changeId tells apart concurrent changes that chose the same version
  * @param coordinatorId the partition whose log decides whether the change is committed
+ * @param requiredVersions of each site, the version of the last change that may have altered which
+ *     actors it has; an older copy of its summary cannot show that an actor is absent
  */
-public record ChangeStatus(long version, long changeId, int coordinatorId, Phase phase) {
+public record ChangeStatus(
+    long version, long changeId, int coordinatorId, SiteVersions requiredVersions, Phase phase) {
   /** The status of a partition that no change has locked. */
-  public static final ChangeStatus INITIAL = new ChangeStatus(0, 0, 0, Phase.FINISHED);
+  public static final ChangeStatus INITIAL =
+      new ChangeStatus(0, 0, 0, SiteVersions.EMPTY, Phase.FINISHED);
 
   /** The phases, in order. Ordinals are logged. */
   public enum Phase {
@@ -22,13 +27,17 @@ public record ChangeStatus(long version, long changeId, int coordinatorId, Phase
     PREPARED,
     /** Only at the coordinator: the change will be completed. */
     COMMITTED,
-    /** The sources that move refuse events, and their state can be exported. */
+    /** The sources that leave the site refuse events, and their state can be exported. */
     FROZEN,
+    /** The site's transfers with other sites are done. The sources that move in it are frozen. */
+    DELEGATED,
     /** Every import of and from this partition is committed. */
     SEALED,
     /** The edit is applied. Imported sources still refuse events. */
     ACTIVATED,
-    /** The former owners have dropped the imported sources, which now accept events. */
+    /** The whole site has activated, so the sources that moved within it accept events. */
+    SITE_RELEASED,
+    /** Every site has activated, so the sources from other sites accept events too. */
     RELEASED,
     FINISHED;
 
@@ -47,19 +56,21 @@ public record ChangeStatus(long version, long changeId, int coordinatorId, Phase
   }
 
   public ChangeStatus withPhase(Phase newPhase) {
-    return new ChangeStatus(version, changeId, coordinatorId, newPhase);
+    return new ChangeStatus(version, changeId, coordinatorId, requiredVersions, newPhase);
   }
 
   public WireWriter write(WireWriter output) {
-    return output
-        .writeVarLong(version)
-        .writeLong(changeId)
-        .writeVarLong(coordinatorId)
+    return requiredVersions
+        .write(output.writeVarLong(version).writeLong(changeId).writeVarLong(coordinatorId))
         .writeVarLong(phase.ordinal());
   }
 
   public static ChangeStatus read(WireReader input) {
     return new ChangeStatus(
-        input.readVarLong(), input.readLong(), input.readVarInt(), input.readEnum(Phase.values()));
+        input.readVarLong(),
+        input.readLong(),
+        input.readVarInt(),
+        SiteVersions.read(input),
+        input.readEnum(Phase.values()));
   }
 }

@@ -2,6 +2,7 @@ package io.tieline.core.partition.change;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.List;
@@ -13,48 +14,70 @@ import java.util.stream.Collectors;
  * view.
  *
  * @param views every view and remote input after the change
+ * @param siteLinks every link from one of these views to a parent in another site
  * @param departures the actors that are removed, or that move to another partition
  * @param arrivals the actors whose state comes from another partition
+ * @param unprovenViews views that are stale until they have a proof from after the activation
  * @param minimumVersion the lowest version of any actor that changes from the activation on
- * @param schedule {@link ChangeSchedule#EMPTY} except at the coordinator
+ * @param schedule {@link ChangeSchedule#EMPTY} except in each site's first edited partition
  */
 public record PartitionEdit(
+    int partitionId,
     List<ViewEntry> views,
-    List<Departure> departures,
-    List<ActorAddress> arrivals,
+    List<SiteLink> siteLinks,
+    List<Move> departures,
+    List<Move> arrivals,
+    List<ActorAddress> unprovenViews,
     long minimumVersion,
     ChangeSchedule schedule) {
-  /** {@code destinationId} is a partition, or {@link #REMOVED}. */
-  public record Departure(ActorAddress address, int destinationId) {
+
+  /** {@code peerId} is the partition at the other end of the move, or {@link #REMOVED}. */
+  public record Move(ActorAddress address, int peerId) {
     public static final int REMOVED = -1;
+
+    private static void write(WireWriter output, Move move) {
+      MapCodec.writeAddress(output, move.address).writeVarLong(move.peerId + 1);
+    }
+
+    private static Move read(WireReader input) {
+      return new Move(MapCodec.readAddress(input), input.readVarInt() - 1);
+    }
   }
 
   public Set<ActorAddress> listDepartingActors() {
-    return departures.stream().map(Departure::address).collect(Collectors.toSet());
+    return departures.stream().map(Move::address).collect(Collectors.toSet());
   }
 
-  public PartitionEdit withSchedule(ChangeSchedule newSchedule) {
-    return new PartitionEdit(views, departures, arrivals, minimumVersion, newSchedule);
+  /** Returns the actors of {@code moves} that change their site, or else only their partition. */
+  public List<ActorAddress> selectActors(List<Move> moves, boolean crossesSites) {
+    int siteIndex = PartitionInfo.getSiteIndex(partitionId);
+    return moves.stream()
+        .filter(move ->
+            move.peerId() != Move.REMOVED
+                && (PartitionInfo.getSiteIndex(move.peerId()) != siteIndex) == crossesSites)
+        .map(Move::address)
+        .toList();
   }
 
   public WireWriter write(WireWriter output) {
     return schedule.write(
         output
+            .writeVarLong(partitionId)
             .writeList(views, ViewEntry::write)
-            .writeList(
-                departures,
-                (writer, departure) ->
-                    MapCodec.writeAddress(writer, departure.address())
-                        .writeVarLong(departure.destinationId() + 1))
-            .writeList(arrivals, MapCodec::writeAddress)
+            .writeList(siteLinks, SiteLink::write)
+            .writeList(departures, Move::write)
+            .writeList(arrivals, Move::write)
+            .writeList(unprovenViews, MapCodec::writeAddress)
             .writeVarLong(minimumVersion));
   }
 
   public static PartitionEdit read(WireReader input) {
     return new PartitionEdit(
+        input.readVarInt(),
         input.readList(ViewEntry::read),
-        input.readList(
-            reader -> new Departure(MapCodec.readAddress(reader), reader.readVarInt() - 1)),
+        input.readList(SiteLink::read),
+        input.readList(Move::read),
+        input.readList(Move::read),
         input.readList(MapCodec::readAddress),
         input.readVarLong(),
         ChangeSchedule.read(input));

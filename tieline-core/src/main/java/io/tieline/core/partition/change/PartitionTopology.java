@@ -13,10 +13,12 @@ import java.util.TreeMap;
  *
  * @param rules the actor of each rule, by the rule's name
  */
-public record PartitionTopology(List<ViewEntry> views, Map<String, ActorAddress> rules) {
+public record PartitionTopology(
+    List<ViewEntry> views, List<SiteLink> siteLinks, Map<String, ActorAddress> rules) {
   public WireWriter write(WireWriter output) {
     return output
         .writeList(views, ViewEntry::write)
+        .writeList(siteLinks, SiteLink::write)
         .writeList(
             rules.entrySet(),
             (writer, rule) ->
@@ -25,10 +27,11 @@ public record PartitionTopology(List<ViewEntry> views, Map<String, ActorAddress>
 
   public static PartitionTopology read(WireReader input) {
     List<ViewEntry> views = input.readList(ViewEntry::read);
+    List<SiteLink> siteLinks = input.readList(SiteLink::read);
     Map<String, ActorAddress> rules = new TreeMap<>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       rules.put(input.readString(), MapCodec.readAddress(input));
     }
-    return new PartitionTopology(views, rules);
+    return new PartitionTopology(views, siteLinks, rules);
   }
 }

@@ -6,24 +6,26 @@ import io.tieline.core.partition.change.ChangeSchedule;
 import io.tieline.core.partition.change.ChangeStatus;
 import io.tieline.core.partition.change.ChangeStatus.Phase;
 import io.tieline.core.partition.change.PartitionEdit;
-import io.tieline.core.partition.change.PartitionEdit.Departure;
+import io.tieline.core.partition.change.PartitionEdit.Move;
+import io.tieline.core.partition.change.SiteLink;
 import io.tieline.core.rule.RuleBook;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition's replicated part of a topology change: the lock, the staged edit and the staged
- * imports. It passes through {@link Phase} in order. A command of a phase that has passed succeeds
- * without effect, so any number of coordinators may repeat the same change.
+ * A partition's links to other sites, and its replicated part of a topology change: the lock, the
+ * staged edit and the staged imports. It passes through {@link Phase} in order. A command of a
+ * phase that has passed succeeds without effect, so any number of coordinators may repeat the same
+ * change.
  */
 public final class ChangeState {
   private final Map<ActorAddress, ActorState> imports = new LinkedHashMap<>();
@@ -33,7 +35,17 @@ public final class ChangeState {
   /** Decoded from {@link #editBytes}, from {@link Phase#PREPARED} until the change is finished. */
   private @Nullable PartitionEdit edit;
 
+  private List<SiteLink> siteLinks = List.of();
+
   ChangeState() {}
+
+  List<SiteLink> getSiteLinks() {
+    return siteLinks;
+  }
+
+  void readSiteLinks(WireReader input) {
+    siteLinks = input.readList(SiteLink::read);
+  }
 
   public ChangeStatus getStatus() {
     return status;
@@ -85,7 +97,7 @@ public final class ChangeState {
 
   private IllegalArgumentException createConflictException() {
     return new IllegalArgumentException(
-        "another topology change, to version " + status.version() + ", has locked the partition");
+        ChangeCommands.CONFLICT_MESSAGE + ", for version " + status.version());
   }
 
   private void stageChunk(WireReader input) {
@@ -100,8 +112,9 @@ public final class ChangeState {
   }
 
   private void stageImports(WireReader input, ActorGraph graph) {
-    requirePhase(Phase.FROZEN, Phase.FROZEN);
-    Set<ActorAddress> arrivals = new HashSet<>(getEdit().arrivals());
+    requirePhase(Phase.FROZEN, Phase.DELEGATED);
+    Set<ActorAddress> arrivals =
+        getEdit().arrivals().stream().map(Move::address).collect(Collectors.toSet());
     List<ActorState> states = new ArrayList<>();
     while (input.hasRemaining()) {
       ActorState state = ActorState.read(input, graph.getTimeMs());
@@ -125,11 +138,15 @@ public final class ChangeState {
       case COMMITTED -> requirePhase(Phase.PREPARED, Phase.PREPARED);
       case FROZEN -> {
         requirePhase(Phase.PREPARED, Phase.COMMITTED);
-        GraphEditor.freezeSources(graph, getEdit());
+        GraphEditor.freezeSources(graph, getEdit().selectActors(getEdit().departures(), true));
+      }
+      case DELEGATED -> {
+        requirePhase(Phase.FROZEN, Phase.FROZEN);
+        GraphEditor.freezeSources(graph, getEdit().selectActors(getEdit().departures(), false));
       }
       case SEALED -> {
-        requirePhase(Phase.FROZEN, Phase.FROZEN);
-        if (!imports.keySet().containsAll(getEdit().arrivals())) {
+        requirePhase(Phase.DELEGATED, Phase.DELEGATED);
+        if (imports.size() < getEdit().arrivals().size()) {
           throw new IllegalArgumentException(
               "the partition has "
                   + imports.size()
@@ -138,8 +155,15 @@ public final class ChangeState {
                   + " imports");
         }
       }
+      case SITE_RELEASED -> {
+        requirePhase(Phase.ACTIVATED, Phase.ACTIVATED);
+        graph.getSources().unfreezeSources();
+        getEdit().selectActors(getEdit().arrivals(), true).stream()
+            .filter(actor -> graph.getViews().findOwnedView(actor) < 0)
+            .forEach(source -> graph.getSources().freezeSource(graph.findHandle(source)));
+      }
       case RELEASED, FINISHED -> {
-        requirePhase(Phase.ACTIVATED, Phase.RELEASED);
+        requirePhase(Phase.SITE_RELEASED, Phase.RELEASED);
         graph.getSources().unfreezeSources();
         if (phase == Phase.FINISHED) {
           discardEdit();
@@ -152,7 +176,11 @@ public final class ChangeState {
 
   /** Returns the actors that have arrived, while their former owners may still publish them. */
   public List<ActorAddress> listUnreleasedArrivals() {
-    return status.phase() == Phase.ACTIVATED ? getEdit().arrivals() : List.of();
+    return switch (status.phase()) {
+      case ACTIVATED -> getEdit().arrivals().stream().map(Move::address).toList();
+      case SITE_RELEASED -> getEdit().selectActors(getEdit().arrivals(), true);
+      default -> List.of();
+    };
   }
 
   /** Applies {@link EntryType#CHANGE_ACTIVATION}, and returns the graph after it. */
@@ -162,6 +190,7 @@ public final class ChangeState {
     }
     ActorGraph edited = new GraphEditor(graph, getEdit()).applyEdit(imports, index);
     imports.clear();
+    siteLinks = getEdit().siteLinks();
     status = status.withPhase(Phase.ACTIVATED);
     return edited;
   }
@@ -170,7 +199,8 @@ public final class ChangeState {
    * Writes one chunk of the states that move to {@code destinationId}, from the departure at {@code
    * position} on. Returns the next position, or -1 if nothing remains to be imported.
    *
-   * @throws IllegalArgumentException if this replica has not yet applied the freeze
+   * @throws IllegalArgumentException if this replica has not yet reached the phase of {@code
+   *     change}
    */
   public int exportStates(
       ChangeStatus change, ActorGraph graph, int destinationId, int position, WireWriter output) {
@@ -181,13 +211,13 @@ public final class ChangeState {
     if (!status.isSameChange(change)) {
       throw createConflictException();
     }
-    requirePhase(Phase.FROZEN, Phase.FROZEN);
-    List<Departure> departures = getEdit().departures();
+    requirePhase(change.phase(), Phase.DELEGATED);
+    List<Move> departures = getEdit().departures();
     for (int next = position; next < departures.size(); next++) {
       if (output.getLength() >= ChangeCommands.CHUNK_BYTES) {
         return next;
       }
-      if (departures.get(next).destinationId() == destinationId) {
+      if (departures.get(next).peerId() == destinationId) {
         ActorState.export(graph, departures.get(next).address()).write(output, graph.getTimeMs());
       }
     }
@@ -219,6 +249,7 @@ public final class ChangeState {
   void writeSnapshot(WireWriter output) {
     status.write(output).writeBytes(editBytes).writeBoolean(edit != null);
     output.writeList(imports.values(), (writer, state) -> state.write(writer, 0));
+    output.writeList(siteLinks, SiteLink::write);
   }
 
   void restoreSnapshot(WireReader input) {
@@ -229,5 +260,6 @@ public final class ChangeState {
     input
         .readList(reader -> ActorState.read(reader, 0))
         .forEach(state -> imports.put(state.address, state));
+    readSiteLinks(input);
   }
 }

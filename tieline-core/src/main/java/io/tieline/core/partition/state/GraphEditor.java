@@ -2,7 +2,7 @@ package io.tieline.core.partition.state;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.core.partition.change.PartitionEdit;
-import io.tieline.core.partition.change.PartitionEdit.Departure;
+import io.tieline.core.partition.change.PartitionEdit.Move;
 import io.tieline.core.partition.change.ViewEntry;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.wire.WireReader;
@@ -56,8 +56,8 @@ final class GraphEditor {
         viewIndexes, view -> views.findOwnedView(graph.getViews().getNode(view).address()));
   }
 
-  /** Lists the views of {@code graph}, each with all of its sources. */
-  static List<ViewEntry> listViews(ActorGraph graph) {
+  /** Lists the views of {@code graph}, each with all of its sources or with none. */
+  static List<ViewEntry> listViews(ActorGraph graph, boolean listsSources) {
     ViewTable views = graph.getViews();
     SourceTable sources = graph.getSources();
     List<ViewEntry> entries = new ArrayList<>();
@@ -75,7 +75,7 @@ final class GraphEditor {
               ViewEntry.trimParameters(views.listParameters(view)),
               List.copyOf(node.inputs()),
               sourceType,
-              node.sources().stream().map(sources::getId).toList()));
+              listsSources ? node.sources().stream().map(sources::getId).toList() : List.of()));
     }
     return entries;
   }
@@ -96,11 +96,12 @@ final class GraphEditor {
         requireCondition(named.add(source), source, "is listed twice");
       }
     }
-    for (ActorAddress arrival : edit.arrivals()) {
+    for (Move move : edit.arrivals()) {
+      ActorAddress arrival = move.address();
       requireCondition(
           named.contains(arrival) && graph.findHandle(arrival) < 0, arrival, "cannot arrive");
     }
-    for (Departure departure : edit.departures()) {
+    for (Move departure : edit.departures()) {
       requireCondition(
           graph.findHandle(departure.address()) >= 0 && named.add(departure.address()),
           departure.address(),
@@ -120,16 +121,13 @@ final class GraphEditor {
   }
 
   /** Freezes the sources that move, and those that could change the fields of a view that moves. */
-  static void freezeSources(ActorGraph graph, PartitionEdit edit) {
-    for (Departure departure : edit.departures()) {
-      if (departure.destinationId() == Departure.REMOVED) {
-        continue;
-      }
-      int view = graph.getViews().findOwnedView(departure.address());
+  static void freezeSources(ActorGraph graph, List<ActorAddress> movingActors) {
+    for (ActorAddress actor : movingActors) {
+      int view = graph.getViews().findOwnedView(actor);
       if (view >= 0) {
         graph.getViews().getNode(view).sources().forEachInt(graph.getSources()::freezeSource);
       } else {
-        graph.getSources().freezeSource(graph.findHandle(departure.address()));
+        graph.getSources().freezeSource(graph.findHandle(actor));
       }
     }
   }
@@ -144,6 +142,7 @@ final class GraphEditor {
     long version = edited.getVersion(index);
     editSources(edited, imports, version);
     edited.indexSources();
+    Set<ActorAddress> unprovenViews = new HashSet<>(edit.unprovenViews());
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
       if (node.isRemote()) {
@@ -154,7 +153,13 @@ final class GraphEditor {
         // The inputs of a view that arrives may be older here than those that its readers have
         // seen.
         boolean arrivesWithInputs = imports.containsKey(node.address()) && !node.inputs().isEmpty();
-        views.unprovenViews.set(view, arrivesWithInputs || hasUnprovenInput(node));
+        int oldView = graph.getViews().findOwnedView(node.address());
+        views.arrivingViews.set(
+            view,
+            arrivesWithInputs || (oldView >= 0 && graph.getViews().arrivingViews.get(oldView)));
+        views.unprovenViews.set(
+            view,
+            arrivesWithInputs || unprovenViews.contains(node.address()) || hasUnprovenInput(node));
       }
       edited.evaluator.initializeView(view, version);
     }
@@ -166,7 +171,7 @@ final class GraphEditor {
 
   private void editSources(ActorGraph edited, Map<ActorAddress, ActorState> imports, long version) {
     SourceTable sources = graph.getSources();
-    for (Departure departure : edit.departures()) {
+    for (Move departure : edit.departures()) {
       if (graph.getViews().findOwnedView(departure.address()) < 0) {
         int handle = graph.findHandle(departure.address());
         edited.statuses.setStatus(

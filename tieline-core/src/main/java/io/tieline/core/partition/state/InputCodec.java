@@ -131,7 +131,7 @@ public final class InputCodec {
         rows[offset + ROW + Long.numberOfTrailingZeros(mask)] += input.readSignedVarLong();
       }
     } else if (kind == KIND_PROVEN) {
-      views.unprovenViews.clear(view);
+      (views.unprovenViews.get(view) ? views.unprovenViews : views.arrivingViews).clear(view);
     } else {
       rows[offset + ViewTable.STALE_COUNT] = kind == KIND_STALE ? 1 : 0;
       views.proofWallClocksMs[view] = kind == KIND_STALE ? input.readVarLong() : 0;

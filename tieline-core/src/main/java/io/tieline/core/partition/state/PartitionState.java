@@ -56,9 +56,11 @@ public final class PartitionState {
   }
 
   /** Describes an activated partition. */
-  public PartitionTopology describeTopology() {
+  public PartitionTopology describeTopology(boolean listsSources) {
     return new PartitionTopology(
-        GraphEditor.listViews(Objects.requireNonNull(graph)), rules.listRuleActors());
+        GraphEditor.listViews(Objects.requireNonNull(graph), listsSources),
+        change.getSiteLinks(),
+        rules.listRuleActors());
   }
 
   public RuleBook getRules() {
@@ -140,7 +142,10 @@ public final class PartitionState {
       chunks.put(chunkIndex, input.readRaw(input.getRemaining()));
     } else {
       WireReader definition = joinChunks(definitionChecksum, input.readVarInt());
-      graph = ActorGraph.create(application, scratch, definition, topologyVersion, index);
+      ActorGraph defined =
+          ActorGraph.create(application, scratch, definition, topologyVersion, index);
+      change.readSiteLinks(definition);
+      graph = defined;
       chunks.clear();
     }
   }

@@ -17,14 +17,17 @@ final class TopologyAgreement {
       if (node.isRemote()) {
         continue;
       }
-      long topologyVersion =
-          views.unprovenViews.get(view) ? RowLayout.MIXED_TOPOLOGY : views.topologyVersions[view];
+      boolean agrees = !views.unprovenViews.get(view);
       for (int index = 0; index < node.inputs().size(); index++) {
         int input = node.inputs().getInt(index);
-        if (views.getRowTopologyVersion(input) != views.topologyVersions[input]) {
-          topologyVersion = RowLayout.MIXED_TOPOLOGY;
-        }
+        long inputVersion = views.getRowTopologyVersion(input);
+        agrees &=
+            inputVersion != RowLayout.MIXED_TOPOLOGY
+                && Math.abs(inputVersion) == views.topologyVersions[input];
       }
+      int sign = views.arrivingViews.get(view) ? -1 : 1;
+      long topologyVersion =
+          agrees ? sign * views.topologyVersions[view] : RowLayout.MIXED_TOPOLOGY;
       if (views.getRowTopologyVersion(view) != topologyVersion) {
         views.setRowTopologyVersion(view, topologyVersion);
         evaluator.markDirty(view, version);

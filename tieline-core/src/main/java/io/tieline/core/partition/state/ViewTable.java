@@ -57,6 +57,9 @@ public final class ViewTable {
   /** The views that have gained an input, and have had no proof since. */
   final BitSet unprovenViews = new BitSet(0);
 
+  /** The views that have moved here, and have had no proof since their former owners stopped. */
+  final BitSet arrivingViews = new BitSet(0);
+
   private final ActorTypes types;
   private final RowLoader loader = new RowLoader();
   private final int extremeCapacity;
@@ -96,12 +99,17 @@ public final class ViewTable {
 
   /** Returns whether the inputs of the view disagree on the topology. */
   public boolean hasMixedTopology(int view) {
-    return getRowTopologyVersion(view) == RowLayout.MIXED_TOPOLOGY;
+    return getRowTopologyVersion(view) < 0;
   }
 
   /** Returns the first of {@link #unprovenViews} from {@code firstView} on, or -1. */
   public int findUnprovenView(int firstView) {
     return unprovenViews.nextSetBit(firstView);
+  }
+
+  /** Returns the first of {@link #arrivingViews} from {@code firstView} on, or -1. */
+  public int findArrivingView(int firstView) {
+    return arrivingViews.nextSetBit(firstView);
   }
 
   long getRowTopologyVersion(int view) {
@@ -331,6 +339,7 @@ public final class ViewTable {
     output.writeLongs(working, 0, count * stride).writeLongs(silenceDeadlinesMs, 0, count);
     output.writeLongs(remoteVersions, 0, count).writeLongs(proofWallClocksMs, 0, count);
     output.writeLongs(topologyVersions, 0, count).writeBytes(unprovenViews.toByteArray());
+    output.writeBytes(arrivingViews.toByteArray());
   }
 
   /** Fills an empty table. The caller restores the lists of sources. */
@@ -347,5 +356,6 @@ public final class ViewTable {
     input.readLongs(proofWallClocksMs, 0, count);
     input.readLongs(topologyVersions, 0, count);
     unprovenViews.or(BitSet.valueOf(input.readBytes()));
+    arrivingViews.or(BitSet.valueOf(input.readBytes()));
   }
 }

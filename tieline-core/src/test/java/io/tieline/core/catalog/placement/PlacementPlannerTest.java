@@ -120,14 +120,14 @@ final class PlacementPlannerTest {
   }
 
   @Test
-  void givesATinySiteOnePartitionAndAnEmptySiteNone() {
+  void givesATinyOrEmptySiteOnePartition() {
     List<NodeInfo> nodes = new ArrayList<>(createNodes("b", 3));
     nodes.addAll(createNodes("a", 6));
     Placement placement = plan(createLeaves(2), nodes);
 
     assertThat(placement.sites())
         .extracting(site -> site.name() + ":" + site.partitions().size())
-        .containsExactly("a:1", "b:0");
+        .containsExactly("a:1", "b:1");
     assertThat(plan(createLeaves(2), nodes.reversed())).isEqualTo(placement);
   }
 

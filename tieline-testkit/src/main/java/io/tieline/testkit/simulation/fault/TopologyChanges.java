@@ -8,6 +8,7 @@ import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlan;
 import io.tieline.core.topology.TopologyPlanner;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.testkit.simulation.workload.GridModel;
@@ -87,8 +88,18 @@ final class TopologyChanges {
         site,
         (admin, map) -> {
           TopologyEditor editor = new TopologyEditor(admin, map);
-          return editor
-              .readTopology()
+          return admin
+              .retryStep(
+                  "reach every site",
+                  attempt ->
+                      editor
+                          .readTopologyOnce(id -> true)
+                          .thenApply(current -> {
+                            if (!current.unreachableSites().isEmpty()) {
+                              throw new AdminException("a site is unreachable");
+                            }
+                            return current;
+                          }))
               .thenCompose(current -> editor.applyPlan(planner.apply(current)));
         });
   }

@@ -81,7 +81,7 @@ final class TopologyFaults {
     if (!plan.isEmpty()) {
       var change = admin.runOperation(client -> editor.commitPlan(plan));
       afterCommit.run();
-      admin.runOperation(client -> editor.waitUntilFinished(change));
+      admin.runOperation(client -> editor.waitUntilFinished(plan, change));
     }
   }
 

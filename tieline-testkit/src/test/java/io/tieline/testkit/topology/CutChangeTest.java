@@ -1,0 +1,143 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.Graph;
+import io.tieline.core.partition.change.ChangeStatus.Phase;
+import io.tieline.core.topology.PartitionSplitter;
+import io.tieline.core.topology.TopologyEditor;
+import io.tieline.core.topology.TopologyPlan;
+import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Changes to the grid of {@link GridDraft} that start while site c is cut off from a and b. */
+final class CutChangeTest {
+  private final TopologyFixture fixture = new TopologyFixture(1, Map.of(), true);
+  private final GridDraft draft = fixture.draft;
+  private final SimulatedCluster cluster = fixture.cluster;
+
+  @Test
+  void bothSidesApplyTheirPartsOfOneFile() {
+    cluster.getNetwork().isolate("c");
+    draft.transformers[0] = 4;
+    draft.transformers[3] = -1;
+    // Both regions are owned in site a.
+    draft.transformers[18] = 7;
+
+    assertThat(fixture.applyDraftFrom("b").pendingSites()).containsExactly("c");
+    assertThat(fixture.applyDraftFrom("c").pendingSites()).containsExactly("a", "b");
+
+    fixture.activateMeters();
+    fixture.world.runFor(1_500 * MS);
+    fixture.checkSaving(0, 18);
+    fixture.runWhileLive(1_000, "b", "region_local/R0@a", "region_local/R0@b", "transformer/T4");
+    fixture.runWhileLive(1_000, "c", "region_local/R0@c", "region_local/R1@c");
+    assertThat(fixture.getSnapshot("c", "region_local/R1@c").getField("meter_count")).isEqualTo(4);
+    checkRepair();
+  }
+
+  @Test
+  void aRegionAcrossTheCutGainsAndLosesTransformersAfterTheHeal() {
+    cluster.getNetwork().isolate("a");
+    draft.sites[8] = "c";
+    draft.substations[8] = 2;
+    draft.transformers[30] = 8;
+    draft.sites[9] = "c";
+    draft.substations[9] = 4;
+    Arrays.fill(draft.transformers, 21, 24, 9);
+
+    assertThat(fixture.applyDraftFrom("b").pendingSites()).isEmpty();
+
+    fixture.activateMeters();
+    fixture.world.runFor(1_500 * MS);
+    assertThat(fixture.getSnapshot("c", "region_local/R0@c").getField("meter_count")).isEqualTo(4);
+    checkRepair();
+  }
+
+  @Test
+  void aMoveAcrossTheCutWaitsForTheHeal() {
+    cluster.getNetwork().isolate("c");
+    draft.transformers[0] = 6;
+    Graph graph = fixture.recordDraft();
+
+    assertThatThrownBy(() -> fixture.applyDraftFrom("a"))
+        .hasMessage("waiting for the unreachable sites [c]: meter/M0 moves from site a to c");
+    assertThatThrownBy(() -> fixture.applyDraftFrom("c"))
+        .hasMessageContaining("adding meter/M0 needs more than half of the sites");
+    CompletableFuture<TopologyPlan> result =
+        fixture
+            .createEditor("a")
+            .applyChange(id -> true, current -> TopologyPlanner.planChange(current, graph));
+    fixture.runWhileLive(8_000, "a", "transformer/T0");
+    fixture.checkSaving(0);
+    assertThat(result).isNotDone();
+
+    cluster.getNetwork().heal();
+    cluster.waitForResult(result);
+    checkRepair();
+  }
+
+  @Test
+  void theLargerSideDoesNotAddAMeterThatTheCutSiteHas() {
+    cluster.getNetwork().isolate("c");
+    draft.transformers[18] = 0;
+
+    assertThatThrownBy(() -> fixture.applyDraftFrom("a"))
+        .hasMessageContaining("meter/M18 is new here and may be in one of them");
+  }
+
+  @Test
+  void theLargerSideDoesNotAddAMeterThatTheCutSiteHasJustGot() {
+    // R1 is left with S4 alone, so a change of T7 edits only site c.
+    draft.regions[3] = 0;
+    fixture.applyDraft();
+    draft.transformers[30] = 7;
+    TopologyEditor editor = fixture.createEditor("c");
+    TopologyPlan plan = fixture.planDraft(editor);
+    CompletableFuture<Boolean> result = editor.applyPlan(plan);
+    fixture.waitForPhase(plan, plan.edits().keySet().iterator().next(), Phase.PREPARED);
+    cluster.getNetwork().isolate("c");
+    cluster.waitForResult(result);
+    draft.transformers[30] = 0;
+
+    assertThatThrownBy(() -> fixture.applyDraftFrom("a"))
+        .hasMessageContaining("meter/M30 may be in site c, whose last change is not known here");
+  }
+
+  @Test
+  void aSubstationKeepsTheSitesThatItSpansAcrossTheCut() {
+    cluster.getNetwork().isolate("c");
+    // R0@a links S0, and must not come to include a transformer of site c.
+    draft.substations[6] = 0;
+
+    assertThatThrownBy(() -> fixture.applyDraftFrom("c"))
+        .hasMessageContaining("substation/S0 gains or loses a site's last input across the cut");
+  }
+
+  @Test
+  void aSiteSplitsItsPartitionsWhileItIsCutOff() {
+    cluster.getNetwork().isolate("b");
+    int partitionId = cluster.getNewestMap("b").getSites().get(1).partitions().getFirst().id();
+
+    cluster.waitForResult(
+        new PartitionSplitter(cluster.createAdminClient("b"), cluster.getNewestMap("b"), line -> {})
+            .splitPartition(partitionId, 2));
+
+    fixture.world.runFor(1_500 * MS);
+    fixture.checkSaving(12, 15);
+    fixture.runWhileLive(1_000, "b", "region_local/R0@b", "region_local/R1@b");
+    checkRepair();
+  }
+
+  private void checkRepair() {
+    fixture.healAndWaitForRepair();
+    assertThat(fixture.planDraft(fixture.createEditor("a")).edits()).isEmpty();
+    fixture.checkConvergence();
+  }
+}

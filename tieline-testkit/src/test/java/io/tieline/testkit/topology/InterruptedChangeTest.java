@@ -1,0 +1,78 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.core.catalog.operation.PartitionCreator;
+import io.tieline.core.partition.change.ChangeStatus.Phase;
+import io.tieline.core.topology.TopologyEditor;
+import io.tieline.core.topology.TopologyPlan;
+import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Site b is cut off from the coordinator, in site a, in each phase of a committed change. */
+final class InterruptedChangeTest {
+  private final TopologyFixture fixture = new TopologyFixture(1, Map.of(), true);
+  private final SimulatedCluster cluster = fixture.cluster;
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"LOCKED", "COMMITTED", "FINISHED"})
+  void aSubstationThatChangesItsSiteLeavesLocalViewsLive(Phase phase) {
+    // S1 keeps only T4, so it moves to site b, where R0@b links it in place of T4.
+    fixture.draft.substations[2] = 0;
+    TopologyEditor editor = fixture.createEditor("c");
+
+    checkCut(editor, fixture.planDraft(editor), locateView("transformer/T4"), phase);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"LOCKED", "COMMITTED", "RELEASED", "FINISHED"})
+  void aSplitLeavesItsSiteSavingAndLive(Phase phase) {
+    ClusterMap map = cluster.getNewestMap("b");
+    int partitionId =
+        cluster
+            .waitForResult(
+                new PartitionCreator(cluster.createAdminClient("b"), map)
+                    .createPartitions(map.getSites().get(1), 1, 1))
+            .partitionIds()
+            .getFirst();
+    TopologyEditor editor = fixture.createEditor("c");
+    TopologyPlan plan =
+        TopologyPlanner.planMove(
+            cluster.waitForResult(editor.readTopology()),
+            Map.of(
+                ActorAddress.parse("transformer/T4"), partitionId,
+                ActorAddress.parse("region_local/R1@b"), partitionId));
+
+    checkCut(editor, plan, locateView("transformer/T4"), phase);
+  }
+
+  private void checkCut(TopologyEditor editor, TopologyPlan plan, int partitionId, Phase phase) {
+    CompletableFuture<Boolean> result = editor.applyPlan(plan);
+    fixture.waitForPhase(plan, partitionId, phase);
+    cluster.getNetwork().isolate("b");
+    fixture.world.runFor(1_500 * MS);
+
+    fixture.checkSaving(0, 6, 9, 12, 15);
+    fixture.runWhileLive(3_000, "a", "region_local/R0@a", "region_local/R1@a");
+    fixture.runWhileLive(3_000, "b", "region_local/R0@b", "region_local/R1@b");
+    assertThat(result).isNotDone();
+    cluster.getNetwork().heal();
+    cluster.waitForResult(result);
+    fixture.checkConvergence();
+  }
+
+  private int locateView(String view) {
+    return cluster.locatePartition(ActorAddress.parse(view));
+  }
+}
