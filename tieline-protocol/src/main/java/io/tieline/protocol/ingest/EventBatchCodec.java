@@ -2,17 +2,14 @@ package io.tieline.protocol.ingest;
 
 import static io.tieline.api.ActorSchema.NULL;
 
-import io.tieline.api.ActorSchema;
 import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
- * The batch format that a client encodes once, and that is logged and replicated as it is.
+ * The batch format that a client encodes once, and that is logged and replicated without decoding.
  *
  * <p>Each column stores its minimum, then every value's distance from it in the same number of
  * bytes (frame-of-reference coding). A constant or absent column takes two bytes and up. The layout
@@ -21,32 +18,41 @@ import java.util.Arrays;
  */
 public final class EventBatchCodec {
   /** The limit on the number of events in a batch. */
-  public static final int MAX_EVENT_COUNT = 4096;
+  public static final int MAX_EVENT_COUNT = 32_768;
 
-  /** The limit on the length of a batch; 4,096 events with 48 full-width fields fit. */
+  /** The limit on the length of a batch. */
   public static final int MAX_BYTES = 1_720_000;
 
-  private static final int VERSION = 1;
-  private static final int WIDTH_MASK = 0x0F;
+  static final int VERSION = 1;
+  static final int WIDTH_MASK = 0x0F;
 
   /** In a column header: the distance with all bits set means "absent". */
-  private static final int HAS_ABSENT = 0x10;
+  static final int HAS_ABSENT = 0x10;
 
   /** Ends a batch, so that every value can be accessed as eight bytes. */
-  private static final int PADDING_BYTES = 7;
+  static final int PADDING_BYTES = 7;
 
   private static final byte[] PADDING = new byte[PADDING_BYTES];
-  private static final VarHandle LONG =
+  static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int MAX_HEADER_BYTES = 1024;
 
   private EventBatchCodec() {}
 
-  /** Appends {@code events}, at most {@link #MAX_EVENT_COUNT}, to {@code output}. */
+  /** Returns the number of events with {@code fieldCount} fields that always fit in a batch. */
+  public static int getMaxEventCount(int fieldCount) {
+    int eventBytes = (EventColumns.FIRST_FIELD + fieldCount) * Long.BYTES;
+    return Math.min(MAX_EVENT_COUNT, (MAX_BYTES - MAX_HEADER_BYTES) / eventBytes);
+  }
+
+  /** Appends {@code events}, at most {@link #getMaxEventCount}, to {@code output}. */
   public static void encode(EventColumns events, WireWriter output) {
     int count = events.getCount();
-    if (count > MAX_EVENT_COUNT) {
+    int maxCount = getMaxEventCount(events.getFieldCount());
+    if (count > maxCount) {
       throw new IllegalArgumentException(
-          "batch has " + count + " events; the limit is " + MAX_EVENT_COUNT);
+          "batch has " + count + " events; the limit is " + maxCount);
     }
     output.writeByte(VERSION).writeVarLong(events.getTypeIndex());
     output.writeVarLong(events.getFieldCount()).writeVarLong(count);
@@ -93,70 +99,12 @@ public final class EventBatchCodec {
    * @throws MalformedDataException if {@link #decode} would not accept the batch
    */
   public static int validate(byte[] bytes, int offset, int length) {
-    WireReader input = openBatch(bytes, offset, length);
-    input.readVarInt();
-    int fieldCount = input.readIndex(ActorSchema.MAX_FIELD_COUNT + 1);
-    int count = input.readIndex(MAX_EVENT_COUNT + 1);
-    for (int column = 0; column < EventColumns.FIRST_FIELD + fieldCount; column++) {
-      int header = readColumnHeader(input);
-      input.readSignedVarLong();
-      input.skipBytes(count * (header & WIDTH_MASK));
-    }
-    if (input.hasRemaining()) {
-      throw new MalformedDataException("batch has " + input.getRemaining() + " trailing bytes");
-    }
-    return count;
+    return new EventBatchReader().openBatch(bytes, offset, length).getCount();
   }
 
   /** Replaces the content of {@code events}. The values are not checked. */
   public static void decode(byte[] bytes, int offset, int length, EventColumns events) {
-    WireReader input = openBatch(bytes, offset, length);
-    events.reset(
-        input.readVarInt(),
-        input.readIndex(ActorSchema.MAX_FIELD_COUNT + 1),
-        input.readIndex(MAX_EVENT_COUNT + 1));
-    for (int column = 0; column < events.getColumnCount(); column++) {
-      decodeColumn(input, events.getColumn(column), events.getCount());
-    }
-  }
-
-  private static void decodeColumn(WireReader input, long[] values, int count) {
-    int header = readColumnHeader(input);
-    int width = header & WIDTH_MASK;
-    boolean hasAbsent = (header & HAS_ABSENT) != 0;
-    long minimum = input.readSignedVarLong();
-    int offset = input.skipBytes(count * width);
-    if (width == 0) {
-      Arrays.fill(values, 0, count, hasAbsent ? NULL : minimum);
-      return;
-    }
-    byte[] bytes = input.getArray();
-    long mask = -1L >>> (Long.SIZE - 8 * width);
-    for (int index = 0; index < count; index++) {
-      long distance = (long) LONG.get(bytes, offset + index * width) & mask;
-      values[index] = hasAbsent && distance == mask ? NULL : minimum + distance;
-    }
-  }
-
-  private static WireReader openBatch(byte[] bytes, int offset, int length) {
-    if (length <= PADDING_BYTES || length > MAX_BYTES) {
-      throw new MalformedDataException(
-          "batch has " + length + " bytes; expected 8 to " + MAX_BYTES);
-    }
-    WireReader input = new WireReader(bytes, offset, length - PADDING_BYTES);
-    int version = input.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "batch has format version " + version + "; expected " + VERSION);
-    }
-    return input;
-  }
-
-  private static int readColumnHeader(WireReader input) {
-    int header = input.readByte();
-    if ((header & ~HAS_ABSENT) > Long.BYTES) {
-      throw new MalformedDataException("invalid column header " + header);
-    }
-    return header;
+    EventBatchReader reader = new EventBatchReader().openBatch(bytes, offset, length);
+    reader.decodeEvents(0, reader.getCount(), events);
   }
 }

@@ -65,6 +65,19 @@ public final class EventValidator {
     return valid;
   }
 
+  /** Returns whether the headers of {@code batch} show that {@link #validateBatch} would change nothing. */
+  public boolean acceptsByHeaders(EventBatchReader batch) {
+    boolean valid =
+        batch.getFieldCount() == fields.size()
+            && batch.isWithinRange(EventColumns.GENERATION, GENERATION)
+            && batch.isWithinRange(EventColumns.SEQUENCE, SEQUENCE)
+            && batch.isWithinRange(EventColumns.TIMESTAMP, TIMESTAMP);
+    for (int field = 0; valid && field < fields.size(); field++) {
+      valid = batch.isWithinRange(EventColumns.FIRST_FIELD + field, fields.get(field));
+    }
+    return valid;
+  }
+
   /** Returns why an owner would answer {@link EventResult#INVALID_FIELD}, or null. */
   public @Nullable String findViolation(
       long generation, long sequence, long timestampMs, long[] values, int valueOffset) {

@@ -14,6 +14,7 @@ final class Lane {
   final IngestStream stream;
   final PartitionQueue queue;
   private final Map<Long, Batch> batches = new LinkedHashMap<>();
+  private final int maxEventCount;
   private @Nullable BatchBuilder builder;
   private long oldestNs = Long.MAX_VALUE;
   private long feedNs = Long.MAX_VALUE;
@@ -30,6 +31,7 @@ final class Lane {
   Lane(IngestStream stream, PartitionQueue queue) {
     this.stream = stream;
     this.queue = queue;
+    maxEventCount = EventBatchCodec.getMaxEventCount(stream.fieldCount);
   }
 
   /** Adds an event that holds back the feed's confirmations from {@code acceptedNs} on. */
@@ -56,7 +58,7 @@ final class Lane {
     if (!listed) {
       queue.addOpenLane(this);
     }
-    if (count == EventBatchCodec.MAX_EVENT_COUNT) {
+    if (count == maxEventCount) {
       sealBatch();
     }
   }

@@ -22,23 +22,25 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the engine alone, without sockets or disks. Not a test; see docs/actors.md.
  *
- * <p>Arguments: {@code readings random|ordered BATCH_SIZE}, or {@code inputs INPUT_COUNT
- * CHANGED_PERCENT}. Each figure is thread CPU time, the median of the cycles after the warm-up.
+ * <p>Arguments: {@code readings random|ordered READINGS_PER_ROUND}, or {@code inputs INPUT_COUNT
+ * CHANGED_PERCENT}. Each figure is thread CPU time, over the cycles after the warm-up: the median for the owner, and the mean for the follower, which works in long runs.
  */
 final class PartitionBenchmark {
   /** One node of the default fleet holds six replicas of this size. */
   private static final int PARTITION_COUNT = 6;
 
   private static final int METERS_PER_PARTITION = 83_333;
-  private static final int CYCLE_COUNT = 24;
-  private static final int WARM_UP_CYCLE_COUNT = 9;
+  private static final int CYCLE_COUNT = Integer.getInteger("cycles", 60);
+  private static final int WARM_UP_CYCLE_COUNT = 30;
   private static final long CYCLE_NS = 2_000_000_000L;
+  private static final long MAX_ROUND_NS = 200_000_000;
   private static final int SWEEPS_PER_CYCLE = 100;
 
   private static final IngestTarget.Callback EXPECT_SAVED =
@@ -75,12 +77,14 @@ final class PartitionBenchmark {
         "%s: owner %.1f ns, follower %.1f ns; %s%n",
         String.join(" ", arguments),
         getMedian(benchmark.ownerCostsNs),
-        getMedian(benchmark.followerCostsNs),
+        benchmark.followerCostsNs.stream().skip(WARM_UP_CYCLE_COUNT).mapToDouble(cost -> cost).average().orElseThrow(),
         details);
   }
 
   /** Each meter reports once in a cycle. The costs are per reading. */
-  private String measureReadings(boolean shuffled, int batchSize) {
+  private String measureReadings(boolean shuffled, int roundSize) {
+    int batchSize = Math.min(roundSize, EventBatchCodec.getMaxEventCount(3));
+    int roundBatchCount = Math.ceilDiv(roundSize, batchSize);
     List<ViewDefinition> views =
         GridGraph.build(
                 TopologyGenerator.generate(
@@ -110,14 +114,16 @@ final class PartitionBenchmark {
         batches.add(batch.toByteArray());
       }
       long startNs = readCpuTimeNs();
-      for (byte[] batch : batches) {
+      for (List<byte[]> round : batches.stream().gather(Gatherers.windowFixed(roundBatchCount)).toList()) {
         for (int id = 0; id < PARTITION_COUNT; id++) {
           cluster.getPartition(id).defersFollower = true;
-          cluster.getTarget(id).submit("gateway", false, batch, 0, batch.length, EXPECT_SAVED);
+          for (byte[] batch : round) {
+            cluster.getTarget(id).submit("gateway", false, batch, 0, batch.length, EXPECT_SAVED);
+          }
           cluster.confirmFeed(id, "gateway");
           cluster.getPartition(id).commitProposals();
         }
-        cluster.world.runFor(CYCLE_NS / batchCount);
+        cluster.world.runFor(Math.min(MAX_ROUND_NS, CYCLE_NS / Math.ceilDiv(batchCount, roundBatchCount)));
       }
       finishCycle(
           cluster,

@@ -175,6 +175,11 @@ final class OwnedRowTable implements RowTable, GraphObserver {
   }
 
   @Override
+  public boolean observesSources() {
+    return !slotsBySource.isEmpty();
+  }
+
+  @Override
   public void onSourceChanged(int handle) {
     if (!slotsBySource.isEmpty()) {
       notifySlotChanged(slotsBySource.get(handle));

@@ -6,6 +6,7 @@ import io.tieline.core.replication.Replica;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.function.ObjIntConsumer;
 
 /** Proposes the owner's entries, stamped with the owner time, and converts between its clocks. */
 final class OwnerLog {
@@ -63,11 +64,14 @@ final class OwnerLog {
     return entries.writeHeader(header.reset(), type, timeMs, loop.getWallClockMs());
   }
 
-  /** Proposes the started entry followed by {@code body}. Returns its index, or -1 if refused. */
-  long proposeEntry(byte[] body, int offset, int length) {
+  /**
+   * Proposes the started entry, followed by {@code length} bytes that {@code bodyWriter} writes
+   * into an array at an offset. Returns the entry's index, or -1 if it is refused.
+   */
+  long proposeEntry(int length, ObjIntConsumer<byte[]> bodyWriter) {
     byte[] command = new byte[header.getLength() + length];
     System.arraycopy(header.getArray(), 0, command, 0, header.getLength());
-    System.arraycopy(body, offset, command, header.getLength(), length);
+    bodyWriter.accept(command, header.getLength());
     long index = replica.propose(command);
     if (index >= 0) {
       lastProposalNs = loop.getNowNs();
@@ -78,7 +82,7 @@ final class OwnerLog {
 
   long proposeEntry(EntryType type, WireWriter body) {
     startEntry(type);
-    return proposeEntry(body.getArray(), 0, body.getLength());
+    return proposeEntry(body.getLength(), (command, offset) -> System.arraycopy(body.getArray(), 0, command, offset, body.getLength()));
   }
 
   void runBeforeNextRound(Runnable task) {

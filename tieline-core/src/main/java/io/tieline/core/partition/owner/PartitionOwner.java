@@ -8,7 +8,8 @@ import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.EventApplier;
 import io.tieline.core.partition.state.GraphObserver;
 import io.tieline.core.replication.Replica;
-import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventBatchReader;
+import org.jspecify.annotations.Nullable;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.link.Proof;
@@ -45,7 +46,7 @@ public final class PartitionOwner implements IngestTarget {
   /** How far the proof may be ahead of the logged time, on which silence is decided. */
   private static final long MAX_PROOF_LEAD_NS = 500_000_000;
 
-  private record PendingBatch(long index, Callback callback) {}
+  private record PendingBatch(long index, Callback callback, char @Nullable [] order) {}
 
   private final EventLoop loop;
   private final Replica replica;
@@ -59,6 +60,8 @@ public final class PartitionOwner implements IngestTarget {
   private final Timer checkTimer;
   private final Timer progressTimer;
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private final EventBatchReader reader = new EventBatchReader();
+  private final BatchSorter sorter;
   private final WireWriter tickRecords = new WireWriter();
 
   /** The index of the latest tick; 0 before the first is proposed. */
@@ -89,6 +92,7 @@ public final class PartitionOwner implements IngestTarget {
     groups = new ProofGroups(graph, feeds, inputs);
     newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
     table = new OwnedRowTable(graph, groups);
+    sorter = new BatchSorter(graph);
     graph.setObserver(table);
     progressTimer = loop.createTimer(this::onProgress);
     checkTimer = loop.createTimer(this::checkExpiry);
@@ -124,7 +128,7 @@ public final class PartitionOwner implements IngestTarget {
   public void submit(
       String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback) {
     // A batch that cannot be decoded would stop every replica.
-    EventBatchCodec.validate(bytes, offset, length);
+    reader.openBatch(bytes, offset, length);
     if (replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
         || pendingBatches.size()
             >= (backfill ? MAX_PENDING_BACKFILL_BATCH_COUNT : MAX_PENDING_BATCH_COUNT)) {
@@ -132,11 +136,13 @@ public final class PartitionOwner implements IngestTarget {
       return;
     }
     log.startEntry(EntryType.EVENTS).writeString(feed);
-    long index = log.proposeEntry(bytes, offset, length);
+    char[] order = sorter.sortEvents(reader);
+    long index = log.proposeEntry(length, (command, bodyOffset) -> reader.copyBatch(order, command, bodyOffset));
+    reader.closeBatch();
     if (index < 0) {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);
     } else {
-      pendingBatches.add(new PendingBatch(index, callback));
+      pendingBatches.add(new PendingBatch(index, callback, order));
     }
   }
 
@@ -166,7 +172,11 @@ public final class PartitionOwner implements IngestTarget {
     if (batch != null && batch.index() == index) {
       pendingBatches.poll();
       EventApplier applier = graph.getEventApplier();
-      batch.callback().onApplied(applier.getResults(), applier.getEventCount());
+      byte[] results = applier.getResults();
+      if (results != null && batch.order() != null) {
+        results = BatchSorter.restoreOrder(results, batch.order());
+      }
+      batch.callback().onApplied(results, applier.getEventCount());
     }
   }
 

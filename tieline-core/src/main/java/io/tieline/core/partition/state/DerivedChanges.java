@@ -2,7 +2,7 @@ package io.tieline.core.partition.state;
 
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
-import java.util.BitSet;
+import java.util.Arrays;
 
 /**
  * The checkpoint in the header of each entry of an owner: two log indexes, and the derived fields,
@@ -13,33 +13,40 @@ final class DerivedChanges {
   private static final int MAX_BYTES = 128 << 10;
 
   private final ViewTable views;
-  private final BitSet changedViews = new BitSet(0);
+
+  /** One bit per view. A {@code BitSet} would put a call into the loop over events. */
+  private long[] changedViews = new long[0];
+
   private long baseIndex;
 
   DerivedChanges(ViewTable views) {
     this.views = views;
   }
 
+  /** Call this after views were added. */
+  void resize() {
+    int wordCount = Math.ceilDiv(views.getCount(), Long.SIZE);
+    if (wordCount > changedViews.length) {
+      changedViews = Arrays.copyOf(changedViews, wordCount);
+    }
+  }
+
   void markChanged(int view) {
-    changedViews.set(view);
+    changedViews[view >>> 6] |= 1L << view;
   }
 
   /** Starts the next checkpoint after the last applied entry, {@code appliedIndex}. */
   void restart(long appliedIndex) {
-    changedViews.clear();
+    Arrays.fill(changedViews, 0);
     baseIndex = appliedIndex;
   }
 
   /** Writes the checkpoint. If it is too large, writes one that covers no entry. */
   void write(WireWriter output, long appliedIndex, WireWriter records) {
     records.reset();
-    for (int view = changedViews.nextSetBit(0);
-        view >= 0;
-        view = changedViews.nextSetBit(view + 1)) {
-      int offset = views.getOffset(view) + ViewTable.FIRST_FIELD;
-      records.writeVarLong(view);
-      for (long mask = views.getLayout(view).derivedMask(); mask != 0; mask &= mask - 1) {
-        records.writeSignedVarLong(views.working[offset + Long.numberOfTrailingZeros(mask)]);
+    for (int word = 0; word < changedViews.length; word++) {
+      for (long bits = changedViews[word]; bits != 0; bits &= bits - 1) {
+        writeRecord(records, word * Long.SIZE + Long.numberOfTrailingZeros(bits));
       }
       if (records.getLength() > MAX_BYTES) {
         records.reset();
@@ -48,6 +55,14 @@ final class DerivedChanges {
     }
     output.writeVarLong(baseIndex).writeVarLong(appliedIndex - baseIndex);
     output.writeVarLong(records.getLength()).writeRaw(records.getArray(), 0, records.getLength());
+  }
+
+  private void writeRecord(WireWriter records, int view) {
+    int offset = views.getOffset(view) + ViewTable.FIRST_FIELD;
+    records.writeVarLong(view);
+    for (long mask = views.getLayout(view).derivedMask(); mask != 0; mask &= mask - 1) {
+      records.writeSignedVarLong(views.working[offset + Long.numberOfTrailingZeros(mask)]);
+    }
   }
 
   /** Sets the derived fields that the records of a checkpoint hold. */

@@ -10,7 +10,8 @@ import java.util.ArrayDeque;
  * <p>A view can be rebuilt from its inputs at any time, except for its derived fields, which depend
  * on history. So each entry of the owner carries a checkpoint with the derived fields that changed
  * in the entries that the owner has applied since its previous one. A follower holds an entry until
- * a later checkpoint covers it, then applies it to the sources alone and copies the derived fields.
+ * a later checkpoint covers it, and copies the checkpoint's derived fields. Covered entries collect
+ * in a buffer, and are applied to the sources alone in long runs, which find most rows in the cache.
  *
  * <p>{@link #catchUp} rebuilds the views and applies the held entries in full. That gives the state
  * of a replica that never deferred anything, so <b>anything that reads or changes views, sources or
@@ -20,8 +21,13 @@ public final class EntryQueue {
   private static final int MAX_HELD_BYTES = 16 << 20;
   private static final int MAX_HELD_ENTRY_COUNT = 32_768;
 
-  /** A rebuild reads every source, so this many entries are applied in full after each. */
+  /** About two events per source. This bounds what a new owner has to apply before it serves. */
+  private static final int COVERED_BYTES_PER_ACTOR = 32;
+
+  /** A rebuild reads every source, so this many entries are applied in full after a forced one. */
   private static final int FULL_ENTRY_COUNT = 32;
+
+  private static final int MAX_RECORD_HEADER_BYTES = 32;
 
   private record HeldEntry(EntryType type, long index, WireReader body, int byteCount) {}
 
@@ -29,6 +35,10 @@ public final class EntryQueue {
   private final DerivedChanges derivedChanges;
   private final ArrayDeque<HeldEntry> heldEntries = new ArrayDeque<>();
   private final WireWriter records = new WireWriter();
+
+  /** Copies of the covered entries, so that the collector does not move them again and again. */
+  private WireWriter coveredEntries = new WireWriter(0);
+
   private int heldBytes;
   private int remainingFullEntryCount;
   private boolean owned;
@@ -51,6 +61,7 @@ public final class EntryQueue {
     this.owned = owned;
     if (owned) {
       catchUp();
+      coveredEntries = new WireWriter(0);
       derivedChanges.restart(appliedIndex);
     }
   }
@@ -82,10 +93,11 @@ public final class EntryQueue {
     heldBytes += byteCount;
     boolean hasGap = heldEntries.element().index() <= baseIndex;
     if (hasGap || heldBytes > MAX_HELD_BYTES || heldEntries.size() > MAX_HELD_ENTRY_COUNT) {
+      remainingFullEntryCount = graph.evaluator.isSuspended() ? FULL_ENTRY_COUNT : 0;
       catchUp();
     } else if (heldEntries.element().index() <= coveredIndex) {
       graph.evaluator.suspend();
-      applyHeldEntries(coveredIndex);
+      coverHeldEntries(coveredIndex);
       derivedChanges.applyRecords(new WireReader(input.getArray(), recordOffset, recordBytes));
     }
   }
@@ -93,17 +105,47 @@ public final class EntryQueue {
   /** Brings the whole graph up to the last committed entry. */
   public void catchUp() {
     if (graph.evaluator.isSuspended()) {
+      applyCoveredEntries();
       graph.evaluator.rebuildViews();
-      remainingFullEntryCount = FULL_ENTRY_COUNT;
     }
-    applyHeldEntries(Long.MAX_VALUE);
+    while (!heldEntries.isEmpty()) {
+      HeldEntry entry = removeHeldEntry();
+      applyEntry(entry.type(), entry.index(), entry.body());
+    }
   }
 
-  private void applyHeldEntries(long lastIndex) {
+  private HeldEntry removeHeldEntry() {
+    HeldEntry entry = heldEntries.remove();
+    heldBytes -= entry.byteCount();
+    return entry;
+  }
+
+  private void coverHeldEntries(long lastIndex) {
+    int actorCount = graph.getSources().getCount() + graph.getViews().getCount();
+    int capacity = COVERED_BYTES_PER_ACTOR * actorCount;
     while (!heldEntries.isEmpty() && heldEntries.element().index() <= lastIndex) {
-      HeldEntry entry = heldEntries.remove();
-      heldBytes -= entry.byteCount();
-      applyEntry(entry.type(), entry.index(), entry.body());
+      HeldEntry entry = removeHeldEntry();
+      WireReader body = entry.body();
+      if (coveredEntries.getLength() + entry.byteCount() + MAX_RECORD_HEADER_BYTES > capacity) {
+        applyCoveredEntries();
+        applyEntry(entry.type(), entry.index(), body);
+      } else {
+        coveredEntries.ensureCapacity(capacity - coveredEntries.getLength());
+        coveredEntries.writeByte(entry.type().ordinal()).writeVarLong(entry.index());
+        coveredEntries.writeVarLong(body.getRemaining());
+        coveredEntries.writeRaw(body.getArray(), body.getPosition(), body.getRemaining());
+      }
+    }
+  }
+
+  private void applyCoveredEntries() {
+    WireReader input = new WireReader(coveredEntries.getArray(), 0, coveredEntries.getLength());
+    coveredEntries.reset();
+    while (input.hasRemaining()) {
+      EntryType type = input.readEnum(EntryType.VALUES);
+      long index = input.readVarLong();
+      int length = input.readVarInt();
+      applyEntry(type, index, new WireReader(input.getArray(), input.skipBytes(length), length));
     }
   }
 

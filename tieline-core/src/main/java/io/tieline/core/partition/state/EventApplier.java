@@ -1,13 +1,13 @@
 package io.tieline.core.partition.state;
 
-import static io.tieline.core.partition.state.SourceTable.STATUS_MASK;
+import static io.tieline.core.partition.state.SourceUpdater.SAVED;
 
-import io.tieline.api.Event;
 import io.tieline.api.EventSchema;
-import io.tieline.api.SourceType;
+import io.tieline.core.sequence.SequenceTracker;
 import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.core.sequence.SequenceOutcome;
 import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventValidator;
@@ -15,17 +15,21 @@ import io.tieline.protocol.wire.WireReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Applies batches of events to the sources. This is the hot path of every replica. */
+/**
+ * Applies batches of events. This is the hot path of every replica. A batch goes in stages through
+ * short loops: decode, validate, load the rows, detect duplicates, and {@link SourceUpdater}.
+ */
 public final class EventApplier {
   /** The rows of this many events fit in the first-level cache. */
-  private static final int STAGE_EVENT_COUNT = 64;
+  static final int STAGE_EVENT_COUNT = 64;
 
   private final ActorGraph graph;
   private final SourceTable sources;
-  private final SourceCursor source;
+  private final SourceUpdater updater;
   private final EventValidator[] validators;
   private final EventColumns events;
-  private final EventCursor event = new EventCursor();
+  private final EventBatchReader batch = new EventBatchReader();
+  private final byte[] stageResults = new byte[STAGE_EVENT_COUNT];
   private final byte[] results = new byte[EventBatchCodec.MAX_EVENT_COUNT];
   private boolean allSaved;
   private int eventCount;
@@ -35,7 +39,7 @@ public final class EventApplier {
     this.graph = graph;
     this.events = events;
     sources = graph.getSources();
-    source = new SourceCursor(sources, graph.types);
+    updater = new SourceUpdater(graph);
     validators = new EventValidator[graph.types.getCount()];
     for (int typeIndex = 0; typeIndex < validators.length; typeIndex++) {
       EventSchema schema = graph.types.getSchema(typeIndex).events();
@@ -63,10 +67,15 @@ public final class EventApplier {
   /** Applies the body of an {@link EntryType#EVENTS} entry. */
   void applyBatch(WireReader input, long version) {
     String feedName = input.readString();
-    EventBatchCodec.decode(input.getArray(), input.getPosition(), input.getRemaining(), events);
-    eventCount = events.getCount();
+    batch.openBatch(input.getArray(), input.getPosition(), input.getRemaining());
+    eventCount = batch.getCount();
     totalEventCount += eventCount;
-    int typeIndex = events.getTypeIndex();
+    applyOpenBatch(feedName, version);
+    batch.closeBatch();
+  }
+
+  private void applyOpenBatch(String feedName, long version) {
+    int typeIndex = batch.getTypeIndex();
     if (typeIndex >= validators.length || validators[typeIndex] == null) {
       refuseBatch(EventResult.UNKNOWN_SOURCE);
       return;
@@ -77,14 +86,24 @@ public final class EventApplier {
       return;
     }
     int feedId = feed == null ? FeedTable.NO_FEED : feed.getId();
-    allSaved = validators[typeIndex].validateBatch(events, graph.getWallClockMs(), results);
+    EventValidator validator = validators[typeIndex];
+    boolean valid = validator.acceptsByHeaders(batch);
+    allSaved = true;
     // The reference removes a new feed again if it does not become the feed of any source.
     graph.getFeeds().addReferences(feedId, 1);
     long status = SourceStatuses.createActiveStatus(feed);
     for (int start = 0; start < eventCount; start += STAGE_EVENT_COUNT) {
-      int end = Math.min(eventCount, start + STAGE_EVENT_COUNT);
-      checkHandlesAndLoadRows(typeIndex, start, end);
-      applyEvents(graph.types.getSourceType(typeIndex), start, end, status, version);
+      int count = Math.min(eventCount - start, STAGE_EVENT_COUNT);
+      batch.decodeEvents(start, start + count, events);
+      if (valid) {
+        Arrays.fill(stageResults, SAVED);
+      } else {
+        allSaved &= validator.validateBatch(events, graph.getWallClockMs(), stageResults);
+      }
+      sources.loadRows(events.getHandles(), count);
+      classifyEvents(typeIndex, count);
+      updater.applyEvents(events, stageResults, status, version);
+      System.arraycopy(stageResults, 0, results, start, count);
     }
     graph.getFeeds().addReferences(feedId, -1);
   }
@@ -94,108 +113,50 @@ public final class EventApplier {
     Arrays.fill(results, 0, eventCount, (byte) result.ordinal());
   }
 
-  /** Refuses the events whose handles are invalid, and loads the rows of the others. */
-  private void checkHandlesAndLoadRows(int typeIndex, int start, int end) {
+  /**
+   * Refuses the events whose handles are invalid, and records the sequences of the others. Only the
+   * newest events keep the result {@code SAVED}.
+   */
+  private void classifyEvents(int typeIndex, int count) {
+    long[] rows = sources.rows;
+    int stride = sources.stride;
+    int sourceCount = sources.getCount();
+    SequenceTracker tracker = sources.sequences;
+    byte[] outcomes = stageResults;
     long[] handles = events.getHandles();
-    sources.loadRows(handles, start, end);
-    for (int index = start; index < end; index++) {
+    long[] generations = events.getGenerations();
+    long[] sequences = events.getSequences();
+    long[] timestampsMs = events.getTimestampsMs();
+    for (int index = 0; index < count; index++) {
+      if (outcomes[index] != SAVED) {
+        continue;
+      }
       long handle = handles[index];
-      if (results[index] == 0
-          && (handle < 0
-              || handle >= sources.getCount()
-              || !sources.acceptsEvents((int) handle, typeIndex))) {
+      int offset = (int) handle * stride;
+      if (handle < 0
+          || handle >= sourceCount
+          || !SourceTable.acceptsEvents(rows[offset + SourceTable.METADATA], typeIndex)) {
         setResult(index, EventResult.MOVED);
+        continue;
       }
-    }
-    if (graph.evaluator.isSuspended()) {
-      return;
-    }
-    int loadedView = -1;
-    for (int index = start; index < end; index++) {
-      int view =
-          results[index] == 0
-              ? SourceTable.extractView(sources.getMetadata((int) handles[index]))
-              : loadedView;
-      if (view != loadedView) {
-        graph.getViews().loadView(view);
-        loadedView = view;
-      }
-    }
-  }
-
-  private void applyEvents(SourceType type, int start, int end, long status, long version) {
-    long[] handles = events.getHandles();
-    for (int index = start; index < end; index++) {
-      if (results[index] == 0) {
-        EventResult result = applyEvent(type, index, (int) handles[index], status, version);
-        if (result != EventResult.SAVED) {
-          setResult(index, result);
-        }
+      SequenceOutcome outcome =
+          tracker.recordEvent(
+              rows,
+              offset + SourceTable.SEQUENCE_STATE,
+              (int) handle,
+              generations[index],
+              sequences[index],
+              timestampsMs[index]);
+      if (outcome == SequenceOutcome.LATE) {
+        outcomes[index] = SourceUpdater.LATE;
+      } else if (outcome != SequenceOutcome.NEWEST) {
+        setResult(index, outcome.getResult());
       }
     }
   }
 
   private void setResult(int index, EventResult result) {
-    results[index] = (byte) result.ordinal();
+    stageResults[index] = (byte) result.ordinal();
     allSaved = false;
-  }
-
-  private EventResult applyEvent(
-      SourceType type, int index, int handle, long status, long version) {
-    long[] rows = sources.rows;
-    int offset = handle * sources.stride;
-    event.index = index;
-    SequenceOutcome outcome =
-        sources.sequences.recordEvent(
-            rows,
-            offset + SourceTable.SEQUENCE_STATE,
-            handle,
-            event.getGeneration(),
-            event.getSequence(),
-            event.getTimestampMs());
-    if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
-      return outcome.getResult();
-    }
-    long metadata = rows[offset + SourceTable.METADATA];
-    int view = SourceTable.extractView(metadata);
-    graph.evaluator.startSourceChange(view, source.moveTo(handle), version);
-    if (outcome == SequenceOutcome.NEWEST) {
-      rows[offset + SourceTable.ACTIVITY_MS] = graph.getTimeMs();
-      if ((metadata & STATUS_MASK) != status) {
-        graph.statuses.setStatus(handle, status);
-      }
-      type.applyEvent(event, source);
-    } else {
-      type.applyLateEvent(event, source);
-    }
-    rows[offset + SourceTable.VERSION] = version;
-    graph.evaluator.finishSourceChange(source);
-    graph.observer.onSourceChanged(handle);
-    return EventResult.SAVED;
-  }
-
-  /** A flyweight that shows one event of the batch to the application. */
-  private final class EventCursor implements Event {
-    private int index;
-
-    @Override
-    public long getGeneration() {
-      return events.getGenerations()[index];
-    }
-
-    @Override
-    public long getSequence() {
-      return events.getSequences()[index];
-    }
-
-    @Override
-    public long getTimestampMs() {
-      return events.getTimestampsMs()[index];
-    }
-
-    @Override
-    public long get(int field) {
-      return events.getField(field)[index];
-    }
   }
 }

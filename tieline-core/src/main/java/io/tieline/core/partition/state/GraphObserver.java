@@ -5,6 +5,11 @@ public interface GraphObserver {
   /** The observer of a follower. */
   GraphObserver NONE = new GraphObserver() {};
 
+  /** Returns whether {@link #onSourceChanged} has any effect at present. */
+  default boolean observesSources() {
+    return false;
+  }
+
   /** The source has a new version. */
   default void onSourceChanged(int handle) {}
 

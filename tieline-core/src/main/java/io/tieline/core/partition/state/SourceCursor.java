@@ -56,6 +56,14 @@ final class SourceCursor implements Input, MutableRow {
     return (getMetadata() & (SILENT | FEED_LOST)) == FEED_LOST;
   }
 
+  void setActivityMs(long timeMs) {
+    sources.rows[offset + SourceTable.ACTIVITY_MS] = timeMs;
+  }
+
+  void setVersion(long version) {
+    sources.rows[offset + SourceTable.VERSION] = version;
+  }
+
   long getMetadata() {
     return sources.rows[offset + SourceTable.METADATA];
   }

@@ -116,10 +116,15 @@ final class SourceStatuses {
   private void toggleFlag(int handle, long flag, long version) {
     long metadata = source.moveTo(handle).getMetadata();
     int view = SourceTable.extractView(metadata);
-    graph.evaluator.startSourceChange(view, source, version);
+    if (!graph.evaluator.isSuspended()) {
+      graph.evaluator.markDirty(view, version);
+      graph.evaluator.selectView(view);
+    }
+    graph.evaluator.retractSource(source);
     setStatus(handle, (metadata ^ flag) & STATUS_MASK);
-    sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
-    graph.evaluator.finishSourceChange(source);
+    source.setVersion(version);
+    graph.evaluator.addSource(source);
+    graph.evaluator.deriveFields();
     graph.observer.onSourceChanged(handle);
   }
 }

@@ -5,6 +5,7 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The sources of a partition, by handle. Everything that the next event in order touches is in one
@@ -70,9 +71,13 @@ public final class SourceTable {
     return (getMetadata(handle) & REMOVED) != 0;
   }
 
-  /** Returns whether the source has the type {@code typeIndex} and is not frozen. */
-  boolean acceptsEvents(int handle, int typeIndex) {
-    return (getMetadata(handle) & (FROZEN | 0xFFL << TYPE_SHIFT)) == (long) typeIndex << TYPE_SHIFT;
+  boolean hasHandle(long handle) {
+    return handle >= 0 && handle < count;
+  }
+
+  /** Returns whether a source has the type {@code typeIndex} and is not frozen. */
+  static boolean acceptsEvents(long metadata, int typeIndex) {
+    return (metadata & (FROZEN | 0xFFL << TYPE_SHIFT)) == (long) typeIndex << TYPE_SHIFT;
   }
 
   /** Returns the handle of a source that is not removed, or -1. */
@@ -110,21 +115,30 @@ public final class SourceTable {
   }
 
   /**
-   * Loads the rows of the valid handles in a range, in as few instructions per miss as possible.
+   * Loads the rows of the valid handles, in as few instructions per miss as possible.
    */
-  void loadRows(long[] handles, int start, int end) {
+  void loadRows(long[] handles, int handleCount) {
     long sum = 0;
-    for (int index = start; index < end; index++) {
-      if (handles[index] >= 0 && handles[index] < count) {
-        int offset = (int) handles[index] * stride;
-        sum += rows[offset] + rows[offset + (stride >> 1)] + rows[offset + stride - 1];
+    for (int index = 0; index < handleCount; index++) {
+      if (hasHandle(handles[index])) {
+        sum += sampleRow((int) handles[index]);
       }
     }
     loader.loadedSum = sum;
   }
 
-  void loadRow(int handle) {
-    loader.loadRow(rows, handle * stride, stride);
+  void loadRows(IntArrayList handles) {
+    long sum = 0;
+    for (int index = 0; index < handles.size(); index++) {
+      sum += sampleRow(handles.getInt(index));
+    }
+    loader.loadedSum = sum;
+  }
+
+  /** Reads from each cache line of a row of up to 16 values. */
+  private long sampleRow(int handle) {
+    int offset = handle * stride;
+    return rows[offset] + rows[offset + (stride >> 1)] + rows[offset + stride - 1];
   }
 
   long getMetadata(int handle) {

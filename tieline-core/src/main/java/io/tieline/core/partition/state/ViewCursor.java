@@ -5,6 +5,7 @@ import static io.tieline.core.partition.state.ViewTable.FIRST_FIELD;
 
 import io.tieline.api.Accumulator;
 import io.tieline.api.ActorSchema;
+import io.tieline.api.ViewType;
 import java.util.Objects;
 
 /**
@@ -19,8 +20,6 @@ final class ViewCursor implements Accumulator {
   static final int ADD = 1;
   static final int RETRACT = -1;
 
-  /** Adds to the extremes and leaves the sums unchanged. */
-  static final int RESCAN = 0;
 
   private final ViewTable views;
 
@@ -33,6 +32,7 @@ final class ViewCursor implements Accumulator {
   private long sumMask;
   private long extremeMask;
   private long minimumMask;
+  private long maximumMask;
   private long sign;
 
   ViewCursor(ViewTable views) {
@@ -49,12 +49,28 @@ final class ViewCursor implements Accumulator {
       sumMask = layout.sumMask();
       extremeMask = layout.extremeMask();
       minimumMask = layout.minimumMask();
+      maximumMask = extremeMask & ~minimumMask;
     }
     return layout;
   }
 
+  /** Moves to {@code view} and returns true, if it has the type of the present view. */
+  boolean moveWithinType(int view) {
+    int viewOffset = views.getOffset(view);
+    if (views.working[viewOffset + ViewTable.TYPE_INDEX] != typeIndex) {
+      return false;
+    }
+    this.view = view;
+    offset = viewOffset;
+    return true;
+  }
+
   int getView() {
     return view;
+  }
+
+  ViewType getType() {
+    return layout.type();
   }
 
   ViewLayout getLayout() {
@@ -88,7 +104,7 @@ final class ViewCursor implements Accumulator {
 
   @Override
   public void addToMaximum(int field, long value) {
-    if (value >= views.working[getFieldOffset(field, extremeMask & ~minimumMask)]) {
+    if (value >= views.working[getFieldOffset(field, maximumMask)]) {
       updateExtreme(field, value);
     }
   }
@@ -101,13 +117,13 @@ final class ViewCursor implements Accumulator {
       rows[offset + FIRST_FIELD + field] = value;
       rows[multiplicityOffset] = 1;
     } else if (value != NULL) {
-      rows[multiplicityOffset] += sign | 1;
+      rows[multiplicityOffset] += sign;
     }
   }
 
   /** Returns where {@code field} is in the working rows, if it is one of {@code allowedMask}. */
   int getFieldOffset(int field, long allowedMask) {
-    if ((allowedMask >>> Objects.checkIndex(field, ActorSchema.MAX_FIELD_COUNT) & 1) == 0) {
+    if ((allowedMask & 1L << Objects.checkIndex(field, ActorSchema.MAX_FIELD_COUNT)) == 0) {
       throw createFieldException(field);
     }
     return offset + FIRST_FIELD + field;

@@ -1,9 +1,9 @@
 package io.tieline.core.partition.state;
 
 import static io.tieline.core.partition.state.ViewCursor.ADD;
-import static io.tieline.core.partition.state.ViewCursor.RESCAN;
 import static io.tieline.core.partition.state.ViewCursor.RETRACT;
 
+import io.tieline.api.Accumulator;
 import io.tieline.api.MutableRow;
 import io.tieline.api.Row;
 import io.tieline.api.ViewType;
@@ -21,9 +21,6 @@ import org.agrona.collections.IntArrayList;
  * derived fields links other views, every replica publishes after each entry.
  */
 final class ViewEvaluator {
-  /** How many rows are loaded into the cache before they are used. */
-  private static final int STAGE_ROW_COUNT = 32;
-
   private final SourceTable sources;
   private final ViewTable views;
   private final DerivedChanges derivedChanges;
@@ -33,6 +30,7 @@ final class ViewEvaluator {
   private final ViewInput newInput;
   private final ViewInput scannedInput;
   private final DerivedRow derivedRow = new DerivedRow();
+  private final ExtremeAccumulator extremeAccumulator = new ExtremeAccumulator();
   private final Row parameters = derivedRow::getParameter;
 
   /** By type index, which is a topological order. */
@@ -62,6 +60,7 @@ final class ViewEvaluator {
   /** Call this after the set of views or their links changed. */
   void onTopologyChanged() {
     links = new LinkIndex(views);
+    derivedChanges.resize();
     publishesEachEntry = false;
     for (int view = 0; view < views.getCount(); view++) {
       publishesEachEntry |=
@@ -97,32 +96,44 @@ final class ViewEvaluator {
       cursor.moveTo(view);
       cursor.clearSums();
       cursor.clearExtremes();
-      accumulateAllInputs(view, ADD);
+      accumulateAllInputs(view);
     }
     publishViews(GraphObserver.NONE);
     suspended = false;
   }
 
-  /** Retracts a source from its view. Change the source, then call {@link #finishSourceChange}. */
-  void startSourceChange(int view, SourceCursor source, long version) {
+  /** Selects the dirty view whose sources change next. */
+  void selectView(int view) {
+    cursor.moveTo(view);
+  }
+
+  /** Selects {@code view} and returns true, if it has the type of the selected view. */
+  boolean selectViewOfSameType(int view) {
+    return cursor.moveWithinType(view);
+  }
+
+  /**
+   * Retracts a source from the selected view. Change the source, then call {@link #addSource} and
+   * {@link #deriveFields}. All three do nothing while evaluation is suspended.
+   */
+  void retractSource(SourceCursor source) {
     if (!suspended) {
-      markDirty(view, version);
-      accumulateSource(cursor.moveTo(view).type(), source, RETRACT);
+      cursor.getType().addInput(source, cursor.startInput(RETRACT, source.isStale()));
     }
   }
 
-  void finishSourceChange(SourceCursor source) {
+  void addSource(SourceCursor source) {
     if (!suspended) {
-      accumulateSource(cursor.getLayout().type(), source, ADD);
-      deriveFields();
+      cursor.getType().addInput(source, cursor.startInput(ADD, source.isStale()));
     }
   }
 
   /** Accumulates every input of a view that has none accumulated yet. */
   void initializeView(int view, long version) {
+    derivedChanges.resize();
     markDirty(view, version);
     if (!views.getNode(view).isRemote()) {
-      accumulateAllInputs(view, ADD);
+      accumulateAllInputs(view);
       if (views.getNode(view).inputs().isEmpty()) {
         deriveFields();
       }
@@ -158,7 +169,7 @@ final class ViewEvaluator {
     newInput.moveToWorkingRow(view);
     if (!links.isRemote(view)) {
       repairExtremes(view);
-      if (links.hasViewInputs(view) && !suspended) {
+      if (links.hasViewInputs(view)) {
         deriveFields();
       }
       rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
@@ -169,8 +180,8 @@ final class ViewEvaluator {
       int parent = links.getParent(link);
       markDirty(parent, rows[offset + ViewTable.VERSION]);
       ViewType parentType = cursor.moveTo(parent).type();
-      accumulateView(parentType, oldInput, RETRACT);
-      accumulateView(parentType, newInput, ADD);
+      parentType.addInput(oldInput, cursor.startInput(RETRACT, oldInput.isStale()));
+      parentType.addInput(newInput, cursor.startInput(ADD, newInput.isStale()));
     }
     views.markClean(view);
   }
@@ -179,41 +190,57 @@ final class ViewEvaluator {
     cursor.moveTo(view);
     if (cursor.needsRescan()) {
       cursor.clearExtremes();
-      accumulateAllInputs(view, RESCAN);
+      scanExtremes(view);
     }
   }
 
-  private void accumulateAllInputs(int view, int sign) {
+  /** Has call sites of its own, so that the compiler drops the code of {@code addInput} for sums. */
+  private void scanExtremes(int view) {
+    ViewType type = cursor.startInput(ADD, false).getType();
+    ViewNode node = views.getNode(view);
+    IntArrayList handles = node.sources();
+    sources.loadRows(handles);
+    for (int index = 0; index < handles.size(); index++) {
+      type.addInput(scannedSource.moveTo(handles.getInt(index)), extremeAccumulator);
+    }
+    for (int index = 0; index < node.inputs().size(); index++) {
+      type.addInput(scannedInput.moveToPublishedRow(node.inputs().getInt(index)), extremeAccumulator);
+    }
+  }
+
+  private void accumulateAllInputs(int view) {
     ViewType type = cursor.moveTo(view).type();
     ViewNode node = views.getNode(view);
     for (int index = 0; index < node.sources().size(); index++) {
-      if (index % STAGE_ROW_COUNT == 0) {
-        for (int ahead = index;
-            ahead < Math.min(node.sources().size(), index + STAGE_ROW_COUNT);
-            ahead++) {
-          sources.loadRow(node.sources().getInt(ahead));
-        }
-      }
-      accumulateSource(type, scannedSource.moveTo(node.sources().getInt(index)), sign);
+      scannedSource.moveTo(node.sources().getInt(index));
+      type.addInput(scannedSource, cursor.startInput(ADD, scannedSource.isStale()));
     }
     for (int index = 0; index < node.inputs().size(); index++) {
-      accumulateView(type, scannedInput.moveToPublishedRow(node.inputs().getInt(index)), sign);
+      scannedInput.moveToPublishedRow(node.inputs().getInt(index));
+      type.addInput(scannedInput, cursor.startInput(ADD, scannedInput.isStale()));
     }
   }
 
-  // Sources and views have separate call sites, so that each sees few types and is inlined.
-  private void accumulateSource(ViewType type, SourceCursor source, int sign) {
-    type.addInput(source, cursor.startInput(sign, source.isStale()));
+  /** Derives the fields of the selected view. */
+  void deriveFields() {
+    if (!suspended && cursor.getLayout().derivedMask() != 0) {
+      cursor.getType().deriveFields(derivedRow, parameters);
+    }
   }
 
-  private void accumulateView(ViewType type, ViewInput input, int sign) {
-    type.addInput(input, cursor.startInput(sign, input.isStale()));
-  }
+  /** Passes the extremes on to the cursor, and ignores the sums. */
+  private final class ExtremeAccumulator implements Accumulator {
+    @Override
+    public void addToSum(int field, long value) {}
 
-  /** Derives the fields of the view that the cursor is on. */
-  private void deriveFields() {
-    if (cursor.getLayout().derivedMask() != 0) {
-      cursor.getLayout().type().deriveFields(derivedRow, parameters);
+    @Override
+    public void addToMinimum(int field, long value) {
+      cursor.addToMinimum(field, value);
+    }
+
+    @Override
+    public void addToMaximum(int field, long value) {
+      cursor.addToMaximum(field, value);
     }
   }
 
@@ -222,7 +249,7 @@ final class ViewEvaluator {
     @Override
     public long get(int field) {
       ViewLayout layout = cursor.getLayout();
-      int fieldOffset = cursor.getFieldOffset(field, (1L << layout.fieldCount()) - 1);
+      int fieldOffset = cursor.getFieldOffset(field, layout.fieldMask());
       if ((layout.extremeMask() >>> field & 1) != 0) {
         repairExtremes(cursor.getView());
       }

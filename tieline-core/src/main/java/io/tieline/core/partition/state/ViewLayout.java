@@ -39,6 +39,10 @@ record ViewLayout(
         createMask(aggregations, Aggregation.DERIVED));
   }
 
+  long fieldMask() {
+    return sumMask | extremeMask | derivedMask;
+  }
+
   private static long createMask(List<Aggregation> aggregations, Aggregation expected) {
     long mask = 0;
     for (int field = 0; field < aggregations.size(); field++) {

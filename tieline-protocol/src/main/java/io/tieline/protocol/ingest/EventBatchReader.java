@@ -1,0 +1,182 @@
+package io.tieline.protocol.ingest;
+
+import static io.tieline.api.ActorSchema.NULL;
+import static io.tieline.protocol.ingest.EventBatchCodec.HAS_ABSENT;
+import static io.tieline.protocol.ingest.EventBatchCodec.LONG;
+import static io.tieline.protocol.ingest.EventBatchCodec.MAX_BYTES;
+import static io.tieline.protocol.ingest.EventBatchCodec.PADDING_BYTES;
+import static io.tieline.protocol.ingest.EventBatchCodec.WIDTH_MASK;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventField;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+
+/**
+ * A reusable flyweight over one batch in the format of {@link EventBatchCodec}. It decodes any
+ * range of events, so a large batch can pass through buffers that stay in the first-level cache.
+ */
+public final class EventBatchReader {
+  private static final byte[] NO_BYTES = {};
+
+  private byte[] bytes = NO_BYTES;
+  private int batchOffset;
+  private int batchLength;
+  private int typeIndex;
+  private int columnCount;
+  private int count;
+
+  // By column.
+  private int[] headers = new int[0];
+  private int[] valueOffsets = new int[0];
+  private long[] minimums = new long[0];
+
+  /**
+   * Reads the headers of a batch.
+   *
+   * @throws MalformedDataException if the batch is malformed; no later call throws
+   */
+  public EventBatchReader openBatch(byte[] batchBytes, int offset, int length) {
+    if (length <= PADDING_BYTES || length > MAX_BYTES) {
+      throw new MalformedDataException(
+          "batch has " + length + " bytes; expected 8 to " + MAX_BYTES);
+    }
+    WireReader input = new WireReader(batchBytes, offset, length - PADDING_BYTES);
+    int version = input.readByte();
+    if (version != EventBatchCodec.VERSION) {
+      throw new MalformedDataException(
+          "batch has format version " + version + "; expected " + EventBatchCodec.VERSION);
+    }
+    bytes = batchBytes;
+    batchOffset = offset;
+    batchLength = length;
+    typeIndex = input.readVarInt();
+    columnCount = EventColumns.FIRST_FIELD + input.readIndex(ActorSchema.MAX_FIELD_COUNT + 1);
+    count = input.readIndex(EventBatchCodec.MAX_EVENT_COUNT + 1);
+    readColumnHeaders(input);
+    if (input.hasRemaining()) {
+      throw new MalformedDataException("batch has " + input.getRemaining() + " trailing bytes");
+    }
+    return this;
+  }
+
+  private void readColumnHeaders(WireReader input) {
+    if (columnCount > headers.length) {
+      headers = new int[columnCount];
+      valueOffsets = new int[columnCount];
+      minimums = new long[columnCount];
+    }
+    for (int column = 0; column < columnCount; column++) {
+      headers[column] = input.readByte();
+      if ((headers[column] & ~HAS_ABSENT) > Long.BYTES) {
+        throw new MalformedDataException("invalid column header " + headers[column]);
+      }
+      minimums[column] = input.readSignedVarLong();
+      valueOffsets[column] = input.skipBytes(count * getWidth(column));
+    }
+  }
+
+  /** Lets the collector free the batch's bytes. */
+  public void closeBatch() {
+    bytes = NO_BYTES;
+  }
+
+  public int getTypeIndex() {
+    return typeIndex;
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  int getFieldCount() {
+    return columnCount - EventColumns.FIRST_FIELD;
+  }
+
+  /** Replaces the content of {@code events} by a range of the batch. The values are not checked. */
+  public void decodeEvents(int start, int end, EventColumns events) {
+    events.reset(typeIndex, getFieldCount(), end - start);
+    for (int column = 0; column < columnCount; column++) {
+      decodeColumn(column, start, end - start, events.getColumn(column));
+    }
+  }
+
+  /** Writes the handles of a range of the batch to the start of {@code handles}. */
+  public void decodeHandles(int start, int end, long[] handles) {
+    decodeColumn(EventColumns.HANDLE, start, end - start, handles);
+  }
+
+  private void decodeColumn(int column, int start, int valueCount, long[] values) {
+    int width = getWidth(column);
+    boolean hasAbsent = hasAbsent(column);
+    long minimum = minimums[column];
+    if (width == 0) {
+      Arrays.fill(values, 0, valueCount, hasAbsent ? NULL : minimum);
+      return;
+    }
+    byte[] input = bytes;
+    int offset = valueOffsets[column] + start * width;
+    long mask = getMask(column);
+    for (int index = 0; index < valueCount; index++, offset += width) {
+      long distance = (long) LONG.get(input, offset) & mask;
+      values[index] = hasAbsent && distance == mask ? NULL : minimum + distance;
+    }
+  }
+
+  /**
+   * Copies the batch to {@code target}.
+   *
+   * @param order the event to put at each index; null keeps the order
+   */
+  public void copyBatch(char @Nullable [] order, byte[] target, int targetOffset) {
+    if (order == null) {
+      System.arraycopy(bytes, batchOffset, target, targetOffset, batchLength);
+      return;
+    }
+    int shift = targetOffset - batchOffset;
+    int copiedOffset = batchOffset;
+    for (int column = 0; column < columnCount; column++) {
+      int offset = valueOffsets[column];
+      int width = getWidth(column);
+      // A value is written as eight bytes, so what follows a column is copied after it.
+      System.arraycopy(bytes, copiedOffset, target, copiedOffset + shift, offset - copiedOffset);
+      if (width > 0) {
+        reorderColumn(order, offset, width, target, offset + shift);
+      }
+      copiedOffset = offset + count * width;
+    }
+    System.arraycopy(bytes, copiedOffset, target, copiedOffset + shift, PADDING_BYTES);
+  }
+
+  private void reorderColumn(char[] order, int offset, int width, byte[] target, int targetOffset) {
+    byte[] input = bytes;
+    for (int index = 0, end = count; index < end; index++, targetOffset += width) {
+      LONG.set(target, targetOffset, (long) LONG.get(input, offset + order[index] * width));
+    }
+  }
+
+  /** Returns whether the header alone shows that every value of a column is present and valid. */
+  boolean isWithinRange(int column, EventField field) {
+    long minimum = minimums[column];
+    return !hasAbsent(column)
+        && minimum != NULL
+        && minimum >= field.minimum()
+        && minimum <= field.maximum()
+        && Long.compareUnsigned(getMask(column), field.maximum() - minimum) <= 0;
+  }
+
+  private int getWidth(int column) {
+    return headers[column] & WIDTH_MASK;
+  }
+
+  private boolean hasAbsent(int column) {
+    return (headers[column] & HAS_ABSENT) != 0;
+  }
+
+  /** Returns the highest distance that the column's width can hold. */
+  private long getMask(int column) {
+    return getWidth(column) == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * getWidth(column));
+  }
+}
