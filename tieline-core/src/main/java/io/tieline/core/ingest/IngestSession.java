@@ -154,9 +154,14 @@ final class IngestSession implements ConnectionListener {
         eventCounts[EventResult.SAVED.ordinal()] += eventCount;
       } else {
         output.writeVarLong(eventCount).writeRaw(results, 0, eventCount);
+        int savedCount = eventCount;
         for (int index = 0; index < eventCount; index++) {
-          eventCounts[results[index]]++;
+          if (results[index] != EventResult.SAVED.ordinal()) {
+            eventCounts[results[index]]++;
+            savedCount--;
+          }
         }
+        eventCounts[EventResult.SAVED.ordinal()] += savedCount;
       }
     }
 

@@ -15,6 +15,12 @@ final class LogApplier {
   /** Bounds the work of one cycle, so that a long replay does not delay heartbeats. */
   private static final long MAX_CYCLE_BYTES = 256 << 10;
 
+  /** A snapshot of 10 MB is due at most every 20 s, which bounds its share of the CPU. */
+  private static final long SNAPSHOT_INTERVAL_NS_PER_BYTE = 2_000;
+
+  /** At this multiple of its threshold, the log is too long to replay and the interval ends. */
+  private static final int MAX_THRESHOLD_FACTOR = 4;
+
   private final RaftGroup group;
   private final HostContext context;
   private final GroupLog log;
@@ -27,6 +33,7 @@ final class LogApplier {
   private long bytesSinceSnapshot;
   private int snapshotBytes;
   private long snapshotThresholdBytes;
+  private long earliestSnapshotNs;
   private boolean saving;
   private boolean installing;
 
@@ -89,7 +96,9 @@ final class LogApplier {
     return !installing
         && bytesSinceSnapshot > 0
         && (bytesSinceSnapshot >= snapshotThresholdBytes
-            || context.store.needsSnapshot(group.getGroupId()));
+            || context.store.needsSnapshot(group.getGroupId()))
+        && (context.loop.getNowNs() >= earliestSnapshotNs
+            || bytesSinceSnapshot >= MAX_THRESHOLD_FACTOR * snapshotThresholdBytes);
   }
 
   void saveSnapshot() {
@@ -154,6 +163,7 @@ final class LogApplier {
   private void recordSnapshot(int length) {
     snapshotBytes = length;
     bytesSinceSnapshot = 0;
+    earliestSnapshotNs = context.loop.getNowNs() + SNAPSHOT_INTERVAL_NS_PER_BYTE * length;
     long minimumBytes = Math.max(context.limits.snapshotLogBytes(), 3L * length / 2);
     snapshotThresholdBytes = context.loop.getRandom().nextLong(minimumBytes, minimumBytes * 3 / 2);
   }

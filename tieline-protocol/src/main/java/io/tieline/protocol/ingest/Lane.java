@@ -31,7 +31,10 @@ final class Lane {
   Lane(IngestStream stream, PartitionQueue queue) {
     this.stream = stream;
     this.queue = queue;
-    maxEventCount = EventBatchCodec.getMaxEventCount(stream.fieldCount);
+    maxEventCount =
+        Math.min(
+            EventBatchCodec.getMaxEventCount(stream.fieldCount),
+            stream.isBackfill() ? PartitionQueue.MAX_IN_FLIGHT_BACKFILL_EVENTS / 2 : Integer.MAX_VALUE);
   }
 
   /** Adds an event that holds back the feed's confirmations from {@code acceptedNs} on. */

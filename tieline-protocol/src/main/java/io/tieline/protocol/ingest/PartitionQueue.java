@@ -21,13 +21,19 @@ final class PartitionQueue {
     void onToken(PartitionQueue queue, boolean hasFeed, long token);
   }
 
-  private static final int MAX_IN_FLIGHT_EVENTS = 65_536;
+  /**
+   * With this many current events unanswered, new ones wait. The busier the owner, the larger the
+   * batches then are, and an event in a large batch costs a fraction of one in a small batch.
+   */
+  private static final int MAX_IN_FLIGHT_EVENTS_BEFORE_ROUND = 8192;
+
+  private static final int MAX_IN_FLIGHT_EVENTS = 262_144;
   private static final int MAX_IN_FLIGHT_BATCHES = 1024;
 
   /** Backfill is sent only below this, which bounds how long it delays a current batch. */
-  private static final int MAX_IN_FLIGHT_BACKFILL_EVENTS = 8192;
+  static final int MAX_IN_FLIGHT_BACKFILL_EVENTS = 8192;
 
-  private static final int MAX_HEALTHY_BUFFERED_EVENTS = 4 * MAX_IN_FLIGHT_EVENTS;
+  private static final int MAX_HEALTHY_BUFFERED_EVENTS = 2 * MAX_IN_FLIGHT_EVENTS;
   private static final int MAX_HEALTHY_BUFFERED_BACKFILL_EVENTS = 4 * MAX_IN_FLIGHT_BACKFILL_EVENTS;
   private static final long REFUSAL_PAUSE_NS = 20_000_000L;
 
@@ -179,6 +185,9 @@ final class PartitionQueue {
     for (Batch batch : sentBatches.values()) {
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
+    }
+    if (sentCount - sentBackfillCount >= MAX_IN_FLIGHT_EVENTS_BEFORE_ROUND) {
+      return;
     }
     long nowNs = router.loop.getNowNs();
     boolean sealed = false;

@@ -46,6 +46,14 @@ public final class PartitionOwner implements IngestTarget {
   /** How far the proof may be ahead of the logged time, on which silence is decided. */
   private static final long MAX_PROOF_LEAD_NS = 500_000_000;
 
+  /**
+   * While this much waits to be applied, most views will change again at once, so publishing waits
+   * for it, up to {@link #MAX_PUBLISH_INTERVAL_NS}.
+   */
+  private static final long MIN_BACKLOG_BYTES = 128 << 10;
+
+  private static final long MAX_PUBLISH_INTERVAL_NS = 150_000_000;
+
   private record PendingBatch(long index, Callback callback, char @Nullable [] order) {}
 
   private final EventLoop loop;
@@ -68,6 +76,9 @@ public final class PartitionOwner implements IngestTarget {
   private long tickIndex;
 
   private boolean ready;
+
+  /** When publishing stops waiting for the backlog; {@link Long#MAX_VALUE} while it does not wait. */
+  private long publishDeadlineNs = Long.MAX_VALUE;
 
   /** {@code elapsedMs} is the time since the logged owner time. */
   public PartitionOwner(
@@ -183,6 +194,14 @@ public final class PartitionOwner implements IngestTarget {
   /** Publishes what is applied, and renews the proofs. */
   public void onProgress() {
     progressTimer.cancel();
+    if (!pendingBatches.isEmpty() && replica.getPendingBytes() >= MIN_BACKLOG_BYTES) {
+      publishDeadlineNs = Math.min(publishDeadlineNs, loop.getNowNs() + MAX_PUBLISH_INTERVAL_NS);
+      if (ready && loop.getNowNs() < publishDeadlineNs) {
+        progressTimer.scheduleBy(publishDeadlineNs);
+        return;
+      }
+    }
+    publishDeadlineNs = Long.MAX_VALUE;
     graph.publishViews();
     groups.regroupViews(table::onViewPublished);
     inputs.onProgress();
