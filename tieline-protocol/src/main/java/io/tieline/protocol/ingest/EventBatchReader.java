@@ -120,8 +120,10 @@ public final class EventBatchReader {
     int offset = valueOffsets[column] + start * width;
     long mask = getMask(column);
     for (int index = 0; index < valueCount; index++, offset += width) {
-      long distance = (long) LONG.get(input, offset) & mask;
-      values[index] = hasAbsent && distance == mask ? NULL : minimum + distance;
+      values[index] = minimum + ((long) LONG.get(input, offset) & mask);
+    }
+    for (int index = 0; hasAbsent && index < valueCount; index++) {
+      values[index] = values[index] == minimum + mask ? NULL : values[index];
     }
   }
 

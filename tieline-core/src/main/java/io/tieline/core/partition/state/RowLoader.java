@@ -8,6 +8,20 @@ final class RowLoader {
   /** Never read. Storing it keeps the compiler from removing the loads. */
   long loadedSum;
 
+  private int rangeStart;
+  private int rangeEnd;
+
+  /** Reads from each cache line of a range, except for the part that the previous range had. */
+  void loadRange(long[] rows, int start, int end) {
+    long sum = 0;
+    for (int offset = start >= rangeStart ? Math.max(start, rangeEnd) : start; offset < end; offset += 8) {
+      sum += rows[offset];
+    }
+    loadedSum = sum;
+    rangeStart = start;
+    rangeEnd = end;
+  }
+
   /** Reads from each cache line of a row of up to 24 values. */
   void loadRow(long[] rows, int offset, int length) {
     int last = offset + length - 1;

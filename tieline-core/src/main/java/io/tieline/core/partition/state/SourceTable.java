@@ -37,6 +37,8 @@ public final class SourceTable {
   static final long STATUS_MASK = -SILENT;
 
   private static final int TYPE_SHIFT = 32;
+  private static final int MAX_DENSE_STEP = 5;
+  private static final int LOOKAHEAD_ROW_COUNT = 128;
 
   final SequenceTracker sequences = new SequenceTracker();
   final SourceIds ids = new SourceIds();
@@ -118,6 +120,15 @@ public final class SourceTable {
    * Loads the rows of the valid handles, in as few instructions per miss as possible.
    */
   void loadRows(long[] handles, int handleCount) {
+    long first = handles[0];
+    long last = handles[handleCount - 1];
+    // A batch that is sorted by view is in nearly ascending order. If it is also dense, loading
+    // every row is faster, because the processor then prefetches the rows that follow.
+    if (first >= 0 && first < last && last < count && last - first < MAX_DENSE_STEP * handleCount) {
+      loader.loadRange(
+          rows, (int) first * stride, (int) Math.min(count, last + LOOKAHEAD_ROW_COUNT) * stride);
+      return;
+    }
     long sum = 0;
     for (int index = 0; index < handleCount; index++) {
       if (hasHandle(handles[index])) {
