@@ -66,6 +66,11 @@ final class GapList {
     }
   }
 
+  /** Returns whether the seen sequences are one run, so that the run's start describes them. */
+  boolean hasOnlyInitialGap() {
+    return count == 0 || (count == 1 && firsts[0] == 0 && lasts[0] >= 0 && !expiredRuns[0]);
+  }
+
   int getCount() {
     return count;
   }

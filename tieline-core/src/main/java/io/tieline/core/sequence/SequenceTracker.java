@@ -161,6 +161,12 @@ public final class SequenceTracker {
 
   private void storeGaps(int handle) {
     runStarts[handle] = Math.max(0, gaps.getLastRunStart());
+    if (gaps.hasOnlyInitialGap()) {
+      // Otherwise every source that ever had a late event would keep an object to be marked.
+      usedLengths[handle] = 0;
+      setBlock(handle, null);
+      return;
+    }
     gaps.encode(encoded.reset());
     byte[] block = blocks[handle];
     int capacity = block == null ? 0 : block.length;

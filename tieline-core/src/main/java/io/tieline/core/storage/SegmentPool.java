@@ -11,7 +11,9 @@ import java.util.TreeMap;
  * or by writing zeros, so a commit changes no file size and no directory entry.
  */
 final class SegmentPool {
-  private static final int MAX_RELEASED_COUNT = 8;
+  /** The limit on released segments is half of those in use, but at least this. */
+  private static final int MIN_KEPT_COUNT = 8;
+
   private static final int ZERO_CHUNK_BYTES = 64 << 10;
 
   private final Disk disk;
@@ -70,20 +72,25 @@ final class SegmentPool {
 
   /** Releases the segments before {@code endSequence} that are not in {@code liveSequences}. */
   void releaseSegments(long endSequence, Set<Long> liveSequences) {
+    int keptCount = Math.max(MIN_KEPT_COUNT, usedSegments.size() / 2);
     for (long sequence : List.copyOf(usedSegments.headMap(endSequence).keySet())) {
       if (liveSequences.contains(sequence)) {
         continue;
       }
-      if (Boolean.TRUE.equals(usedSegments.remove(sequence))
-          && releasedSequences.size() < MAX_RELEASED_COUNT) {
+      if (Boolean.TRUE.equals(usedSegments.remove(sequence))) {
         releasedSequences.add(sequence);
       } else {
-        disk.submit(
-            JobQueue.BACKGROUND,
-            files -> files.deleteFile(SegmentFormat.getName(sequence)),
-            () -> {});
+        deleteSegment(sequence);
       }
     }
+    while (releasedSequences.size() > keptCount) {
+      deleteSegment(releasedSequences.removeLast());
+    }
+  }
+
+  private void deleteSegment(long sequence) {
+    disk.submit(
+        JobQueue.BACKGROUND, files -> files.deleteFile(SegmentFormat.getName(sequence)), () -> {});
   }
 
   private static void writeZeros(FileOperations files, String name, int length) {

@@ -11,8 +11,8 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable flyweight over one batch in the format of {@link EventBatchCodec}. It decodes any

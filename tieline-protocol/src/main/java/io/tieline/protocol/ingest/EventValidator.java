@@ -65,7 +65,10 @@ public final class EventValidator {
     return valid;
   }
 
-  /** Returns whether the headers of {@code batch} show that {@link #validateBatch} would change nothing. */
+  /**
+   * Returns whether the headers of {@code batch} show that {@link #validateBatch} would change
+   * nothing.
+   */
   public boolean acceptsByHeaders(EventBatchReader batch) {
     boolean valid =
         batch.getFieldCount() == fields.size()

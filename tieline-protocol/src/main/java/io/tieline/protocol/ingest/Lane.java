@@ -34,7 +34,9 @@ final class Lane {
     maxEventCount =
         Math.min(
             EventBatchCodec.getMaxEventCount(stream.fieldCount),
-            stream.isBackfill() ? PartitionQueue.MAX_IN_FLIGHT_BACKFILL_EVENTS / 2 : Integer.MAX_VALUE);
+            stream.isBackfill()
+                ? PartitionQueue.MAX_IN_FLIGHT_BACKFILL_EVENTS / 2
+                : Integer.MAX_VALUE);
   }
 
   /** Adds an event that holds back the feed's confirmations from {@code acceptedNs} on. */

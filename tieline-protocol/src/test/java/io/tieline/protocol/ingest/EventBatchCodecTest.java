@@ -91,6 +91,54 @@ class EventBatchCodecTest {
   }
 
   @Test
+  void copiesABatchInAnotherOrder() {
+    SplittableRandom random = new SplittableRandom(3);
+    EventColumns decoded = new EventColumns();
+    for (int round = 0; round < 5_000; round++) {
+      EventColumns events = createRandomEvents(random);
+      byte[] bytes = encodeEvents(events);
+      char[] order = new char[events.getCount()];
+      for (int index = 0; index < order.length; index++) {
+        order[index] = (char) random.nextInt(order.length);
+      }
+      byte[] copy = new byte[3 + bytes.length];
+      new EventBatchReader().openBatch(bytes, 0, bytes.length).copyBatch(order, copy, 3);
+      EventBatchCodec.decode(copy, 3, bytes.length, decoded);
+      for (int column = 0; column < events.getColumnCount(); column++) {
+        for (int index = 0; index < order.length; index++) {
+          assertThat(decoded.getColumn(column)[index])
+              .isEqualTo(events.getColumn(column)[order[index]]);
+        }
+      }
+    }
+  }
+
+  @Test
+  void headersAcceptOnlyValidBatches() {
+    SplittableRandom random = new SplittableRandom(4);
+    EventValidator validator =
+        new EventValidator(
+            new EventSchema("events", "id", List.of(new EventField("value", true, -300, 300))));
+    int acceptedCount = 0;
+    for (int round = 0; round < 20_000; round++) {
+      EventColumns events = new EventColumns().reset(0, 1, 0);
+      for (int index = 0; index < 2; index++) {
+        long value =
+            random.nextInt(20) == 0
+                ? EDGE_VALUES[random.nextInt(EDGE_VALUES.length)]
+                : random.nextInt(-310, 310);
+        events.addEvent(0, 0, random.nextInt(-1, 20), 0, new long[] {value}, 0);
+      }
+      byte[] bytes = encodeEvents(events);
+      if (validator.acceptsByHeaders(new EventBatchReader().openBatch(bytes, 0, bytes.length))) {
+        acceptedCount++;
+        assertThat(validator.validateBatch(events, 0, new byte[2])).isTrue();
+      }
+    }
+    assertThat(acceptedCount).isGreaterThan(1_000);
+  }
+
+  @Test
   void rejectsOnlyTheInvalidEvents() {
     EventValidator validator =
         new EventValidator(

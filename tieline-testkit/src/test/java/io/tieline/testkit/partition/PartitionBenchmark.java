@@ -30,14 +30,15 @@ import org.jspecify.annotations.Nullable;
  * Measures the engine alone, without sockets or disks. Not a test; see docs/actors.md.
  *
  * <p>Arguments: {@code readings random|ordered READINGS_PER_ROUND}, or {@code inputs INPUT_COUNT
- * CHANGED_PERCENT}. Each figure is thread CPU time, over the cycles after the warm-up: the median for the owner, and the mean for the follower, which works in long runs.
+ * CHANGED_PERCENT}. Each figure is thread CPU time, over the cycles after the warm-up: the median
+ * for the owner, and the mean for the follower, which works in long runs.
  */
 final class PartitionBenchmark {
   /** One node of the default fleet holds six replicas of this size. */
   private static final int PARTITION_COUNT = 6;
 
   private static final int METERS_PER_PARTITION = 83_333;
-  private static final int CYCLE_COUNT = Integer.getInteger("cycles", 60);
+  private static final int CYCLE_COUNT = 60;
   private static final int WARM_UP_CYCLE_COUNT = 30;
   private static final long CYCLE_NS = 2_000_000_000L;
   private static final long MAX_ROUND_NS = 200_000_000;
@@ -77,7 +78,11 @@ final class PartitionBenchmark {
         "%s: owner %.1f ns, follower %.1f ns; %s%n",
         String.join(" ", arguments),
         getMedian(benchmark.ownerCostsNs),
-        benchmark.followerCostsNs.stream().skip(WARM_UP_CYCLE_COUNT).mapToDouble(cost -> cost).average().orElseThrow(),
+        benchmark.followerCostsNs.stream()
+            .skip(WARM_UP_CYCLE_COUNT)
+            .mapToDouble(cost -> cost)
+            .average()
+            .orElseThrow(),
         details);
   }
 
@@ -114,7 +119,8 @@ final class PartitionBenchmark {
         batches.add(batch.toByteArray());
       }
       long startNs = readCpuTimeNs();
-      for (List<byte[]> round : batches.stream().gather(Gatherers.windowFixed(roundBatchCount)).toList()) {
+      for (List<byte[]> round :
+          batches.stream().gather(Gatherers.windowFixed(roundBatchCount)).toList()) {
         for (int id = 0; id < PARTITION_COUNT; id++) {
           cluster.getPartition(id).defersFollower = true;
           for (byte[] batch : round) {
@@ -123,7 +129,8 @@ final class PartitionBenchmark {
           cluster.confirmFeed(id, "gateway");
           cluster.getPartition(id).commitProposals();
         }
-        cluster.world.runFor(Math.min(MAX_ROUND_NS, CYCLE_NS / Math.ceilDiv(batchCount, roundBatchCount)));
+        cluster.world.runFor(
+            Math.min(MAX_ROUND_NS, CYCLE_NS / Math.ceilDiv(batchCount, roundBatchCount)));
       }
       finishCycle(
           cluster,

@@ -91,6 +91,26 @@ class ReadingTest {
   }
 
   @Test
+  void sortingKeepsTheOrderWithinAViewAndOfTheResults() {
+    ScriptedCluster twoViews =
+        new ScriptedCluster(
+            List.of(
+                List.of(
+                    createTransformer("A", 10_000, "M1", "M2"), createTransformer("B", 0, "M3"))));
+    assertThat(
+            twoViews.save(
+                createReading("M3", 1, 5),
+                createReading("M3", 1, 5),
+                createReading("M2", 1, 10_001),
+                createReading("M1", 1, -100)))
+        .containsExactly(SAVED, DUPLICATE, SAVED, SAVED);
+    // In the order of the handles, M1 would come first and hide the excursion.
+    assertThat(twoViews.read("transformer/A").value())
+        .containsEntry("overload_count", 1L)
+        .containsEntry("overloaded_transformer_count", 0L);
+  }
+
+  @Test
   void overloadInsideOneBatchIsCounted() {
     cluster.save(
         createReading("M1", 1, 10_001),

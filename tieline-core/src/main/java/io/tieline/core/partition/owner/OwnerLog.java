@@ -82,7 +82,10 @@ final class OwnerLog {
 
   long proposeEntry(EntryType type, WireWriter body) {
     startEntry(type);
-    return proposeEntry(body.getLength(), (command, offset) -> System.arraycopy(body.getArray(), 0, command, offset, body.getLength()));
+    return proposeEntry(
+        body.getLength(),
+        (command, offset) ->
+            System.arraycopy(body.getArray(), 0, command, offset, body.getLength()));
   }
 
   void runBeforeNextRound(Runnable task) {

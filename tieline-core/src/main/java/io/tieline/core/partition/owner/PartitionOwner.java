@@ -9,7 +9,6 @@ import io.tieline.core.partition.state.EventApplier;
 import io.tieline.core.partition.state.GraphObserver;
 import io.tieline.core.replication.Replica;
 import io.tieline.protocol.ingest.EventBatchReader;
-import org.jspecify.annotations.Nullable;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.link.Proof;
@@ -20,6 +19,7 @@ import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner of a partition for one term of leadership.
@@ -77,7 +77,9 @@ public final class PartitionOwner implements IngestTarget {
 
   private boolean ready;
 
-  /** When publishing stops waiting for the backlog; {@link Long#MAX_VALUE} while it does not wait. */
+  /**
+   * When publishing stops waiting for the backlog; {@link Long#MAX_VALUE} while it does not wait.
+   */
   private long publishDeadlineNs = Long.MAX_VALUE;
 
   /** {@code elapsedMs} is the time since the logged owner time. */
@@ -148,7 +150,9 @@ public final class PartitionOwner implements IngestTarget {
     }
     log.startEntry(EntryType.EVENTS).writeString(feed);
     char[] order = sorter.sortEvents(reader);
-    long index = log.proposeEntry(length, (command, bodyOffset) -> reader.copyBatch(order, command, bodyOffset));
+    long index =
+        log.proposeEntry(
+            length, (command, bodyOffset) -> reader.copyBatch(order, command, bodyOffset));
     reader.closeBatch();
     if (index < 0) {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);

@@ -11,7 +11,8 @@ import java.util.ArrayDeque;
  * on history. So each entry of the owner carries a checkpoint with the derived fields that changed
  * in the entries that the owner has applied since its previous one. A follower holds an entry until
  * a later checkpoint covers it, and copies the checkpoint's derived fields. Covered entries collect
- * in a buffer, and are applied to the sources alone in long runs, which find most rows in the cache.
+ * in a buffer, and are applied to the sources alone in long runs, which find most rows in the
+ * cache.
  *
  * <p>{@link #catchUp} rebuilds the views and applies the held entries in full. That gives the state
  * of a replica that never deferred anything, so <b>anything that reads or changes views, sources or

@@ -3,9 +3,9 @@ package io.tieline.core.partition.state;
 import static io.tieline.core.partition.state.SourceUpdater.SAVED;
 
 import io.tieline.api.EventSchema;
-import io.tieline.core.sequence.SequenceTracker;
 import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.core.sequence.SequenceOutcome;
+import io.tieline.core.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventColumns;

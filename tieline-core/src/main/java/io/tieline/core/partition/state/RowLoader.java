@@ -14,7 +14,9 @@ final class RowLoader {
   /** Reads from each cache line of a range, except for the part that the previous range had. */
   void loadRange(long[] rows, int start, int end) {
     long sum = 0;
-    for (int offset = start >= rangeStart ? Math.max(start, rangeEnd) : start; offset < end; offset += 8) {
+    for (int offset = start >= rangeStart ? Math.max(start, rangeEnd) : start;
+        offset < end;
+        offset += 8) {
       sum += rows[offset];
     }
     loadedSum = sum;

@@ -116,9 +116,7 @@ public final class SourceTable {
     return RowLayout.FIRST_FIELD + fieldCount;
   }
 
-  /**
-   * Loads the rows of the valid handles, in as few instructions per miss as possible.
-   */
+  /** Loads the rows of the valid handles, in as few instructions per miss as possible. */
   void loadRows(long[] handles, int handleCount) {
     long first = handles[0];
     long last = handles[handleCount - 1];

@@ -92,7 +92,13 @@ final class SourceUpdater {
 
   /** Applies common events from {@code start} on, and returns the index of the first other one. */
   private int applyRun(
-      SourceType type, long[] handles, byte[] results, int start, int end, long status, long version) {
+      SourceType type,
+      long[] handles,
+      byte[] results,
+      int start,
+      int end,
+      long status,
+      long version) {
     int index = start;
     for (; index < end && results[index] == SAVED; index++) {
       if ((source.moveTo((int) handles[index]).getMetadata() & STATUS_MASK) != status) {
@@ -105,7 +111,13 @@ final class SourceUpdater {
 
   /** Like {@link #applyRun}; a view of another type than the selected one also ends the run. */
   private int applyRunWithViews(
-      SourceType type, long[] handles, byte[] results, int start, int end, long status, long version) {
+      SourceType type,
+      long[] handles,
+      byte[] results,
+      int start,
+      int end,
+      long status,
+      long version) {
     int index = start;
     for (; index < end && results[index] == SAVED; index++) {
       long metadata = source.moveTo((int) handles[index]).getMetadata();

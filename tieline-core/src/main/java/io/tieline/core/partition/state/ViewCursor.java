@@ -20,7 +20,6 @@ final class ViewCursor implements Accumulator {
   static final int ADD = 1;
   static final int RETRACT = -1;
 
-
   private final ViewTable views;
 
   @SuppressWarnings("NullAway.Init") // Set by the first moveTo.

@@ -194,7 +194,9 @@ final class ViewEvaluator {
     }
   }
 
-  /** Has call sites of its own, so that the compiler drops the code of {@code addInput} for sums. */
+  /**
+   * Has call sites of its own, so that the compiler drops the code of {@code addInput} for sums.
+   */
   private void scanExtremes(int view) {
     ViewType type = cursor.startInput(ADD, false).getType();
     ViewNode node = views.getNode(view);
@@ -204,7 +206,8 @@ final class ViewEvaluator {
       type.addInput(scannedSource.moveTo(handles.getInt(index)), extremeAccumulator);
     }
     for (int index = 0; index < node.inputs().size(); index++) {
-      type.addInput(scannedInput.moveToPublishedRow(node.inputs().getInt(index)), extremeAccumulator);
+      type.addInput(
+          scannedInput.moveToPublishedRow(node.inputs().getInt(index)), extremeAccumulator);
     }
   }
 
