@@ -24,6 +24,8 @@ Seeds refer to the commit before each fix.
 | Seed 3685191 | A partition stayed unreachable after `remove-node` | The command took a group without an owner for drained. The removed node was still its voter and became its owner, which no client could address | A drain waits until every group of the site has an owner |
 | Seed 3445174, and 1 of an earlier 12,000 | **An understated age** after a client slept and its wall clock stepped back 11 ms after waking | Only the event loop remembered a sleep, at its next tick, and a snapshot that the application kept never did. The first response was wrong: the fault model excluded every client that had both faults at any time | `SleepDetector`: any thread's read records the sleep, every snapshot refers to that total, and Linux's boot clock counts too. The TypeScript and Python clients already recorded at each read, and now use a boot clock as well |
 | Seeds 3140039 and 3710618 | After a split, backfill over HTTP left views stale until the meter reported or turned silent | A moved meter lost its feed until its next reading, so the feed dropped the new partition. A backfilled reading then tied the meter to the feed again, and its reply has no token. The same gap let **a moved meter's view stay fresh behind a stopped gateway**, which the simulator had exempted | A moved meter keeps its feed, and feeds ask all partitions at once when a site's topology version changes. Not attaching backfill to a feed was rejected: it turns a false stale into a false fresh |
+| Seed 6402145, once the checks applied after topology changes | A moved meter's readings were not saved for as long as one node's disk stalled | That node's replica still had the meter, and answered every look-up with the old location | A replica that has lacked committed entries for 500 ms answers no look-up. Refusing whenever a replica has no leader was rejected: one dead partition would hold back a new gateway's feed in its whole site |
+| Seed 6300830 | An HTTP feed's views were stale after one leadership transfer | The catalog moved the leadership back 250 ms later, and each owner needs new tokens | An owner keeps its partition for 1.5 s, unless its node drains |
 
 ### Limits of the design that it showed
 

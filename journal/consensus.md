@@ -94,8 +94,14 @@ Planted bugs, in 2,000 seeds of `RandomFaultTest` each:
 | Acknowledgement before the sync | 33 |
 | No tombstone | 1 |
 | No vote of learners below three voters | 0; the model and a scenario test find it |
-| Commit by counting an entry of an earlier term | 0; no check covers it. The term's first entry almost always travels in the same message |
+| Commit by counting an entry of an earlier term | 0, because the term's first entry almost always travels in the same message; `CommitRuleTest` and the model find it |
 
-The model's bounds are small: at most 4 nodes, 3 terms, 5 entries and 2 restarts, and not all at
+The model's bounds are small: at most 4 nodes, 4 terms, 6 entries and 2 restarts, and not all at
 once. Four nodes with four entries did not finish in 50 s (2.9M states, no violation). Removing the
-tombstone gives no violation with three nodes and four entries, so that rule rests on the tests.
+tombstone gives no violation with three nodes and four entries. The shortest one needs six, so the
+`REPLACEMENT` case starts with four of them committed: safe in 112,332 states, and a violation with
+`NO_TOMBSTONE`.
+
+The model at first found no violation with `COUNT_EARLIER_TERM` either. That was a gap in the model: a
+leader could campaign again only after a restart, although the real one steps down when its quorum
+is silent. With that step added, every safe case stays safe, in up to 61% more states.

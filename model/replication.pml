@@ -104,6 +104,12 @@ hidden byte other, acknowledged, value;
 #define ELECTORS (COUNT(VOTERS) < 3 -> MEMBERS : VOTERS)
 #endif
 
+#ifdef COUNT_EARLIER_TERM
+#define CAN_COMMIT(entry) true
+#else
+#define CAN_COMMIT(entry) (entries[entry].term == SELF.term)
+#endif
+
 #define PEER_ACCEPTS_REQUEST \
   (self != peer && HAS(MEMBERS, peer) && SELF.term >= PEER.term \
    && (PEER.tombstone == EMPTY_LOG || IS_AFTER(SELF.last, PEER.tombstone)))
@@ -179,9 +185,10 @@ inline start_incarnation() {
   SET_BIT(started_empty, self, SELF.last == EMPTY_LOG)
 }
 
+/* A leader can campaign too, because it may step down at any time. */
 inline campaign() {
   d_step {
-    SELF.role != LEADER && SELF.term < MAX_TERM && HAS(VOTERS, self) && last_entry < MAX_ENTRY ->
+    SELF.term < MAX_TERM && HAS(VOTERS, self) && last_entry < MAX_ENTRY ->
     become_follower(self);
     SELF.role = CANDIDATE;
     SELF.term++;
@@ -264,14 +271,14 @@ inline replicate() {
     fi;
     value = (CONTAINS(entry, SELF.commit) -> SELF.commit : entry);
     commit_up_to(peer, value);
-    MATCH(peer) = (entries[entry].term == SELF.term -> entry : EMPTY_LOG);
+    MATCH(peer) = (CAN_COMMIT(entry) -> entry : EMPTY_LOG);
     record_response(peer)
   }
 }
 
 inline advance_commit() {
   d_step {
-    SELF.role == LEADER && entries[entry].term == SELF.term &&
+    SELF.role == LEADER && CAN_COMMIT(entry) &&
     CONTAINS(SELF.last, entry) && !CONTAINS(SELF.commit, entry) ->
     acknowledged = 0;
     for (other : 0 .. NODE_COUNT - 1) { SET_BIT(acknowledged, other, CONTAINS(MATCH(other), entry)) }
@@ -295,7 +302,9 @@ inline remove_replica() {
   d_step {
     MEMBERSHIP && SELF.last != EMPTY_LOG && CONTAINS(committed, entry) &&
     !HAS(entries[entry].members, self) && !IS_AFTER(SELF.last, entry) ->
+#ifndef NO_TOMBSTONE
     SELF.tombstone = entry;
+#endif
     SELF.last = EMPTY_LOG;
     SELF.snapshot = EMPTY_LOG;
     start_incarnation()
@@ -358,6 +367,21 @@ active proctype group() {
     }
     nodes[0].role = LEADER;
     nodes[0].commit = INITIAL_ENTRY;
+    nodes[0].seen_joined = joined;
+#endif
+#ifdef REPLACEMENT
+    /* The voters 0 and 1 have added node 2, and node 1 is leaving: entries 2 to 4, all committed. */
+    joined = 7;
+    started_empty = 0;
+    append_entry(3, 0, 7);
+    append_entry(7, 0, 7);
+    append_entry(7, BIT(1), 7);
+    committed = last_entry;
+    for (other : 0 .. 2) {
+      nodes[other].term = 1;
+      nodes[other].last = last_entry
+    }
+    nodes[0].commit = last_entry;
     nodes[0].seen_joined = joined;
 #endif
     skip

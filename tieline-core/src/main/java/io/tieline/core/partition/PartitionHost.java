@@ -162,6 +162,12 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return partition == null ? null : partition.getReplica();
   }
 
+  /** Like {@link #findActorIndex}, but null for a lagging replica, whose actors may have moved. */
+  public @Nullable ActorIndex findRecentActorIndex(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null || partition.getReplica().isLagging() ? null : findActorIndex(partitionId);
+  }
+
   /** Returns the ids of an activated partition whose replica here has joined; otherwise null. */
   public @Nullable ActorIndex findActorIndex(int partitionId) {
     Partition partition = partitions.get(partitionId);

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * confirms the leadership.
  */
 final class Follower {
+  private static final long MAX_LAG_NS = 500_000_000L;
+
   private final RaftGroup group;
   private final GroupLog log;
   private final SnapshotReceiver snapshotReceiver;
@@ -26,6 +28,11 @@ final class Follower {
 
   private long acknowledgedIndex;
   private long replicatedIndex;
+  /** A commit index of the leader that this replica has not reached since {@link #announcementNs}. */
+  private long announcedIndex;
+
+  private long announcementNs;
+  private long lastAppendNs;
   private boolean appendUnanswered;
   private boolean answerOverdue;
 
@@ -58,6 +65,12 @@ final class Follower {
     lastCommandTerm = 0;
   }
 
+  boolean isLagging() {
+    return log.getCommitIndex() < announcedIndex
+        && lastAppendNs - announcementNs > MAX_LAG_NS
+        && group.context.loop.getNowNs() - lastAppendNs < MAX_LAG_NS;
+  }
+
   boolean isReceivingSnapshot() {
     return snapshotReceiver.isReceiving() || group.applier.isInstallingSnapshot();
   }
@@ -74,6 +87,11 @@ final class Follower {
   void onAppend(PeerChannel peer, Header header, Append append) {
     recordLeader(peer, header);
     latestSendTimeNs = Math.max(latestSendTimeNs, append.sendTimeNs());
+    lastAppendNs = group.context.loop.getNowNs();
+    if (log.getCommitIndex() >= announcedIndex) {
+      announcedIndex = append.commitIndex();
+      announcementNs = lastAppendNs;
+    }
     LogPosition previous = append.previous();
     if (group.applier.isInstallingSnapshot()) {
       // The log must not change until the snapshot replaces it.

@@ -46,6 +46,8 @@ public final class SiteController {
 
   private static final long MAX_TRANSFER_INTERVAL_NS = 128_000_000_000L;
 
+  private static final long MIN_OWNERSHIP_NS = 1_500_000_000L;
+
   /** An operator waits for a drain, so its transfers are repeated sooner. */
   private static final long MAX_URGENT_INTERVAL_NS = 8_000_000_000L;
 
@@ -57,6 +59,8 @@ public final class SiteController {
     void proposeUpdate(SiteMapDelta delta, ControlCallback reply);
   }
 
+  private record Ownership(String nodeName, long sinceNs) {}
+
   private record Transfer(String target, long timeNs, long intervalNs) {}
 
   private final EventLoop loop;
@@ -67,6 +71,7 @@ public final class SiteController {
   private final StatusCollector collector;
   private final Timer timer;
   private final Map<Integer, Transfer> lastTransfers = new HashMap<>();
+  private final Map<Integer, Ownership> ownerships = new HashMap<>();
   private @Nullable SiteObserver observer;
 
   public SiteController(
@@ -115,6 +120,13 @@ public final class SiteController {
   private void finishRound(
       SiteMap site, Map<String, NodeStatus> statuses, SiteObserver termObserver) {
     termObserver.recordRound(site, statuses, loop.getNowNs());
+    for (PartitionInfo group : site.partitions()) {
+      SiteObserver.Owner owner = termObserver.findOwner(group.id());
+      ownerships.merge(
+          group.id(),
+          new Ownership(owner == null ? "" : owner.nodeName(), loop.getNowNs()),
+          (known, seen) -> known.nodeName().equals(seen.nodeName()) ? known : seen);
+    }
     List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
     if (moves.isEmpty()) {
       reconcileGroups(site, termObserver);
@@ -173,10 +185,12 @@ public final class SiteController {
     String preferred = group.replicas().getFirst();
     boolean urgent = site.drainingNodes().contains(owner) || !group.replicas().contains(owner);
     // Moving the catalog's leadership would gain nothing, and would restart every timeout here.
+    // A new owner first needs proofs from its feeds; a second change of owner would make views stale.
+    Ownership ownership = ownerships.get(group.id());
     boolean due =
         urgent
             ? termObserver.isReady(preferred)
-            : !PartitionInfo.isCatalog(group.id()) && termObserver.isStable(preferred);
+            : !PartitionInfo.isCatalog(group.id()) && termObserver.isStable(preferred) && ownership != null && loop.getNowNs() - ownership.sinceNs() >= MIN_OWNERSHIP_NS;
     if (owner.equals(preferred)
         || !due
         || site.drainingNodes().contains(preferred)

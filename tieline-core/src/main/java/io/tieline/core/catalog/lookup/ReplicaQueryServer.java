@@ -126,7 +126,7 @@ final class ReplicaQueryServer {
     }
     Map<Integer, ActorIndex> indexes = new LinkedHashMap<>();
     for (int partitionId : partitionIds) {
-      ActorIndex index = partitions.findActorIndex(partitionId);
+      ActorIndex index = partitions.findRecentActorIndex(partitionId);
       if (index != null) {
         indexes.put(partitionId, index);
       }

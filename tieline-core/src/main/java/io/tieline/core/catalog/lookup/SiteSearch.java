@@ -66,7 +66,7 @@ final class SiteSearch {
   void searchPartitions(PartitionHost host) {
     List<PartitionInfo> remote = new ArrayList<>();
     for (PartitionInfo partition : site.partitions()) {
-      ActorIndex index = confirming ? null : host.findActorIndex(partition.id());
+      ActorIndex index = confirming ? null : host.findRecentActorIndex(partition.id());
       if (index == null) {
         remote.add(partition);
       } else {
