@@ -165,7 +165,9 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Like {@link #findActorIndex}, but null for a lagging replica, whose actors may have moved. */
   public @Nullable ActorIndex findRecentActorIndex(int partitionId) {
     Partition partition = partitions.get(partitionId);
-    return partition == null || partition.getReplica().isLagging() ? null : findActorIndex(partitionId);
+    return partition == null || partition.getReplica().isLagging()
+        ? null
+        : findActorIndex(partitionId);
   }
 
   /** Returns the ids of an activated partition whose replica here has joined; otherwise null. */

@@ -28,7 +28,10 @@ final class Follower {
 
   private long acknowledgedIndex;
   private long replicatedIndex;
-  /** A commit index of the leader that this replica has not reached since {@link #announcementNs}. */
+
+  /**
+   * A commit index of the leader that this replica has not reached since {@link #announcementNs}.
+   */
   private long announcedIndex;
 
   private long announcementNs;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** Figure 8 of the Raft paper: an entry of an earlier term is on a majority, and is then replaced. */
+/**
+ * Figure 8 of the Raft paper: an entry of an earlier term is on a majority, and is then replaced.
+ */
 class CommitRuleTest extends ThreeVoterFixture {
   /** These fill several windows, so the first ones travel without the entry that starts a term. */
   private static final int COMMAND_COUNT = 100;
@@ -37,14 +39,17 @@ class CommitRuleTest extends ThreeVoterFixture {
     cluster.waitUntil("old entries", () -> voter.getStatus(GROUP).lastIndex() > voterIndex);
     cluster.block(a, voter);
     cluster.world.runFor(100 * MS);
-    assertThat(a.getStatus(GROUP).lastEntryTerm()).isGreaterThan(rival.getStatus(GROUP).lastEntryTerm());
+    assertThat(a.getStatus(GROUP).lastEntryTerm())
+        .isGreaterThan(rival.getStatus(GROUP).lastEntryTerm());
     assertThat(voter.getStatus(GROUP).lastEntryTerm()).isEqualTo(firstTerm);
     assertThat(history.getLastIndex()).as("the last applied command").isEqualTo(committedIndex);
 
     connectAllExcept(a);
     assertThat(cluster.waitForLeader(GROUP)).isSameAs(rival);
     cluster.commitCommands(GROUP, 1);
-    assertThat(history.getLastIndex()).as("the old entries are replaced").isLessThan(committedIndex + 5);
+    assertThat(history.getLastIndex())
+        .as("the old entries are replaced")
+        .isLessThan(committedIndex + 5);
     cluster.heal();
     cluster.waitForReplication(GROUP, VOTERS);
   }
