@@ -39,6 +39,7 @@ public final class Simulation {
       List.of(
           FaultKind.CLOCK_STEP,
           FaultKind.TOPOLOGY_CHANGE,
+          FaultKind.SITE_SPLIT_WITH_CHANGES,
           FaultKind.VIEW_MOVE,
           FaultKind.PARTITION_SPLIT);
 

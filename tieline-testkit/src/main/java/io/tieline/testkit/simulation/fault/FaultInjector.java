@@ -13,6 +13,9 @@ public final class FaultInjector {
   private static final double MAX_DURATION_NS = 12e9;
   private static final long IMAGE_INTERVAL_NS = 3_000_000_000L;
 
+  /** The time in which a topology change finds that a site is unreachable. */
+  private static final long SITE_PROBE_NS = 4_000_000_000L;
+
   private final FaultContext context;
   private final NodeFaults nodeFaults;
   private final NetworkFaults networkFaults;
@@ -46,7 +49,8 @@ public final class FaultInjector {
               * Math.pow(
                   Math.max(MAX_DURATION_NS, phaseNs) / MIN_DURATION_NS,
                   Math.sqrt(context.random.nextDouble()));
-      long durationNs = Math.min((long) drawnNs, phaseNs - startNs);
+      long probeNs = kind == FaultKind.SITE_SPLIT_WITH_CHANGES ? SITE_PROBE_NS : 0;
+      long durationNs = Math.min((long) drawnNs + probeNs, phaseNs - startNs);
       context.world.schedule(
           startNs,
           () ->
@@ -97,6 +101,8 @@ public final class FaultInjector {
           nodeFaults.driftClock(context.pickElement(List.of(node, reader, gateway)));
       case SITE_SPLIT -> networkFaults.splitSites(false);
       case ONE_WAY_SITE_SPLIT -> networkFaults.splitSites(true);
+      case SITE_SPLIT_WITH_CHANGES ->
+          topologyChanges.changeBothSides(site, networkFaults.splitSites(false));
       case SITE_PAIR_CUT -> networkFaults.cutSitePair();
       case FLAPPING_SITE -> {
         context.excuseCrossSiteLinks();

@@ -24,8 +24,11 @@ final class NetworkFaults {
     network = context.cluster.getNetwork();
   }
 
-  /** Splits the sites into two sides; four sites split two against two in half of the cases. */
-  void splitSites(boolean oneWay) {
+  /**
+   * Splits the sites into two sides; four sites split two against two in half of the cases. Returns
+   * the sides.
+   */
+  List<List<String>> splitSites(boolean oneWay) {
     List<String> sites = shuffleSites();
     int sideSize = context.random.nextBoolean() ? sites.size() / 2 : 1;
     Set<String> first = Set.copyOf(sites.subList(0, sideSize));
@@ -38,6 +41,7 @@ final class NetworkFaults {
     block(
         sites.subList(0, sideSize) + " from " + sites.subList(sideSize, sites.size()),
         oneWay ? selectPaths(first, second) : selectBoundary(first));
+    return List.of(sites.subList(0, sideSize), sites.subList(sideSize, sites.size()));
   }
 
   void cutSitePair() {

@@ -1,8 +1,6 @@
 package io.tieline.testkit.simulation.fault;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.api.ViewDefinition;
-import io.tieline.core.topology.ClusterTopology;
 import io.tieline.core.topology.PartitionSplitter;
 import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlan;
@@ -14,11 +12,9 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.testkit.simulation.workload.GridModel;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 
 /** Live changes of the topology, one at a time. Every actor exists before and after each. */
 final class TopologyChanges {
@@ -32,34 +28,51 @@ final class TopologyChanges {
     this.grid = grid;
   }
 
-  /** Moves meters and transformers to other parents, in any site. */
+  /** Moves meters and transformers to other parents, in any site, once all are reachable. */
   void changeTopology(String site) {
-    applyChange(
+    startChange(
         site,
-        current -> {
-          grid.moveRandomActors(context.random);
-          TopologyPlan plan = TopologyPlanner.planChange(current, grid.getGraph());
-          if (!plan.isEmpty()) {
-            grid.recordTopology(plan.version());
-          }
-          return plan;
+        (admin, map) -> {
+          grid.moveRandomActors(context.random, context.cluster.listSites(), true);
+          return new TopologyEditor(admin, map)
+              .applyChange(
+                  id -> true,
+                  current -> {
+                    TwoSidedChange.requireRepairedSites(current);
+                    TopologyPlan plan = TopologyPlanner.planChange(current, grid.getGraph());
+                    if (!plan.isEmpty()) {
+                      grid.recordTopology(plan.version());
+                    }
+                    return plan;
+                  });
         });
+  }
+
+  /** Applies one file on both {@code sides} of a cut at once. */
+  void changeBothSides(String site, List<List<String>> sides) {
+    startChange(site, (admin, map) -> new TwoSidedChange(context, grid, sides).run(admin, map));
   }
 
   /** Moves a view, with its meters, to a random partition of its site. */
   void moveView(String site) {
-    applyChange(
+    ActorAddress address = context.pickElement(grid.getGraph().views()).address();
+    startChange(
         site,
-        current -> {
-          ActorAddress address =
-              context.pickElement(
-                  grid.getGraph().views().stream().map(ViewDefinition::address).toList());
-          int partitionId = Objects.requireNonNull(current.locateViews().get(address));
-          List<PartitionInfo> partitions = current.map().getHomeSite(partitionId).partitions();
-          grid.beginViewMove(address);
-          return TopologyPlanner.planMove(
-              current, Map.of(address, context.pickElement(partitions).id()));
-        });
+        (admin, map) ->
+            new TopologyEditor(admin, map)
+                .applyChange(
+                    id -> true,
+                    current -> {
+                      Integer partitionId = current.locateViews().get(address);
+                      if (partitionId == null) {
+                        throw new AdminException(address + " is unreachable");
+                      }
+                      List<PartitionInfo> partitions =
+                          current.map().getHomeSite(partitionId).partitions();
+                      grid.beginViewMove(address);
+                      return TopologyPlanner.planMove(
+                          current, Map.of(address, context.pickElement(partitions).id()));
+                    }));
   }
 
   /** Splits partitions until the site has one for each node. */
@@ -83,27 +96,6 @@ final class TopologyChanges {
         });
   }
 
-  private void applyChange(String site, Function<ClusterTopology, TopologyPlan> planner) {
-    startChange(
-        site,
-        (admin, map) -> {
-          TopologyEditor editor = new TopologyEditor(admin, map);
-          return admin
-              .retryStep(
-                  "reach every site",
-                  attempt ->
-                      editor
-                          .readTopologyOnce(id -> true)
-                          .thenApply(current -> {
-                            if (!current.unreachableSites().isEmpty()) {
-                              throw new AdminException("a site is unreachable");
-                            }
-                            return current;
-                          }))
-              .thenCompose(current -> editor.applyPlan(planner.apply(current)));
-        });
-  }
-
   private void startChange(
       String site, BiFunction<AdminClient, ClusterMap, CompletableFuture<?>> command) {
     if (changing || context.hasRunningOperation(site)) {
@@ -117,7 +109,7 @@ final class TopologyChanges {
         site,
         change.thenRun(() -> {
           changing = false;
-          grid.endChange(context.world.getTimeNs());
+          grid.endChange(context.world.getTimeNs(), context.cluster.listSites());
         }));
   }
 }

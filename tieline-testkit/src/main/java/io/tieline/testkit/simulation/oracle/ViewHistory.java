@@ -4,13 +4,17 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewSnapshot;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Every version of one actor that any reader has seen, and the checks that need no clock. */
@@ -31,7 +35,10 @@ public final class ViewHistory {
       long staleInputCount) {}
 
   private final ActorAddress address;
-  private final TreeMap<Long, List<MeterHistory>> metersByTopologyVersion = new TreeMap<>();
+
+  /** From each topology version on: the meters of the newest topology, then any alternatives. */
+  private final TreeMap<Long, List<List<MeterHistory>>> metersByTopologyVersion = new TreeMap<>();
+
   private final Map<Long, long[]> rowsByVersion = new HashMap<>();
   private final TreeMap<Long, Version> versions = new TreeMap<>();
   private List<String> sites = List.of();
@@ -74,12 +81,17 @@ public final class ViewHistory {
 
   /** Returns the meters in the newest topology. */
   public List<MeterHistory> getMeters() {
-    return metersByTopologyVersion.lastEntry().getValue();
+    return metersByTopologyVersion.lastEntry().getValue().getFirst();
   }
 
   /** Sets the meters that rows from {@code topologyVersion} on must count, each exactly once. */
   public void recordMeters(long topologyVersion, List<MeterHistory> meters) {
-    metersByTopologyVersion.put(topologyVersion, List.copyOf(meters));
+    metersByTopologyVersion.put(topologyVersion, new ArrayList<>(List.of(List.copyOf(meters))));
+  }
+
+  /** Lets rows of the newest recorded versions count exactly {@code meters} instead. */
+  public void addAlternative(List<MeterHistory> meters) {
+    metersByTopologyVersion.lastEntry().getValue().add(List.copyOf(meters));
   }
 
   /** Returns whether every site always holds a copy. */
@@ -123,10 +135,28 @@ public final class ViewHistory {
     return version;
   }
 
-  private Version decodeVersion(ViewSnapshot snapshot, long[] row) {
-    List<MeterHistory> meters =
+  /** Returns the alternative that explains the most of the row; all checks then apply to it. */
+  private List<MeterHistory> selectMeters(ViewSnapshot snapshot, long[] row) {
+    List<List<MeterHistory>> alternatives =
         Objects.requireNonNull(metersByTopologyVersion.floorEntry(row[RowLayout.TOPOLOGY_VERSION]))
             .getValue();
+    if (alternatives.size() == 1) {
+      return alternatives.getFirst();
+    }
+    long powerW = getSum(snapshot, "power_w");
+    long energyWh = getSum(snapshot, "energy_wh");
+    Predicate<MeterHistory> isHeld = meter -> meter.decodeNumber(powerW, energyWh) > 0;
+    return Collections.min(
+        alternatives,
+        Comparator.comparingLong(
+                (List<MeterHistory> meters) -> -meters.stream().filter(isHeld).count())
+            .thenComparingLong(meters -> Math.abs(meters.size() - getSum(snapshot, "meter_count")))
+            .thenComparingLong(meters ->
+                meters.stream().filter(meter -> meter.getAcknowledgedCount() > 0).count()));
+  }
+
+  private Version decodeVersion(ViewSnapshot snapshot, long[] row) {
+    List<MeterHistory> meters = selectMeters(snapshot, row);
     long powerW = getSum(snapshot, "power_w");
     long energyWh = getSum(snapshot, "energy_wh");
     int[] numbers =

@@ -12,6 +12,7 @@ import io.tieline.testkit.simulation.oracle.ViewHistory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -72,14 +74,28 @@ public final class GridModel {
     return List.copyOf(meters.values());
   }
 
-  /** Moves some meters and transformers within their regions, and leaves no parent empty. */
-  public void moveRandomActors(RandomGenerator random) {
+  public List<Transformer> listTransformers() {
+    return List.copyOf(transformers);
+  }
+
+  public Graph buildGraph(List<Transformer> list) {
+    return GridGraph.build(new Topology(list), settings);
+  }
+
+  /**
+   * Moves some meters and transformers of {@code sites} within their regions, and leaves no parent
+   * empty.
+   */
+  public void moveRandomActors(
+      RandomGenerator random, List<String> sites, boolean movesTransformers) {
     for (int remaining = random.nextInt(1, 8); remaining > 0; remaining--) {
       int originIndex = random.nextInt(transformers.size());
       int targetIndex = random.nextInt(transformers.size());
       Transformer origin = transformers.get(originIndex);
       Transformer target = transformers.get(targetIndex);
-      if (originIndex == targetIndex || !origin.regionId().equals(target.regionId())) {
+      if (originIndex == targetIndex
+          || !sites.containsAll(List.of(origin.site(), target.site()))
+          || !origin.regionId().equals(target.regionId())) {
         continue;
       }
       List<String> originIds = new ArrayList<>(origin.meterIds());
@@ -87,16 +103,59 @@ public final class GridModel {
       String substationId = origin.substationId();
       if (originIds.size() > 1) {
         targetIds.add(originIds.remove(random.nextInt(originIds.size())));
-      } else if (transformers.stream()
-              .filter(other -> other.substationId().equals(origin.substationId()))
-              .count()
-          > 1) {
+      } else if (movesTransformers
+          && transformers.stream()
+                  .filter(other -> other.substationId().equals(origin.substationId()))
+                  .count()
+              > 1) {
         substationId = target.substationId();
       }
       transformers.set(originIndex, changeTransformer(origin, substationId, originIds));
       transformers.set(targetIndex, changeTransformer(target, target.substationId(), targetIds));
     }
-    graph = GridGraph.build(new Topology(transformers), settings);
+    graph = buildGraph(transformers);
+  }
+
+  /**
+   * Records that the sites go from {@code former} to the present graph at different times, in
+   * changes above {@code topologyVersion}. Until {@link ViewHistory#recordMeters}, a row may show
+   * each site before or after, in any combination that has every meter exactly once.
+   */
+  public void recordPartialTopologies(long topologyVersion, List<Transformer> former) {
+    recordTopology(topologyVersion + 1);
+    List<String> sites = former.stream().map(Transformer::site).distinct().toList();
+    for (int mask = 0; mask < 1 << sites.size(); mask++) {
+      List<Transformer> mixed = new ArrayList<>();
+      for (int index = 0; index < former.size(); index++) {
+        boolean changed = (mask >> sites.indexOf(former.get(index).site()) & 1) != 0;
+        mixed.add((changed ? transformers : former).get(index));
+      }
+      List<String> ids = mixed.stream().flatMap(member -> member.meterIds().stream()).toList();
+      if (ids.size() == meters.size() && Set.copyOf(ids).size() == meters.size()) {
+        Map<ActorAddress, List<MeterHistory>> metersByView = new HashMap<>();
+        for (ViewDefinition view : buildGraph(mixed).views()) {
+          metersByView.put(view.address(), collectMeters(view, metersByView::get));
+          getView(view.address()).addAlternative(metersByView.get(view.address()));
+        }
+      }
+    }
+    // Any transformer may get a new version to mark its parent across the cut.
+    appliedViews.values().stream()
+        .filter(view -> !view.inputs().isEmpty())
+        .forEach(view -> getView(view.address()).beginChange());
+  }
+
+  /**
+   * Records that {@code sites} have the present graph at {@code nowNs}, whatever the others have.
+   */
+  public void endChange(long nowNs, List<String> sites) {
+    views.values().stream()
+        .filter(view -> sites.containsAll(view.getSites()))
+        .forEach(view -> view.endChange(nowNs));
+    meters.values().stream()
+        .filter(meter ->
+            sites.containsAll(getView(new ActorAddress(GridTypes.METER, meter.getId())).getSites()))
+        .forEach(meter -> meter.endMove(nowNs));
   }
 
   /** Records that the present graph is being applied as {@code topologyVersion}. */
@@ -133,12 +192,6 @@ public final class GridModel {
     appliedViews.keySet().stream()
         .filter(address -> site.equals(ownerSites.get(address)))
         .forEach(this::beginViewMove);
-  }
-
-  /** Records that the change has finished at {@code nowNs}. */
-  public void endChange(long nowNs) {
-    views.values().forEach(view -> view.endChange(nowNs));
-    meters.values().forEach(meter -> meter.endMove(nowNs));
   }
 
   /** Marks the meters, and every view above them or above a changing view. */
@@ -206,9 +259,14 @@ public final class GridModel {
   }
 
   private List<MeterHistory> collectMeters(ViewDefinition definition) {
+    return collectMeters(definition, input -> getView(input).getMeters());
+  }
+
+  private List<MeterHistory> collectMeters(
+      ViewDefinition definition, Function<ActorAddress, List<MeterHistory>> inputMeters) {
     List<MeterHistory> viewMeters = new ArrayList<>();
     definition.sourceIds().forEach(id -> viewMeters.add(Objects.requireNonNull(meters.get(id))));
-    definition.inputs().forEach(input -> viewMeters.addAll(getView(input).getMeters()));
+    definition.inputs().forEach(input -> viewMeters.addAll(inputMeters.apply(input)));
     return viewMeters;
   }
 
