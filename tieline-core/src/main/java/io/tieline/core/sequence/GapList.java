@@ -39,6 +39,37 @@ final class GapList {
     }
   }
 
+  /**
+   * Marks {@code sequence} as seen in the encoded gaps, if it is the lowest of a gap with more
+   * sequences, as in an ascending backfill. That changes one gap, so the others are not decoded.
+   *
+   * @return the new length of the encoding; 0 if the case differs or {@code block} is too small
+   */
+  static int shortenEncodedGap(byte[] block, int length, long sequence, WireWriter scratch) {
+    WireReader input = new WireReader(block, 0, length);
+    for (long runStart = -1; runStart < sequence && input.hasRemaining(); ) {
+      int startOffset = input.getPosition();
+      long gap = input.readVarLong();
+      long run = (gap & 1) == 0 ? 0 : input.readVarLong();
+      long first = runStart + (run >>> 1) + 1;
+      long last = first + (gap >>> 1) - 1;
+      if (first == sequence && first < last) {
+        encodeGap(runStart, (run & 1) != 0, first + 1, last, scratch.reset());
+        int endOffset = startOffset + scratch.getLength();
+        if (endOffset + input.getRemaining() > block.length) {
+          return 0;
+        }
+        if (endOffset != input.getPosition()) {
+          System.arraycopy(block, input.getPosition(), block, endOffset, input.getRemaining());
+        }
+        System.arraycopy(scratch.getArray(), 0, block, startOffset, scratch.getLength());
+        return endOffset + input.getRemaining();
+      }
+      runStart = last + 1;
+    }
+    return 0;
+  }
+
   void clear() {
     count = 0;
     insertionIndex = -1;

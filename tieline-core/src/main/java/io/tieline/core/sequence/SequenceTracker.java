@@ -128,6 +128,13 @@ public final class SequenceTracker {
     if (sequence >= runStarts[handle]) {
       return SequenceOutcome.DUPLICATE;
     }
+    byte[] block = blocks[handle];
+    int length =
+        block == null ? 0 : GapList.shortenEncodedGap(block, usedLengths[handle], sequence, encoded);
+    if (length > 0) {
+      usedLengths[handle] = (char) length;
+      return SequenceOutcome.LATE;
+    }
     loadGaps(handle);
     SequenceOutcome outcome = gaps.recordSequence(sequence);
     if (outcome == SequenceOutcome.LATE) {

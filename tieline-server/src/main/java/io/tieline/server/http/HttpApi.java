@@ -21,6 +21,9 @@ import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +62,7 @@ public final class HttpApi {
     Gauge.builder("tieline.http.connections", connectionCount::get)
         .description("Open HTTP and WebSocket connections")
         .register(metrics.getRegistry());
+    loadJsonClasses();
     vertx = createVertx();
     Router router = Router.router(vertx);
     for (Route route :
@@ -105,6 +109,15 @@ public final class HttpApi {
                 TOKEN_RELOAD_INTERVAL_MS,
                 ignored ->
                     vertx.executeBlocking(Executors.callable(security.tokens()::reloadTokens)));
+  }
+
+  /**
+   * The first use of the JSON mapper loads 400 classes. On the HTTP thread of a busy machine, that
+   * delayed every reply by over a second.
+   */
+  private static void loadJsonClasses() {
+    JsonMapper mapper = JsonMapper.shared();
+    mapper.writeValueAsString(Map.of("list", List.of("", 1L, 1.5, mapper.readTree("[{\"id\":1}]"))));
   }
 
   private static Vertx createVertx() {

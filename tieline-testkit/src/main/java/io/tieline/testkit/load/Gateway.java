@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A named feed that sends the readings of some of one site's transformers when they are due. If the
  * client blocks, readings and markers queue up in the order of their schedule, and the wait counts
- * toward their latency. Readings that the client refuses are resent, at most at the rate of the
- * traffic. One thread at a time may use it.
+ * toward their latency. Readings that the client refuses are resent as backfill. One thread at a time may use it.
  */
 final class Gateway implements AutoCloseable {
   private static final long TICK_NS = 1_000_000;
   private static final int MAX_LATENCY_SAMPLES_PER_TICK = 4;
+
+  /** The most resent readings per current one. */
+  private static final int MAX_BACKFILL_FACTOR = 8;
 
   /** A marker meter and its next marker. */
   private static final class PendingMarker {
@@ -49,6 +51,7 @@ final class Gateway implements AutoCloseable {
   private final ReadingSink sink;
   private final long wallClockOffsetMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
   private long nextSampleBits;
+  private boolean resending;
 
   Gateway(
       ClusterAccess cluster,
@@ -95,12 +98,17 @@ final class Gateway implements AutoCloseable {
       throws InterruptedException {
     long tag = ReadingTag.createTag(meter, sequence) | nextSampleBits;
     nextSampleBits = 0;
-    sink.writeReading(meter, sequence, timestampMs, fields, tag);
+    if (resending) {
+      sink.writeBackfill(meter, sequence, timestampMs, fields, tag);
+    } else {
+      sink.writeReading(meter, sequence, timestampMs, fields, tag);
+    }
   }
 
   /** Resends up to {@code maxCount} refused readings, and returns whether there was any. */
   private boolean resendReadings(long maxCount) throws InterruptedException {
-    for (long count = 0; count < maxCount; count++) {
+    long allowedCount = Math.min(maxCount, sink.getBackfillCapacity());
+    for (long count = 0; count < allowedCount; count++) {
       long tag = counters.pollRefusedTag();
       if (tag == ResultCounters.NO_TAG) {
         return count > 0;
@@ -108,7 +116,9 @@ final class Gateway implements AutoCloseable {
       int meter = ReadingTag.extractMeter(tag);
       // The tag keeps the scheduled send time, so the wait counts toward the latency.
       nextSampleBits = tag;
+      resending = true;
       generator.resendReading(meter, ReadingTag.extractSequence(tag, states.sequences[meter]));
+      resending = false;
     }
     return true;
   }
@@ -152,7 +162,7 @@ final class Gateway implements AutoCloseable {
       }
       long dueCount = schedule.countDueEvents(tickNs);
       long sampleStride = 1 + (dueCount - sentCount) / MAX_LATENCY_SAMPLES_PER_TICK;
-      resendReadings(dueCount - sentCount);
+      resendReadings(MAX_BACKFILL_FACTOR * (dueCount - sentCount));
       for (long nextSample = sentCount; sentCount < dueCount; sentCount++) {
         if (sentCount == nextSample) {
           nextSampleBits = ReadingTag.createSampleBits(schedule.getDueTimeNs(sentCount));

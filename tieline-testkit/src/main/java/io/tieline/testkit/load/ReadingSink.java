@@ -14,6 +14,17 @@ interface ReadingSink extends AutoCloseable {
   void writeReading(int meter, long sequence, long timestampMs, long[] fields, long tag)
       throws InterruptedException;
 
+  /** Returns how many readings {@link #writeBackfill} takes now without blocking. */
+  default int getBackfillCapacity() {
+    return Integer.MAX_VALUE;
+  }
+
+  /** Like {@link #writeReading}, for an old reading that must not delay current ones. */
+  default void writeBackfill(int meter, long sequence, long timestampMs, long[] fields, long tag)
+      throws InterruptedException {
+    writeReading(meter, sequence, timestampMs, fields, tag);
+  }
+
   /** Returns whether every reading had its result within {@code timeout}. */
   boolean flush(Duration timeout) throws InterruptedException;
 

@@ -33,15 +33,7 @@ final class CapacityScenario implements Scenario {
 
   @Override
   public Report run(BenchOptions options) throws IOException, InterruptedException {
-    if (options.getShard().count() > 1) {
-      throw new IllegalArgumentException("capacity changes the rate, so it cannot take --shard");
-    }
-    int gatewaysPerSite =
-        options.gatewaysPerSite() > 0
-            ? options.gatewaysPerSite()
-            : Math.ceilDiv(GATEWAY_COUNT, options.shape().siteCount());
-    try (Harness harness =
-        Harness.start(options.withClients(gatewaysPerSite, options.subscriberCount()))) {
+    try (Harness harness = startHarness(options, "capacity")) {
       double rate = searchRate(harness, options);
       Measurement measurement = measureRate(harness, options, rate, options.duration());
       for (int count = 1; count < MAX_WINDOW_COUNT && !isSustained(measurement, rate); count++) {
@@ -57,6 +49,18 @@ final class CapacityScenario implements Scenario {
                   ? List.of()
                   : List.of("no rate had a p99 lag under 1,000 ms"));
     }
+  }
+
+  /** Starts with enough gateways that the servers limit the rate. */
+  static Harness startHarness(BenchOptions options, String scenarioName) throws IOException, InterruptedException {
+    if (options.getShard().count() > 1) {
+      throw new IllegalArgumentException(scenarioName + " changes the rate, so it cannot take --shard");
+    }
+    int gatewaysPerSite =
+        options.gatewaysPerSite() > 0
+            ? options.gatewaysPerSite()
+            : Math.ceilDiv(GATEWAY_COUNT, options.shape().siteCount());
+    return Harness.start(options.withClients(gatewaysPerSite, options.subscriberCount()));
   }
 
   private static double searchRate(Harness harness, BenchOptions options)

@@ -25,6 +25,7 @@ public interface Scenario {
                 "partition", new PartitionScenario(),
                 "slow-subscriber", new SlowSubscriberScenario(),
                 "startup", new StartupScenario()));
+    scenarios.put("overload", new OverloadScenario());
     scenarios.put("websocket", new WebSocketScenario());
     scenarios.put("http", new HttpScenario(EventFormat.CSV));
     scenarios.put("http-json", new HttpScenario(EventFormat.JSON));
