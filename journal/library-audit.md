@@ -33,8 +33,8 @@ The first fix for pings paused the socket in the frame handler, and changed noth
 
 ## Left open
 
-- The binary port's limits are per connection: a 4 MiB frame, and 16 or 64 MiB of unread output. There is no total, so many
-  authenticated clients together can exhaust memory.
+- The binary port's limits were per connection, so many authenticated clients together could exhaust memory.
+  `ClientConnections` has since added a total.
 - A Kafka source sees a new partition after up to 1.5 s, and its feed does not cover that partition meanwhile.
 - With the serial collector of JDK 25 the old generation grew at every promotion, with no full collection: 400 MiB were live
   and 1,276 MiB used after 40 s of HTTP load. That is one reason for G1.

@@ -66,7 +66,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private volatile @Nullable Endpoint ownEndpoint;
   private volatile boolean stopped;
   private volatile ClientAdmission admission = ClientAdmission.OPEN;
-  private int clientConnectionCount;
+  private final ClientConnections clientConnections = new ClientConnections(this);
   private @Nullable ScheduledFuture<?> wakeUp;
   private long wakeUpNs = Long.MAX_VALUE;
   private boolean cyclePending;
@@ -299,11 +299,11 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
 
   /** Returns the number of open connections from clients. */
   public int getClientConnectionCount() {
-    return clientConnectionCount;
+    return clientConnections.getCount();
   }
 
-  void countClientConnections(int change) {
-    clientConnectionCount += change;
+  ClientConnections getClientConnections() {
+    return clientConnections;
   }
 
   ClientAdmission getAdmission() {

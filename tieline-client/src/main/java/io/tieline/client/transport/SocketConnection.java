@@ -41,6 +41,11 @@ final class SocketConnection extends AbstractConnection {
   private @Nullable ByteBuf output;
   private @Nullable Timer tokenTimer;
   private long queuedBytes;
+  private int incompleteFrameBytes;
+
+  /** What {@link ClientConnections} has counted for this connection. */
+  private long bufferedBytes;
+
   private boolean flushRequested;
   private boolean awaitingTls;
   private FrameDecoder decoder = new FrameDecoder();
@@ -147,6 +152,7 @@ final class SocketConnection extends AbstractConnection {
     }
     output.writeIntLE(frame.getLength()).writeBytes(frame.getArray(), 0, frame.getLength());
     queuedBytes += length;
+    updateBufferedBytes();
     if (!flushRequested) {
       flushRequested = true;
       loop.requestFlush(this);
@@ -158,7 +164,23 @@ final class SocketConnection extends AbstractConnection {
       ByteBuf buffer = output;
       int length = buffer.readableBytes();
       output = null;
-      channel.write(buffer).addListener(result -> queuedBytes -= length);
+      channel.write(buffer).addListener(result -> {
+        queuedBytes -= length;
+        updateBufferedBytes();
+      });
+    }
+  }
+
+  long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  private void updateBufferedBytes() {
+    boolean fromClient = tokenTimer != null;
+    if (fromClient) {
+      long previousBytes = bufferedBytes;
+      bufferedBytes = isClosed() ? 0 : queuedBytes + incompleteFrameBytes;
+      loop.getClientConnections().addBufferedBytes(bufferedBytes - previousBytes);
     }
   }
 
@@ -175,7 +197,8 @@ final class SocketConnection extends AbstractConnection {
     handshakeTimer.cancel();
     if (tokenTimer != null) {
       tokenTimer.cancel();
-      loop.countClientConnections(-1);
+      loop.getClientConnections().removeConnection(this);
+      updateBufferedBytes();
     }
     flush();
     if (output != null) {
@@ -258,7 +281,7 @@ final class SocketConnection extends AbstractConnection {
       handshakeTimer.cancel();
       peer = new Peer(handshake.nodeName(), handshake.site(), role);
       if (fromClient) {
-        loop.countClientConnections(1);
+        loop.getClientConnections().addConnection(this);
         tokenTimer = loop.createTimer(() -> checkToken(handshake.token()));
         checkToken(handshake.token());
       }
@@ -333,11 +356,16 @@ final class SocketConnection extends AbstractConnection {
                       + limit
                       + (peer == null ? " for a handshake of the binary protocol" : "")));
         } else if (input.readableBytes() >= Integer.BYTES + length) {
+          incompleteFrameBytes = 0;
+          updateBufferedBytes();
           byte[] bytes = loop.getFrameBuffer((int) length);
           input.skipBytes(Integer.BYTES).readBytes(bytes, 0, (int) length);
           WireReader frame = new WireReader(bytes, 0, (int) length);
           loop.runCallback(
               peer == null ? () -> completeHandshake(frame) : () -> deliverFrame(frame));
+        } else {
+          incompleteFrameBytes = input.readableBytes();
+          updateBufferedBytes();
         }
       }
     }

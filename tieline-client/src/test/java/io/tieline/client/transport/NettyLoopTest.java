@@ -10,6 +10,9 @@ import io.tieline.protocol.runtime.Service;
 import io.tieline.protocol.runtime.Timer;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
+import io.tieline.protocol.runtime.Role;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NettyLoopTest {
+  private static final int MAX_BUFFERED_BYTES = 5_000_000;
+
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private final NettyLoop node =
       new NettyLoop(
@@ -58,7 +63,7 @@ class NettyLoopTest {
     try (ServerSocket socket = new ServerSocket(0)) {
       endpoint = new Endpoint("localhost", socket.getLocalPort());
     }
-    node.bind(endpoint, endpoint);
+    node.bind(endpoint, endpoint, new ClientAdmission(token -> Role.ADMIN, 100, MAX_BUFFERED_BYTES));
     node.submit(
             () -> {
               node.setClusterId(7);
@@ -104,6 +109,59 @@ class NettyLoopTest {
     assertThat(loop.submit(connection::getQueuedBytes).get()).isZero();
     loop.execute(() -> connection.send(new WireWriter().writeVarLong(99)));
     assertThat(events.poll(10, SECONDS)).isEqualTo("close closed by peer");
+  }
+
+  @Test
+  void closesTheClientWithTheLargestIncompleteFrameAboveTheTotalLimit() throws Exception {
+    try (Socket small = openClientSocket();
+        Socket large = openClientSocket()) {
+      writeFrameStart(large, 4_000_000, 3_900_000);
+      writeFrameStart(small, 1_500_000, 1_400_000);
+      assertThat(large.getInputStream().read()).isEqualTo(-1);
+      small.getOutputStream().write(new byte[100_000]);
+      assertThat(small.getInputStream().readNBytes(5)).containsExactly(1, 0, 0, 0, 0);
+    }
+  }
+
+  @Test
+  void closesAClientWhoseUnreadOutputExceedsTheTotalLimit() throws Exception {
+    node.submit(() -> {
+          node.listen(
+              Service.CONTROL,
+              accepted -> {
+                for (int count = 0; count < 16; count++) {
+                  accepted.send(new WireWriter().writeBytes(new byte[3_000_000]));
+                }
+                return recorder;
+              });
+          return true;
+        })
+        .get();
+    try (Socket socket = new Socket(endpoint.host(), endpoint.port())) {
+      writeHandshake(socket);
+      assertThat(events.poll(10, SECONDS)).startsWith("open");
+      assertThat(events.poll(10, SECONDS)).endsWith("the limit of " + MAX_BUFFERED_BYTES);
+    }
+  }
+
+  private Socket openClientSocket() throws IOException {
+    Socket socket = new Socket(endpoint.host(), endpoint.port());
+    socket.setSoTimeout(10_000);
+    writeHandshake(socket);
+    InputStream input = socket.getInputStream();
+    input.skipNBytes(new WireReader(input.readNBytes(Integer.BYTES)).readInt());
+    return socket;
+  }
+
+  private static void writeHandshake(Socket socket) throws IOException {
+    byte[] handshake = new Handshake("", Service.CONTROL, 0, "", "", "").encode().toByteArray();
+    writeFrameStart(socket, handshake.length, 0);
+    socket.getOutputStream().write(handshake);
+  }
+
+  private static void writeFrameStart(Socket socket, int frameLength, int zeroCount) throws IOException {
+    socket.getOutputStream().write(new WireWriter().writeInt(frameLength).toByteArray());
+    socket.getOutputStream().write(new byte[zeroCount]);
   }
 
   @Test

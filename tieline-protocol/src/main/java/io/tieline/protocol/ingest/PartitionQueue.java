@@ -295,6 +295,8 @@ final class PartitionQueue {
       route.suspendRoute();
       router.scheduleFlush(this);
     } else if (batch.isBackfill()) {
+      // The owner is working on other backfill, so the route has not stalled.
+      route.recordProgress(true);
       backfillResumeNs = router.loop.getNowNs() + REFUSAL_PAUSE_NS;
     } else {
       currentResumeNs = router.loop.getNowNs() + REFUSAL_PAUSE_NS;

@@ -70,6 +70,7 @@ public final class PartitionOwner implements IngestTarget {
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private final EventBatchReader reader = new EventBatchReader();
   private final BatchSorter sorter;
+  private final BackfillWindow backfillWindow = new BackfillWindow();
   private final WireWriter tickRecords = new WireWriter();
 
   /** The index of the latest tick; 0 before the first is proposed. */
@@ -142,7 +143,8 @@ public final class PartitionOwner implements IngestTarget {
       String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback) {
     // A batch that cannot be decoded would stop every replica.
     reader.openBatch(bytes, offset, length);
-    if (replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
+    if ((backfill && backfillWindow.isFull())
+        || replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
         || pendingBatches.size()
             >= (backfill ? MAX_PENDING_BACKFILL_BATCH_COUNT : MAX_PENDING_BATCH_COUNT)) {
       callback.onRefused(EventResult.OVERLOADED);
@@ -158,6 +160,9 @@ public final class PartitionOwner implements IngestTarget {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);
     } else {
       pendingBatches.add(new PendingBatch(index, callback, order));
+      if (backfill) {
+        backfillWindow.addBatch(index, length, loop.getNowNs());
+      }
     }
   }
 
@@ -182,6 +187,7 @@ public final class PartitionOwner implements IngestTarget {
   /** Call this right after an entry with an owner time was applied to the graph. */
   public void onApplied(long index) {
     log.onApplied(index);
+    backfillWindow.onApplied(index, loop.getNowNs());
     ready |= index == tickIndex;
     PendingBatch batch = pendingBatches.peek();
     if (batch != null && batch.index() == index) {
