@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxConnectionCount the limit on open client connections
  * @param maxBufferedBytes the limit on the incomplete frames and unread output of all clients
  */
-public record ClientAdmission(Authenticator authenticator, int maxConnectionCount, long maxBufferedBytes) {
+public record ClientAdmission(
+    Authenticator authenticator, int maxConnectionCount, long maxBufferedBytes) {
   public static final int DEFAULT_MAX_CONNECTION_COUNT = 20_000;
 
   /** For a node without TLS, where every client is an administrator. */
@@ -18,7 +19,10 @@ public record ClientAdmission(Authenticator authenticator, int maxConnectionCoun
 
   /** The buffers are in direct memory, whose default limit equals the heap's. */
   public ClientAdmission(Authenticator authenticator, int maxConnectionCount) {
-    this(authenticator, maxConnectionCount, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4));
+    this(
+        authenticator,
+        maxConnectionCount,
+        Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4));
   }
 
   /** Checks tokens. Any thread may call it, and it must not block. */

@@ -164,10 +164,12 @@ final class SocketConnection extends AbstractConnection {
       ByteBuf buffer = output;
       int length = buffer.readableBytes();
       output = null;
-      channel.write(buffer).addListener(result -> {
-        queuedBytes -= length;
-        updateBufferedBytes();
-      });
+      channel
+          .write(buffer)
+          .addListener(result -> {
+            queuedBytes -= length;
+            updateBufferedBytes();
+          });
     }
   }
 

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.runtime.ConnectionListener;
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.protocol.runtime.Role;
 import io.tieline.protocol.runtime.Service;
 import io.tieline.protocol.runtime.Timer;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
-import io.tieline.protocol.runtime.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ServerSocket;
@@ -63,7 +63,8 @@ class NettyLoopTest {
     try (ServerSocket socket = new ServerSocket(0)) {
       endpoint = new Endpoint("localhost", socket.getLocalPort());
     }
-    node.bind(endpoint, endpoint, new ClientAdmission(token -> Role.ADMIN, 100, MAX_BUFFERED_BYTES));
+    node.bind(
+        endpoint, endpoint, new ClientAdmission(token -> Role.ADMIN, 100, MAX_BUFFERED_BYTES));
     node.submit(
             () -> {
               node.setClusterId(7);
@@ -125,17 +126,18 @@ class NettyLoopTest {
 
   @Test
   void closesAClientWhoseUnreadOutputExceedsTheTotalLimit() throws Exception {
-    node.submit(() -> {
-          node.listen(
-              Service.CONTROL,
-              accepted -> {
-                for (int count = 0; count < 16; count++) {
-                  accepted.send(new WireWriter().writeBytes(new byte[3_000_000]));
-                }
-                return recorder;
-              });
-          return true;
-        })
+    node.submit(
+            () -> {
+              node.listen(
+                  Service.CONTROL,
+                  accepted -> {
+                    for (int count = 0; count < 16; count++) {
+                      accepted.send(new WireWriter().writeBytes(new byte[3_000_000]));
+                    }
+                    return recorder;
+                  });
+              return true;
+            })
         .get();
     try (Socket socket = new Socket(endpoint.host(), endpoint.port())) {
       writeHandshake(socket);
@@ -159,7 +161,8 @@ class NettyLoopTest {
     socket.getOutputStream().write(handshake);
   }
 
-  private static void writeFrameStart(Socket socket, int frameLength, int zeroCount) throws IOException {
+  private static void writeFrameStart(Socket socket, int frameLength, int zeroCount)
+      throws IOException {
     socket.getOutputStream().write(new WireWriter().writeInt(frameLength).toByteArray());
     socket.getOutputStream().write(new byte[zeroCount]);
   }

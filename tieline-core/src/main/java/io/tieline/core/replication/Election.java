@@ -128,7 +128,7 @@ final class Election {
     long nowNs = context.clock.getTimeNs();
     if (leader == null
         ? nowNs >= nextAttemptNs
-        : nowNs - leaderContactNs >= LEADER_TIMEOUT_NS + leader.getAllowanceNs()) {
+        : nowNs - leaderContactNs >= LEADER_TIMEOUT_NS + leader.getPeerAllowanceNs()) {
       startPreVote();
     }
   }
@@ -205,7 +205,7 @@ final class Election {
     return leader != null
         && leader != candidate
         && context.clock.getTimeNs() - leaderContactNs
-            < LEADER_TIMEOUT_NS + leader.getAllowanceNs() - TICK_NS;
+            < LEADER_TIMEOUT_NS + leader.getPeerAllowanceNs() - TICK_NS;
   }
 
   private boolean canCampaign() {

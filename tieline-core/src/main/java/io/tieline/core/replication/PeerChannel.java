@@ -71,6 +71,11 @@ final class PeerChannel {
     return Math.max(allowanceNs, clock.getAllowanceNs());
   }
 
+  /** Returns the part of {@link #getAllowanceNs} that the peer asked for. */
+  long getPeerAllowanceNs() {
+    return allowanceNs;
+  }
+
   boolean isDiskSlow() {
     return diskSlow;
   }

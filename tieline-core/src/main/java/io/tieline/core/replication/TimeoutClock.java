@@ -12,7 +12,10 @@ final class TimeoutClock {
   static final long TICK_NS = 40_000_000;
 
   private static final long MAX_STEP_NS = 2 * TICK_NS;
-  private static final long ORDINARY_STALL_NS = 30_000_000;
+
+  /** The leader timeout already covers a heartbeat period plus twice this. */
+  private static final long ORDINARY_STALL_NS = 100_000_000;
+
   private static final long MAX_ALLOWANCE_NS = 1_000_000_000;
 
   /** A longer stall is a suspension of the process, and predicts no further one. */

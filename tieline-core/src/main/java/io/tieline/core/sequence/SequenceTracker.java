@@ -130,7 +130,9 @@ public final class SequenceTracker {
     }
     byte[] block = blocks[handle];
     int length =
-        block == null ? 0 : GapList.shortenEncodedGap(block, usedLengths[handle], sequence, encoded);
+        block == null
+            ? 0
+            : GapList.shortenEncodedGap(block, usedLengths[handle], sequence, encoded);
     if (length > 0) {
       usedLengths[handle] = (char) length;
       return SequenceOutcome.LATE;

@@ -11,13 +11,14 @@ import org.jspecify.annotations.Nullable;
  * Finds and follows the owner of one partition.
  *
  * <p>The route starts at the directory's guess. When that node refuses, closes the connection or
- * makes no progress for 150 ms, every replica is queried every 50 ms, and the route moves to the
+ * makes no progress for 150 ms, every replica is queried every 25 ms, and the route moves to the
  * one that claims the partition. Batches stay with a slow owner until then, so a search resends
  * nothing.
  */
 final class OwnerRoute {
   private static final long SEARCH_DELAY_NS = 150_000_000L;
-  private static final long QUERY_INTERVAL_NS = 50_000_000L;
+  private static final long QUERY_INTERVAL_NS = 25_000_000L;
+  private static final long STALLED_QUERY_INTERVAL_NS = 50_000_000L;
   private static final long STALL_DELAY_NS = 600_000_000L;
 
   private final IngestRouter router;
@@ -109,7 +110,8 @@ final class OwnerRoute {
     if (map == null || partition == null) {
       return false;
     }
-    nextQueryNs = nowNs + QUERY_INTERVAL_NS - nowNs % QUERY_INTERVAL_NS;
+    long intervalNs = isStalled() ? STALLED_QUERY_INTERVAL_NS : QUERY_INTERVAL_NS;
+    nextQueryNs = nowNs + intervalNs - nowNs % intervalNs;
     Set<String> candidates = new LinkedHashSet<>(partition.replicas());
     candidates.add(ownerHint);
     for (String name : candidates) {

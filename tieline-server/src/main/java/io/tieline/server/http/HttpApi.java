@@ -23,12 +23,12 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.json.JsonMapper;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The HTTP server: one event-loop thread, and two workers for large bodies. */
 public final class HttpApi {
@@ -117,7 +117,8 @@ public final class HttpApi {
    */
   private static void loadJsonClasses() {
     JsonMapper mapper = JsonMapper.shared();
-    mapper.writeValueAsString(Map.of("list", List.of("", 1L, 1.5, mapper.readTree("[{\"id\":1}]"))));
+    mapper.writeValueAsString(
+        Map.of("list", List.of("", 1L, 1.5, mapper.readTree("[{\"id\":1}]"))));
   }
 
   private static Vertx createVertx() {

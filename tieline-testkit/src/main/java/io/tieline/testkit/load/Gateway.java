@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A named feed that sends the readings of some of one site's transformers when they are due. If the
  * client blocks, readings and markers queue up in the order of their schedule, and the wait counts
- * toward their latency. Readings that the client refuses are resent as backfill. One thread at a time may use it.
+ * toward their latency. Readings that the client refuses are resent as backfill. One thread at a
+ * time may use it.
  */
 final class Gateway implements AutoCloseable {
   private static final long TICK_NS = 1_000_000;

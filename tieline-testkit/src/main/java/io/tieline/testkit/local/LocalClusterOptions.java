@@ -33,11 +33,13 @@ public record LocalClusterOptions(
   }
 
   /**
-   * Returns the JVM options of each process. With more nodes than cores, the optimizing compilers would take half of the machine for minutes. Benchmarks, which emulate nothing inside a site, need the optimized code, and keep them up to two nodes per core.
+   * Returns the JVM options of each process. With more nodes than cores, the optimizing compilers
+   * would take half of the machine for minutes. Clusters for high rates, which emulate nothing inside a site, need the optimized code, and keep them up to two nodes per core.
    */
   List<String> listProcessOptions() {
     boolean oversubscribed =
-        sites.size() * nodesPerSite > (emulatedInSite ? 1 : 2) * Runtime.getRuntime().availableProcessors();
+        sites.size() * nodesPerSite
+            > (emulatedInSite ? 1 : 2) * Runtime.getRuntime().availableProcessors();
     return Stream.concat(
             oversubscribed ? Stream.of("-XX:TieredStopAtLevel=1") : Stream.empty(),
             jvmOptions.stream())

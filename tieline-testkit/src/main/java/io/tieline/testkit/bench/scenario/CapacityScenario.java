@@ -52,9 +52,11 @@ final class CapacityScenario implements Scenario {
   }
 
   /** Starts with enough gateways that the servers limit the rate. */
-  static Harness startHarness(BenchOptions options, String scenarioName) throws IOException, InterruptedException {
+  static Harness startHarness(BenchOptions options, String scenarioName)
+      throws IOException, InterruptedException {
     if (options.getShard().count() > 1) {
-      throw new IllegalArgumentException(scenarioName + " changes the rate, so it cannot take --shard");
+      throw new IllegalArgumentException(
+          scenarioName + " changes the rate, so it cannot take --shard");
     }
     int gatewaysPerSite =
         options.gatewaysPerSite() > 0
