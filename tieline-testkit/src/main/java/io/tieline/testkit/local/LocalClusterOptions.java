@@ -34,7 +34,8 @@ public record LocalClusterOptions(
 
   /**
    * Returns the JVM options of each process. With more nodes than cores, the optimizing compilers
-   * would take half of the machine for minutes. Clusters for high rates, which emulate nothing inside a site, need the optimized code, and keep them up to two nodes per core.
+   * would take half of the machine for minutes. Clusters for high rates, which emulate nothing
+   * inside a site, need the optimized code, and keep them up to two nodes per core.
    */
   List<String> listProcessOptions() {
     boolean oversubscribed =
