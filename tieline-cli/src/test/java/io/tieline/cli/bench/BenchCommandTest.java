@@ -112,6 +112,22 @@ class BenchCommandTest {
   }
 
   @Test
+  void raisesTheRateToCatchUp() {
+    JsonNode result =
+        JsonFiles.MAPPER.readTree(
+            runCommand(
+                0,
+                "bench",
+                "catch-up",
+                "--meters=1000",
+                "--sites=2",
+                "--seconds=2",
+                "--warm-up-seconds=0"));
+    assertThat(result.path("correct").asBoolean()).isTrue();
+    assertThat(result.path("offered_readings_per_s").asLong()).isEqualTo(1_250);
+  }
+
+  @Test
   void checksViewsAfterLoad() {
     JsonNode result =
         JsonFiles.MAPPER.readTree(

@@ -36,6 +36,11 @@ final class Leader {
   private List<Replicator> replicators = List.of();
   private boolean serving;
   private long releasedIndex;
+
+  /** The last index of the round whose commit is being timed, or 0. */
+  private long timedIndex;
+
+  private long timedRoundNs;
   private long proofNs = Replica.NO_TIME;
 
   /** A confirmed time that becomes the proof once {@link #pendingProofIndex} is applied. */
@@ -129,6 +134,10 @@ final class Leader {
   /** Lets the entries appended so far be sent and synced. */
   void releaseEntries() {
     releasedIndex = log.getLastIndex();
+    if (timedIndex == 0 && serving && releasedIndex > log.getCommitIndex()) {
+      timedIndex = releasedIndex;
+      timedRoundNs = context.loop.getNowNs();
+    }
     group.requestCycle();
   }
 
@@ -183,6 +192,10 @@ final class Leader {
       if (log.getCommitIndex() < configurationIndex && configurationIndex <= agreedIndex) {
         // A member passes the join barrier only when it learns of this commit.
         replicators.forEach(Replicator::requestHeartbeat);
+      }
+      if (timedIndex != 0 && agreedIndex >= timedIndex) {
+        context.pacer.recordCommitTime(context.loop.getNowNs() - timedRoundNs);
+        timedIndex = 0;
       }
       group.commitUpTo(agreedIndex);
     }

@@ -25,6 +25,11 @@ import org.HdrHistogram.Histogram;
 public final class RegionObservers implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_MS = 10;
 
+  /** Bounds the sampler's CPU: with more links than this, it skips intervals in proportion. */
+  private static final int MAX_READS_PER_INTERVAL = 64;
+
+  private static final int MAX_INTERVALS_PER_SAMPLE = 5;
+
   private final List<String> regionIds;
   private final MarkerPlan markers;
   private final long startNs;
@@ -44,6 +49,7 @@ public final class RegionObservers implements AutoCloseable {
   private volatile boolean sitesConnected = true;
   private volatile boolean windowOpen;
   private String staleExtent = "no";
+  private long intervalCount;
 
   RegionObservers(
       List<String> regionIds, MarkerPlan markers, long startNs, Consumer<String> progress) {
@@ -101,6 +107,11 @@ public final class RegionObservers implements AutoCloseable {
   }
 
   private void sampleStaleness() {
+    if (intervalCount++
+            % Math.clamp(regions.size() / MAX_READS_PER_INTERVAL, 1, MAX_INTERVALS_PER_SAMPLE)
+        != 0) {
+      return;
+    }
     int staleRegionCount = 0;
     for (Map.Entry<ViewSubscription, LagRecorder.Cursor> region : regions.entrySet()) {
       long nowNs = System.nanoTime();

@@ -26,6 +26,7 @@ public interface Scenario {
                 "slow-subscriber", new SlowSubscriberScenario(),
                 "startup", new StartupScenario()));
     scenarios.put("overload", new OverloadScenario());
+    scenarios.put("catch-up", new CatchUpScenario());
     scenarios.put("websocket", new WebSocketScenario());
     scenarios.put("http", new HttpScenario(EventFormat.CSV));
     scenarios.put("http-json", new HttpScenario(EventFormat.JSON));

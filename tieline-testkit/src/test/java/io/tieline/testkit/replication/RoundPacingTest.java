@@ -1,0 +1,42 @@
+package io.tieline.testkit.replication;
+
+import static io.tieline.testkit.replication.TestCluster.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.testkit.runtime.PathConditions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RoundPacingTest {
+  private static final int GROUP = 7;
+
+  private final TestCluster cluster = new TestCluster(1, 3, ReplicationLimits.DEFAULT);
+
+  @Test
+  void slowCommitsLengthenThePeriodUntilTheyAreFastAgain() {
+    cluster.createGroup(GROUP, List.of("a", "b", "c"));
+    TestNode leader = cluster.waitForLeader(GROUP);
+
+    // Each round is one frame to each of two followers; heartbeats add a few.
+    assertThat(countFramesPerSecond(leader, PathConditions.LOCAL)).isBetween(200L, 230L);
+    assertThat(countFramesPerSecond(leader, PathConditions.withDelay(8 * MS))).isBetween(80L, 130L);
+    assertThat(countFramesPerSecond(leader, PathConditions.LOCAL)).isBetween(200L, 230L);
+  }
+
+  /** Proposes a command every millisecond, and counts the leader's frames in the fourth second. */
+  private long countFramesPerSecond(TestNode leader, PathConditions conditions) {
+    cluster.conditions = conditions;
+    proposeCommands(leader, 3_000);
+    long startCount = leader.getLoop().getSentFrameCount();
+    proposeCommands(leader, 1_000);
+    return leader.getLoop().getSentFrameCount() - startCount;
+  }
+
+  private void proposeCommands(TestNode leader, int count) {
+    for (int number = 0; number < count; number++) {
+      leader.getMachine(GROUP).proposeCommand();
+      cluster.world.runFor(MS);
+    }
+  }
+}
