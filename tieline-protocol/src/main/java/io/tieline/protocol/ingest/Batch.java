@@ -1,5 +1,10 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Encoded events of one stream for one partition, kept until they have a result.
  *
@@ -11,6 +16,32 @@ package io.tieline.protocol.ingest;
 record Batch(
     Lane lane, long number, long oldestNs, long feedNs, byte[] bytes, int[] sources, long[] tags)
     implements Comparable<Batch> {
+  /** This many events fit in a batch whatever their fields, and pass a slow link in time. */
+  static final int SMALL_EVENT_COUNT = 1024;
+
+  /** The distance between the numbers of new batches, which leaves numbers for their parts. */
+  static final int NUMBER_STEP = 2 + EventBatchCodec.MAX_EVENT_COUNT / SMALL_EVENT_COUNT;
+
+  /** Returns small batches that hold this batch's {@code events}, and sort where it did. */
+  List<Batch> split(EventColumns events) {
+    List<Batch> parts = new ArrayList<>();
+    WireWriter encoded = new WireWriter();
+    for (int start = 0; start < getCount(); start += SMALL_EVENT_COUNT) {
+      int end = Math.min(getCount(), start + SMALL_EVENT_COUNT);
+      EventBatchCodec.encodeRange(events, start, end, encoded.reset());
+      parts.add(
+          new Batch(
+              lane,
+              number + 1 + parts.size(),
+              oldestNs,
+              feedNs,
+              encoded.toByteArray(),
+              Arrays.copyOfRange(sources, start, end),
+              Arrays.copyOfRange(tags, start, end)));
+    }
+    return parts;
+  }
+
   int getCount() {
     return tags.length;
   }

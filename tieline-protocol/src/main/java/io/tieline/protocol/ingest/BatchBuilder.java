@@ -3,25 +3,34 @@ package io.tieline.protocol.ingest;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 
 /** The columns of the batch that a {@link Lane} is filling. */
 final class BatchBuilder {
   /** A lane lasts for one HTTP request, so it borrows its builder and does not grow a new one. */
   static final class Pool {
-    private static final int MAX_FREE_COUNT = 256;
+    /** The limit on the sum of the free builders' capacities, in events. */
+    private static final int MAX_FREE_CAPACITY = 1 << 20;
 
     private final ArrayDeque<BatchBuilder> freeBuilders = new ArrayDeque<>();
     private final WireWriter encoded = new WireWriter();
 
+    private int freeCapacity;
+
     BatchBuilder acquireBuilder(int typeIndex, int fieldCount) {
-      BatchBuilder builder =
-          freeBuilders.isEmpty() ? new BatchBuilder(encoded) : freeBuilders.pop();
+      BatchBuilder builder = freeBuilders.poll();
+      if (builder == null) {
+        builder = new BatchBuilder(encoded);
+      } else {
+        freeCapacity -= builder.tags.length;
+      }
       builder.columns.reset(typeIndex, fieldCount, 0);
       return builder;
     }
 
     void releaseBuilder(BatchBuilder builder) {
-      if (freeBuilders.size() < MAX_FREE_COUNT) {
+      if (freeCapacity + builder.tags.length <= MAX_FREE_CAPACITY) {
+        freeCapacity += builder.tags.length;
         freeBuilders.push(builder);
       }
     }
@@ -55,15 +64,18 @@ final class BatchBuilder {
     return index + 1;
   }
 
-  Batch buildBatch(Lane lane, long oldestNs, long feedNs) {
-    EventBatchCodec.encode(columns, encoded.reset());
-    return new Batch(
-        lane,
-        lane.queue.createBatchNumber(),
-        oldestNs,
-        feedNs,
-        encoded.toByteArray(),
-        Arrays.copyOf(sources, columns.getCount()),
-        Arrays.copyOf(tags, columns.getCount()));
+  /** Returns one batch, or several if one would be too long. */
+  List<Batch> buildBatches(Lane lane, long oldestNs, long feedNs) {
+    boolean fits = EventBatchCodec.encodeRange(columns, 0, columns.getCount(), encoded.reset());
+    Batch batch =
+        new Batch(
+            lane,
+            lane.queue.createBatchNumber(),
+            oldestNs,
+            feedNs,
+            encoded.toByteArray(),
+            Arrays.copyOf(sources, columns.getCount()),
+            Arrays.copyOf(tags, columns.getCount()));
+    return fits ? List.of(batch) : batch.split(columns);
   }
 }

@@ -18,7 +18,7 @@ import java.nio.ByteOrder;
  */
 public final class EventBatchCodec {
   /** The limit on the number of events in a batch. */
-  public static final int MAX_EVENT_COUNT = 32_768;
+  public static final int MAX_EVENT_COUNT = 100_000;
 
   /** The limit on the length of a batch. */
   public static final int MAX_BYTES = 1_720_000;
@@ -36,36 +36,41 @@ public final class EventBatchCodec {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final int MAX_HEADER_BYTES = 1024;
-
   private EventBatchCodec() {}
 
-  /** Returns the number of events with {@code fieldCount} fields that always fit in a batch. */
-  public static int getMaxEventCount(int fieldCount) {
-    int eventBytes = (EventColumns.FIRST_FIELD + fieldCount) * Long.BYTES;
-    return Math.min(MAX_EVENT_COUNT, (MAX_BYTES - MAX_HEADER_BYTES) / eventBytes);
+  /** Appends {@code events}, which must fit in one batch, to {@code output}. */
+  public static void encode(EventColumns events, WireWriter output) {
+    if (!encodeRange(events, 0, events.getCount(), output)) {
+      throw new IllegalArgumentException(
+          events.getCount()
+              + " events exceed a batch's limit of "
+              + MAX_EVENT_COUNT
+              + " events or "
+              + MAX_BYTES
+              + " bytes");
+    }
   }
 
-  /** Appends {@code events}, at most {@link #getMaxEventCount}, to {@code output}. */
-  public static void encode(EventColumns events, WireWriter output) {
-    int count = events.getCount();
-    int maxCount = getMaxEventCount(events.getFieldCount());
-    if (count > maxCount) {
-      throw new IllegalArgumentException(
-          "batch has " + count + " events; the limit is " + maxCount);
-    }
+  /** Appends a range of {@code events}, and returns whether that batch is within the limits. */
+  static boolean encodeRange(EventColumns events, int start, int end, WireWriter output) {
+    int initialLength = output.getLength();
     output.writeByte(VERSION).writeVarLong(events.getTypeIndex());
-    output.writeVarLong(events.getFieldCount()).writeVarLong(count);
+    output.writeVarLong(events.getFieldCount()).writeVarLong(end - start);
     for (int column = 0; column < events.getColumnCount(); column++) {
-      encodeColumn(events.getColumn(column), count, output);
+      encodeColumn(events.getColumn(column), start, end, output);
+      if (output.getLength() - initialLength > MAX_BYTES - PADDING_BYTES) {
+        return false;
+      }
     }
     output.writeRaw(PADDING, 0, PADDING_BYTES);
+    return end - start <= MAX_EVENT_COUNT;
   }
 
-  private static void encodeColumn(long[] values, int count, WireWriter output) {
+  private static void encodeColumn(long[] values, int start, int end, WireWriter output) {
+    int count = end - start;
     long minimum = Long.MAX_VALUE;
     long maximum = NULL;
-    for (int index = 0; index < count; index++) {
+    for (int index = start; index < end; index++) {
       // NULL - 1 wraps to the highest value, which keeps absent values out of the minimum.
       minimum = Math.min(minimum, values[index] - 1);
       maximum = Math.max(maximum, values[index]);
@@ -76,7 +81,7 @@ public final class EventBatchCodec {
     }
     minimum++;
     boolean hasAbsent = false;
-    for (int index = 0; index < count; index++) {
+    for (int index = start; index < end; index++) {
       hasAbsent |= values[index] == NULL;
     }
     long highestDistance = maximum - minimum + (hasAbsent ? 1 : 0);
@@ -86,9 +91,9 @@ public final class EventBatchCodec {
       output.ensureCapacity(count * width + PADDING_BYTES);
       int offset = output.skipBytes(count * width);
       byte[] bytes = output.getArray();
-      for (int index = 0; index < count; index++) {
+      for (int index = start; index < end; index++) {
         long value = values[index];
-        LONG.set(bytes, offset + index * width, value == NULL ? -1L : value - minimum);
+        LONG.set(bytes, offset + (index - start) * width, value == NULL ? -1L : value - minimum);
       }
     }
   }

@@ -132,7 +132,7 @@ public final class EventBatchReader {
    *
    * @param order the event to put at each index; null keeps the order
    */
-  public void copyBatch(char @Nullable [] order, byte[] target, int targetOffset) {
+  public void copyBatch(int @Nullable [] order, byte[] target, int targetOffset) {
     if (order == null) {
       System.arraycopy(bytes, batchOffset, target, targetOffset, batchLength);
       return;
@@ -152,7 +152,7 @@ public final class EventBatchReader {
     System.arraycopy(bytes, copiedOffset, target, copiedOffset + shift, PADDING_BYTES);
   }
 
-  private void reorderColumn(char[] order, int offset, int width, byte[] target, int targetOffset) {
+  private void reorderColumn(int[] order, int offset, int width, byte[] target, int targetOffset) {
     byte[] input = bytes;
     for (int index = 0, end = count; index < end; index++, targetOffset += width) {
       LONG.set(target, targetOffset, (long) LONG.get(input, offset + order[index] * width));

@@ -14,7 +14,6 @@ final class Lane {
   final IngestStream stream;
   final PartitionQueue queue;
   private final Map<Long, Batch> batches = new LinkedHashMap<>();
-  private final int maxEventCount;
   private @Nullable BatchBuilder builder;
   private long oldestNs = Long.MAX_VALUE;
   private long feedNs = Long.MAX_VALUE;
@@ -31,12 +30,6 @@ final class Lane {
   Lane(IngestStream stream, PartitionQueue queue) {
     this.stream = stream;
     this.queue = queue;
-    maxEventCount =
-        Math.min(
-            EventBatchCodec.getMaxEventCount(stream.fieldCount),
-            stream.isBackfill()
-                ? PartitionQueue.MAX_IN_FLIGHT_BACKFILL_EVENTS / 2
-                : Integer.MAX_VALUE);
   }
 
   /** Adds an event that holds back the feed's confirmations from {@code acceptedNs} on. */
@@ -63,7 +56,7 @@ final class Lane {
     if (!listed) {
       queue.addOpenLane(this);
     }
-    if (count == maxEventCount) {
+    if (count >= queue.getBatchEventLimit(stream.isBackfill())) {
       sealBatch();
     }
   }
@@ -71,14 +64,25 @@ final class Lane {
   /** Encodes the batch being filled, if there is one, and queues it. */
   void sealBatch() {
     if (builder != null) {
-      Batch batch = builder.buildBatch(this, oldestNs, feedNs);
+      builder.buildBatches(this, oldestNs, feedNs).forEach(this::addBatch);
       stream.router.builders.releaseBuilder(builder);
       builder = null;
       feedNs = Long.MAX_VALUE;
       oldestNs = Long.MAX_VALUE;
-      batches.put(batch.number(), batch);
-      queue.addBatch(batch);
     }
+  }
+
+  /** Queues small batches instead of {@code batch}, which is neither queued nor in flight. */
+  void splitBatch(Batch batch) {
+    EventColumns events = new EventColumns();
+    EventBatchCodec.decode(batch.bytes(), 0, batch.bytes().length, events);
+    batches.remove(batch.number());
+    batch.split(events).forEach(this::addBatch);
+  }
+
+  private void addBatch(Batch batch) {
+    batches.put(batch.number(), batch);
+    queue.addBatch(batch);
   }
 
   /** Returns when the oldest event without a result was accepted, or {@link Long#MAX_VALUE}. */

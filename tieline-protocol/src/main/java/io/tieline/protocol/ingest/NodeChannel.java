@@ -32,6 +32,7 @@ final class NodeChannel implements ConnectionListener {
   private @Nullable Connection connection;
   private long nextDialNs;
   private long lastUseNs;
+  private boolean timedOut;
 
   /** Since when a frame from the node is due; 0 if none is. */
   private long silentSinceNs;
@@ -81,9 +82,16 @@ final class NodeChannel implements ConnectionListener {
   boolean checkTimeouts() {
     long nowNs = loop.getNowNs();
     if (connection != null && silentSinceNs != 0 && nowNs - silentSinceNs > SILENCE_TIMEOUT_NS) {
+      timedOut = true;
       close();
+      timedOut = false;
     }
     return nowNs - lastUseNs > IDLE_TIMEOUT_NS;
+  }
+
+  /** Returns whether the connection that is being closed was silent, as on a very slow link. */
+  boolean hasTimedOut() {
+    return timedOut;
   }
 
   void close() {

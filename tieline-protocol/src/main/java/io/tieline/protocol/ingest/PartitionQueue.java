@@ -27,14 +27,17 @@ final class PartitionQueue {
    */
   private static final int MAX_IN_FLIGHT_EVENTS_BEFORE_ROUND = 8192;
 
-  private static final int MAX_IN_FLIGHT_EVENTS = 262_144;
   private static final int MAX_IN_FLIGHT_BATCHES = 1024;
 
   /** Backfill is sent only below this, which bounds how long it delays a current batch. */
-  static final int MAX_IN_FLIGHT_BACKFILL_EVENTS = 8192;
+  private static final int MAX_IN_FLIGHT_BACKFILL_EVENTS = 8192;
 
-  private static final int MAX_HEALTHY_BUFFERED_EVENTS = 2 * MAX_IN_FLIGHT_EVENTS;
+  private static final int MAX_HEALTHY_BUFFERED_EVENTS = 5 * EventBatchCodec.MAX_EVENT_COUNT;
   private static final int MAX_HEALTHY_BUFFERED_BACKFILL_EVENTS = 4 * MAX_IN_FLIGHT_BACKFILL_EVENTS;
+
+  /** While answers come within this time, the limit on batches grows, as in TCP's slow start. */
+  private static final long PROMPT_ANSWER_NS = 400_000_000L;
+
   private static final long REFUSAL_PAUSE_NS = 20_000_000L;
 
   /** How long the search for an owner continues after the last use. */
@@ -61,6 +64,8 @@ final class PartitionQueue {
   private int bufferedCount;
   private int bufferedBackfillCount;
   private long nextBatchNumber;
+  private int batchEventLimit = 4 * Batch.SMALL_EVENT_COUNT;
+  private long lastSendNs;
   private long currentResumeNs;
   private long backfillResumeNs;
   private long activeUntilNs;
@@ -96,7 +101,14 @@ final class PartitionQueue {
   }
 
   long createBatchNumber() {
-    return nextBatchNumber++;
+    return nextBatchNumber++ * Batch.NUMBER_STEP;
+  }
+
+  /** Returns the largest batch that the present connection is known to carry within its timeout. */
+  int getBatchEventLimit(boolean backfill) {
+    return backfill
+        ? Math.min(batchEventLimit, MAX_IN_FLIGHT_BACKFILL_EVENTS / 2)
+        : batchEventLimit;
   }
 
   void addOpenLane(Lane lane) {
@@ -191,7 +203,7 @@ final class PartitionQueue {
     }
     long nowNs = router.loop.getNowNs();
     boolean sealed = false;
-    while (sentCount < MAX_IN_FLIGHT_EVENTS
+    while (sentCount - sentBackfillCount < 2 * batchEventLimit
         && sentBatches.size() < MAX_IN_FLIGHT_BATCHES
         && nowNs >= currentResumeNs
         && channel.prepareSend()) {
@@ -202,11 +214,16 @@ final class PartitionQueue {
       Batch batch = waitingBatches.peek();
       if (batch == null
           || (batch.isBackfill()
-              && (sentBackfillCount >= MAX_IN_FLIGHT_BACKFILL_EVENTS
-                  || nowNs < backfillResumeNs))) {
+              && (sentBackfillCount >= 2 * getBatchEventLimit(true) || nowNs < backfillResumeNs))) {
         return;
       }
-      sentBatches.put(batch.number(), waitingBatches.remove());
+      waitingBatches.remove();
+      if (batch.getCount() > batchEventLimit) {
+        batch.lane().splitBatch(batch);
+        continue;
+      }
+      lastSendNs = nowNs;
+      sentBatches.put(batch.number(), batch);
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
       channel
@@ -266,6 +283,11 @@ final class PartitionQueue {
     }
     if (batch != null) {
       sentBatches.remove(number);
+      if (router.loop.getNowNs() - lastSendNs < PROMPT_ANSWER_NS
+          && 2 * bufferedCount >= batchEventLimit) {
+        batchEventLimit =
+            Math.min(EventBatchCodec.MAX_EVENT_COUNT, batchEventLimit + batch.getCount());
+      }
       if (!waitingBatches.isEmpty() || !openLanes.isEmpty()) {
         router.scheduleFlush(this);
       }
@@ -328,6 +350,9 @@ final class PartitionQueue {
   void onChannelClosed(NodeChannel channel) {
     if (route.usesChannel(channel)) {
       route.suspendRoute();
+      if (channel.hasTimedOut()) {
+        batchEventLimit = Batch.SMALL_EVENT_COUNT;
+      }
       requeueBatches();
       if (isActive()) {
         router.scheduleFlush(this);

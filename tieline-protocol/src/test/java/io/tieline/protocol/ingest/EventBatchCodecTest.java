@@ -97,9 +97,9 @@ class EventBatchCodecTest {
     for (int round = 0; round < 5_000; round++) {
       EventColumns events = createRandomEvents(random);
       byte[] bytes = encodeEvents(events);
-      char[] order = new char[events.getCount()];
+      int[] order = new int[events.getCount()];
       for (int index = 0; index < order.length; index++) {
-        order[index] = (char) random.nextInt(order.length);
+        order[index] = random.nextInt(order.length);
       }
       byte[] copy = new byte[3 + bytes.length];
       new EventBatchReader().openBatch(bytes, 0, bytes.length).copyBatch(order, copy, 3);

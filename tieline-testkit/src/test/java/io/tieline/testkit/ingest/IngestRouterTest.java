@@ -104,6 +104,19 @@ class IngestRouterTest {
   }
 
   @Test
+  void splitsLargeBatchesWhenTheLinkBecomesSlow() {
+    for (int count = 4_000; count <= 64_000; count *= 2) {
+      IntStream.range(0, count).forEach(index -> gateway.writeEvent("b" + index % 1000));
+      gateway.writeFor(1_000);
+    }
+    cluster.crossSiteConditions = new PathConditions(40 * MS, 0, 0, 500_000);
+    IntStream.range(0, 100_000).forEach(index -> gateway.writeEvent("b" + index % 1000));
+    gateway.writeFor(30_000);
+    assertThat(gateway.writes.stream().filter(write -> write.result == null).count()).isZero();
+    assertThat(remote.savedEvents.size()).isEqualTo(gateway.writes.size());
+  }
+
+  @Test
   void completesOverASlowLink() {
     cluster.crossSiteConditions = new PathConditions(200 * MS, 0, 0.01, 500_000);
     IntStream.range(0, 100_000).forEach(index -> gateway.writeEvent("b" + index % 1000));

@@ -88,7 +88,7 @@ final class PartitionBenchmark {
 
   /** Each meter reports once in a cycle. The costs are per reading. */
   private String measureReadings(boolean shuffled, int roundSize) {
-    int batchSize = Math.min(roundSize, EventBatchCodec.getMaxEventCount(3));
+    int batchSize = Math.min(roundSize, EventBatchCodec.MAX_EVENT_COUNT);
     int roundBatchCount = Math.ceilDiv(roundSize, batchSize);
     List<ViewDefinition> views =
         GridGraph.build(

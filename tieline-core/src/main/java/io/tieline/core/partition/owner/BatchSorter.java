@@ -33,7 +33,7 @@ final class BatchSorter {
    * Returns the index in {@code batch} of each event in sorted order; or null if there are fewer
    * events than views, where sorting costs more than it saves.
    */
-  char @Nullable [] sortEvents(EventBatchReader batch) {
+  int @Nullable [] sortEvents(EventBatchReader batch) {
     if (keyOffsets.length == 0) {
       assignKeys();
     }
@@ -55,15 +55,15 @@ final class BatchSorter {
       keyOffsets[key] = offset;
       offset += keyCount;
     }
-    char[] order = new char[count];
+    int[] order = new int[count];
     for (int index = 0; index < count; index++) {
-      order[keyOffsets[keys[index]]++] = (char) index;
+      order[keyOffsets[keys[index]]++] = index;
     }
     return order;
   }
 
   /** Returns {@code sortedResults} in the order of the batch that {@code order} sorts. */
-  static byte[] restoreOrder(byte[] sortedResults, char[] order) {
+  static byte[] restoreOrder(byte[] sortedResults, int[] order) {
     byte[] results = new byte[order.length];
     for (int index = 0; index < order.length; index++) {
       results[order[index]] = sortedResults[index];

@@ -54,7 +54,7 @@ public final class PartitionOwner implements IngestTarget {
 
   private static final long MAX_PUBLISH_INTERVAL_NS = 150_000_000;
 
-  private record PendingBatch(long index, Callback callback, char @Nullable [] order) {}
+  private record PendingBatch(long index, Callback callback, int @Nullable [] order) {}
 
   private final EventLoop loop;
   private final Replica replica;
@@ -151,7 +151,7 @@ public final class PartitionOwner implements IngestTarget {
       return;
     }
     log.startEntry(EntryType.EVENTS).writeString(feed);
-    char[] order = sorter.sortEvents(reader);
+    int[] order = sorter.sortEvents(reader);
     long index =
         log.proposeEntry(
             length, (command, bodyOffset) -> reader.copyBatch(order, command, bodyOffset));

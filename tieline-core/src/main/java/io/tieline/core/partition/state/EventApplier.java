@@ -6,7 +6,6 @@ import io.tieline.api.EventSchema;
 import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.core.sequence.SequenceOutcome;
 import io.tieline.core.sequence.SequenceTracker;
-import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
@@ -30,7 +29,7 @@ public final class EventApplier {
   private final EventColumns events;
   private final EventBatchReader batch = new EventBatchReader();
   private final byte[] stageResults = new byte[STAGE_EVENT_COUNT];
-  private final byte[] results = new byte[EventBatchCodec.MAX_EVENT_COUNT];
+  private byte[] results = new byte[0];
   private boolean allSaved;
   private int eventCount;
   private long totalEventCount;
@@ -70,6 +69,9 @@ public final class EventApplier {
     batch.openBatch(input.getArray(), input.getPosition(), input.getRemaining());
     eventCount = batch.getCount();
     totalEventCount += eventCount;
+    if (eventCount > results.length) {
+      results = new byte[2 * Integer.highestOneBit(eventCount)];
+    }
     applyOpenBatch(feedName, version);
     batch.closeBatch();
   }
