@@ -29,6 +29,7 @@ public record Scenario(
     long crossSiteDelayMs,
     long silentAfterMs,
     long replaceAfterMs,
+    boolean interruptsInitialization,
     List<FaultKind> faultKinds,
     long meanFaultGapMs,
     long faultPhaseMs) {
@@ -52,6 +53,7 @@ public record Scenario(
         20,
         ClusterSettings.DEFAULT_SILENT_AFTER_MS,
         ClusterSettings.DEFAULT_REPLACE_AFTER_MS,
+        false,
         List.of(),
         0,
         0);
@@ -87,6 +89,7 @@ public record Scenario(
         random.nextLong(15, 41),
         random.nextLong(2_500, 6_001),
         random.nextBoolean() ? 30_000 : random.nextLong(1_500, 5_000),
+        random.nextInt(8) == 0,
         kinds.stream().limit(drawLogUniform(random, 2, 20)).sorted().toList(),
         drawLogUniform(random, 150, 5_000) * (isLong ? 8 : 1),
         isLong ? random.nextLong(20_000, 150_000) : random.nextLong(4_000, 14_000));

@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation;
 
+import io.tieline.core.catalog.operation.ClusterDefinition;
 import io.tieline.core.catalog.placement.PlacementLimits;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.RegionInputs;
@@ -10,6 +11,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.fault.FaultInjector;
 import io.tieline.testkit.simulation.fault.FaultKind;
+import io.tieline.testkit.simulation.fault.InitializationFaults;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.simulation.workload.GridModel;
@@ -74,15 +76,21 @@ public final class Simulation {
     cluster.initialize(
         grid.getGraph(),
         settings,
-        definition ->
-            definition
-                .withThresholds(
-                    ClusterSettings.DEFAULT_STALE_AFTER_MS,
-                    scenario.silentAfterMs(),
-                    scenario.replaceAfterMs())
-                .withLimits(
-                    new PlacementLimits(
-                        scenario.maxPartitionSourceCount(), scenario.maxPartitionSourceCount())));
+        defaults -> {
+          ClusterDefinition definition =
+              defaults
+                  .withThresholds(
+                      ClusterSettings.DEFAULT_STALE_AFTER_MS,
+                      scenario.silentAfterMs(),
+                      scenario.replaceAfterMs())
+                  .withLimits(
+                      new PlacementLimits(
+                          scenario.maxPartitionSourceCount(), scenario.maxPartitionSourceCount()));
+          if (scenario.interruptsInitialization()) {
+            new InitializationFaults(cluster).interruptInitialization(definition);
+          }
+          return definition;
+        });
     Disruptions disruptions = new Disruptions();
     if (Collections.disjoint(scenario.faultKinds(), KINDS_WITHOUT_RULES)
         && world.getRandom().nextInt(3) == 0) {

@@ -136,6 +136,7 @@ public final class FaultInjector {
       case TOPOLOGY_CHANGE -> topologyChanges.changeTopology(site);
       case VIEW_MOVE -> topologyChanges.moveView(site);
       case PARTITION_SPLIT -> topologyChanges.splitPartitions(site);
+      case FORCED_RECOVERY -> new ForcedRecoveries(context, nodeFaults).forceRecovery(node);
       case ADD_NODE -> operations.addNode(site);
       case DRAIN_NODE -> operations.drainNode(node);
       case REMOVE_NODE -> operations.removeNode(node);

@@ -5,8 +5,10 @@ import io.tieline.testkit.simulation.cluster.SimulatedHost;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +20,7 @@ final class NodeFaults {
   private static final double MAX_DRIFT = 500e-6;
 
   private final FaultContext context;
+  private final Set<String> protectedSites = new HashSet<>();
   private final Map<String, SimulatedNode> damagedNodesBySite = new HashMap<>();
   private final Map<String, List<Map<String, byte[]>>> diskImagesByNode = new HashMap<>();
 
@@ -56,13 +59,20 @@ final class NodeFaults {
     context.pauseHost(node);
   }
 
+  /** Turns every later damage of a disk in {@code site} into a crash. */
+  void protectDisks(String site) {
+    protectedSites.add(site);
+  }
+
   void damageDisk(SimulatedNode candidate, Consumer<SimulatedNode> damage) {
     if (context.isSettled(candidate.getSite())) {
       damagedNodesBySite.remove(candidate.getSite());
     }
     SimulatedNode node = damagedNodesBySite.computeIfAbsent(candidate.getSite(), site -> candidate);
     crashNode(node, context.random.nextBoolean() ? SimulatedNode::kill : SimulatedNode::losePower);
-    damage.accept(node);
+    if (!protectedSites.contains(node.getSite())) {
+      damage.accept(node);
+    }
   }
 
   void restoreOldDisk(SimulatedNode node) {
