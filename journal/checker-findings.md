@@ -65,9 +65,29 @@ Seeds refer to the commit before each fix.
 | Seed 326 | A restarted local node could not bind its port | The machine's ephemeral range was lower than assumed | The range is read from the kernel |
 | Seed 401 | A stale view lost a third of its readings after a move, without the reason `topology_changing` | A missing proof took precedence over the row's mark | The row's reason comes first |
 
-## Checks that were relaxed and await an independent review
+## Review of the relaxed checks
 
-- The simulator's allowances for silence after delaying faults, clock steps and moves; for repeated leadership transfers; and for
-  feeds, P6 and the stale flag after a topology change. A split that is refused for too few ready nodes is accepted.
-- In `verify cluster`: the three corrections in the [promise check](promise-check.md), and the exemption of copies that
-  are flagged `topology_changing`.
+Each check that had been relaxed was compared with its promise by a second model instance, which had written neither the
+check nor the product. Eight of the thirteen were weaker than the promise, and were tightened.
+
+| Check | Relaxation | Verdict | Now |
+|---|---|---|---|
+| Simulator: age | A client never both slept and had its wall clock step back | Weaker: it hid a product bug (seed 3445174) | Only both faults between two clock readings, on a client without a boot clock, as the guarantees assume |
+| Simulator: stale flag, P6, feeds, pinned views | Off for the rest of a run after any topology change, even a split, which moves no meter to another site | Weaker | Each view has the sites of its current topology. The checks resume 3 s after the change |
+| Simulator: freshness during a change | Every site was excused | Weaker: the docs promise that other views stay fresh | Only views above a moved or edited actor |
+| Simulator: silence after a clock step | Any step on a node excused its site for ever, and also turned off the checks of feeds and pinned views | Weaker | Only above 55 s of skew, around a later fault, and not for pinned views |
+| Simulator: silence after delaying faults | A site that once had such a fault kept the allowance | Weaker | It ends when the site has settled |
+| Simulator: pinned views | Off for ever after two faults overlapped in a site | Weaker | Resumes once no fault is in effect |
+| Simulator: a split refused for too few ready nodes | Always accepted | Weaker | Only if the site had a fault during the command |
+| Simulator: silence after a move | The timeout starts again at the end of the move | As strict: silence is defined in owner time, and only the moved meters are affected | Unchanged |
+| Simulator: repeated leadership transfers | Two within 2 s excuse the site for 2 s | As strict: a single one has no allowance, and ages are still checked | Unchanged |
+| `verify cluster`: `topology_changing` | The read was dropped, so it could be fresh, reuse a version, go back, or appear without a change | Weaker: only the sums promise nothing | All four fail. A wrong `meter_count` without the flag also fails when the copy is stale |
+| `verify cluster`: start of a stale period | Taken from the read's age rather than from the previous read | As strict: the age is checked against the acknowledgements | Unchanged |
+| `verify cluster`: one HTTP thread per set of input sites | | No check changed, and each view is read more often | Unchanged |
+| `verify cluster`: a failed recovery ends the run | | As strict: it is a `NO_RECOVERY` violation | Unchanged |
+
+One allowance remains because it is a limit of the product, which the docs state: a moved meter's reading that takes an
+outdated route does not hold back its feed.
+
+`TopologyChangeTest` had demanded a fresh view behind a gateway that was cut off. It now has the same assertions with the
+gateway on the near side, which the same review accepted.

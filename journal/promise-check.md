@@ -27,6 +27,17 @@ afterwards, to fix what it found.
 | Operations | A node rejoins from any directory; a site resumes from its own disks | `NO_RECOVERY` |
 | P2, operations, rules | Clock steps; full disks; forced recovery; holds above 0; the audit log; `explain` | not checked here |
 
+A second listing, again from the documents first, found promises that no real-process check covered:
+
+| Promise | What passed before | Check or fault |
+|---|---|---|
+| "One node is down: its partitions fail over" | A fault of one node excused its whole site until 10 s after the restart, so a cluster without failover passed | `SLOW_FAILOVER` |
+| P4: a view that is cut off has "its last version and age" | A 503 counted as flagged | `LOST_COPY` |
+| Rules send their commands | A run without a single command passed | `MISSING_COMMAND` |
+| P2, P3 and the stale flag hold during a topology change | Flagged reads were dropped | `WRONG_STATUS`, `TWO_VALUES`, `VERSION_REGRESSION` |
+| Nodes are added, removed and restarted without downtime | Only drains ran | `replace_node`, `rolling_restart` |
+| Nodes finish a change by themselves, and P6 holds meanwhile | Changes never met a fault | `kill_during_move`, `cut_during_move`, `move_during_cut` |
+
 ## The oracle
 
 | Option | Verdict |
@@ -50,6 +61,16 @@ it needs a power loss, and a killed process keeps its page cache.
 | A proof before its rows | cap, split | 779 `MISSING_READING` |
 | No join barrier | old disk with a lagging peer | 9,309 `MISSING_READING`, 1,680 `TWO_VALUES`, 94 `VERSION_REGRESSION` |
 | Publishing before commit | isolated node | 267,809 `MISSING_READING`, 1,150 `TWO_VALUES`, 11 `ACKNOWLEDGED_ACROSS_CUT` |
+
+`.ci/check-planted-bugs --cluster` has one bug for each later check. Each run took 50 s on two sites of three nodes, and
+only the expected check failed.
+
+| Planted bug | Faults | Violations |
+|---|---|---|
+| Followers suspect a silent leader 20 times later | pause | 3,514 `SLOW_FAILOVER` |
+| A node answers 503 once its copy is 2 s old | split | 672 `LOST_COPY` |
+| Commands are never sent | move | 28 `MISSING_COMMAND` |
+| A copy with a mixed topology reads fresh | move | 839 `WRONG_STATUS` |
 
 ## Runs
 

@@ -53,7 +53,7 @@ final class ClusterCommand implements Callable<Integer> {
   @Option(
       names = "--nodes-per-site",
       paramLabel = "N",
-      description = "Above 3, nodes are also drained. Default: ${DEFAULT-VALUE}.")
+      description = "Above 3, nodes are also drained and replaced. Default: ${DEFAULT-VALUE}.")
   private int nodesPerSite = 3;
 
   @Option(names = "--tls", description = "Start the local cluster with TLS and tokens.")
@@ -118,9 +118,13 @@ final class ClusterCommand implements Callable<Integer> {
                     .withTls(tls),
                 kinds,
                 directory);
-    if (historyFile != null) {
-      history.write(historyFile);
+    try {
+      return HistoryCommand.printVerdict(faultFile.addFaults(history), output);
+    } finally {
+      // Saving takes a fifth of the run's duration, so the verdict comes first.
+      if (historyFile != null) {
+        history.write(historyFile);
+      }
     }
-    return HistoryCommand.printVerdict(faultFile.addFaults(history), output);
   }
 }

@@ -182,13 +182,34 @@ public final class FaultInjector implements AutoCloseable {
           nodes.waitUntilHealthy();
         }
       }
-      case MOVE_METERS -> runTopologyChange(name, () -> topology.moveMeters(NO_STEP));
+      case MOVE_METERS -> runMove(name, topology::commitMove);
       case KILL_DURING_MOVE ->
-          runTopologyChange(
+          runMove(
+              name,
+              () -> {
+                topology.commitMove();
+                nodes.runRestart(name, single, "KILL", wait, NO_STEP);
+              });
+      case CUT_DURING_MOVE ->
+          runMove(
+              name,
+              () -> {
+                topology.commitMove();
+                injectBetweenSites(FaultKind.SPLIT_SITES, wait);
+              });
+      case MOVE_DURING_CUT ->
+          runMove(
               name,
               () ->
-                  topology.moveMeters(() -> nodes.runRestart(name, single, "KILL", wait, NO_STEP)));
-      case SPLIT_PARTITION -> runTopologyChange(name, () -> topology.splitPartition(site));
+                  injectBetweenSites(
+                      FaultKind.SPLIT_SITES,
+                      () -> {
+                        topology.commitMove();
+                        wait.run();
+                      }));
+      case SPLIT_PARTITION ->
+          scope.runFault(
+              name, Target.TOPOLOGY, NO_STEP, () -> topology.splitPartition(site), NO_STEP);
       case GATEWAY_OUTAGE -> {
         String feed = shuffleList(clients.listFeeds()).getFirst();
         scope.runFault(
@@ -202,9 +223,9 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  private void runTopologyChange(String name, Step change)
-      throws IOException, InterruptedException {
-    scope.runFault(name, Target.TOPOLOGY, NO_STEP, change, NO_STEP);
+  /** Runs {@code steps}, which commit a move, and waits until that move is finished. */
+  private void runMove(String name, Step steps) throws IOException, InterruptedException {
+    scope.runFault(name, Target.TOPOLOGY, NO_STEP, steps, topology::waitForMove);
   }
 
   /**

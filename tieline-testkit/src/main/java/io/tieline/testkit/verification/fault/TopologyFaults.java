@@ -33,6 +33,7 @@ final class TopologyFaults {
   private final List<Transformer> transformers;
   private final Set<String> watchedAddresses;
   private final SplittableRandom random;
+  private FaultScope.Step moveCompletion = () -> {};
 
   TopologyFaults(
       AdminSession admin,
@@ -48,10 +49,10 @@ final class TopologyFaults {
   }
 
   /**
-   * Exchanges the meters of random pairs of transformers that feed the same watched views. {@code
-   * afterCommit} runs while the nodes carry out the change.
+   * Commits a change that exchanges the meters of random pairs of transformers that feed the same
+   * watched views. The nodes then carry it out by themselves.
    */
-  void moveMeters(FaultScope.Step afterCommit) throws IOException, InterruptedException {
+  void commitMove() throws IOException, InterruptedException {
     Collections.shuffle(transformers, random);
     Map<List<String>, Integer> unpairedIndexes = new HashMap<>();
     for (int index = 0; index < transformers.size(); index++) {
@@ -80,9 +81,13 @@ final class TopologyFaults {
             GridGraph.build(new Topology(transformers)));
     if (!plan.isEmpty()) {
       var change = admin.runOperation(client -> editor.commitPlan(plan));
-      afterCommit.run();
-      admin.runOperation(client -> editor.waitUntilFinished(plan, change));
+      moveCompletion = () -> admin.runOperation(client -> editor.waitUntilFinished(plan, change));
     }
+  }
+
+  /** Waits until the last change of {@link #commitMove} is finished. */
+  void waitForMove() throws IOException, InterruptedException {
+    moveCompletion.run();
   }
 
   private String keepIfWatched(String address) {
