@@ -12,6 +12,9 @@ final class BinaryEncoder implements FrameEncoder {
   private final Connection connection;
   private final WireWriter output;
 
+  /** The link of the previous record since the stream was selected; otherwise 0. */
+  private int previousLinkId;
+
   /** Creates an encoder; {@code output} is empty between frames, so connections can share it. */
   BinaryEncoder(Connection connection, WireWriter output) {
     this.connection = connection;
@@ -24,6 +27,12 @@ final class BinaryEncoder implements FrameEncoder {
         .writeVarLong(pinnedCopyCount);
   }
 
+  private WireWriter writeLinkTag(int kind, int linkId) {
+    LinkFormat.writeLinkTag(output, kind, linkId, previousLinkId);
+    previousLinkId = linkId;
+    return output;
+  }
+
   @Override
   public int getLength() {
     return output.getLength();
@@ -31,6 +40,7 @@ final class BinaryEncoder implements FrameEncoder {
 
   @Override
   public void selectStream(int channelId, StreamKind kind) {
+    previousLinkId = 0;
     LinkFormat.writeTag(output, LinkFormat.SELECT_STREAM, channelId).writeVarLong(kind.ordinal());
   }
 
@@ -41,20 +51,22 @@ final class BinaryEncoder implements FrameEncoder {
 
   @Override
   public void writeJoin(int linkId, int serial, int group) {
-    LinkFormat.writeTag(output, LinkFormat.JOIN, linkId).writeVarLong(serial).writeVarLong(group);
+    writeLinkTag(LinkFormat.JOIN, linkId).writeVarLong(serial).writeVarLong(group);
   }
 
   @Override
   public void writeLeave(int linkId, int serial) {
-    LinkFormat.writeTag(output, LinkFormat.GONE, linkId).writeVarLong(serial);
+    writeLinkTag(LinkFormat.GONE, linkId).writeVarLong(serial);
   }
 
   @Override
   public boolean writeDelta(int linkId, RowTable table, int slot, long heldVersion) {
     int startLength = output.getLength();
-    LinkFormat.writeTag(output, LinkFormat.DELTA_ROW, linkId);
+    LinkFormat.writeLinkTag(output, LinkFormat.DELTA_ROW, linkId, previousLinkId);
     boolean written = table.writeDelta(slot, heldVersion, output);
-    if (!written) {
+    if (written) {
+      previousLinkId = linkId;
+    } else {
       output.truncate(startLength);
     }
     return written;
@@ -63,7 +75,7 @@ final class BinaryEncoder implements FrameEncoder {
   @Override
   public void writeRow(int linkId, Copy copy) {
     long[] row = copy.getRow();
-    LinkFormat.writeTag(output, LinkFormat.FULL_ROW, linkId)
+    writeLinkTag(LinkFormat.FULL_ROW, linkId)
         .writeVarLong(copy.getVersion())
         .writeVarLong(row.length);
     LinkFormat.writeFields(output, row);

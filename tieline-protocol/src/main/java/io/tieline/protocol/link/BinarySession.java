@@ -48,6 +48,7 @@ final class BinarySession implements ConnectionListener {
       publisher.requireFrame();
     }
     ChannelLinks selected = null;
+    SubscriptionCodec codec = new SubscriptionCodec();
     while (frame.hasRemaining()) {
       long tag = LinkFormat.readTag(frame);
       int id = LinkFormat.getId(tag);
@@ -59,8 +60,11 @@ final class BinarySession implements ConnectionListener {
           requireChannel(channels.remove(id)).close();
           selected = null;
         }
-        case LinkFormat.SELECT_CHANNEL -> selected = channels.get(id);
-        case LinkFormat.SUBSCRIBE -> requireChannel(selected).subscribe(id, frame);
+        case LinkFormat.SELECT_CHANNEL -> {
+          selected = channels.get(id);
+          codec = new SubscriptionCodec();
+        }
+        case LinkFormat.SUBSCRIBE -> requireChannel(selected).subscribe(codec, tag, frame);
         case LinkFormat.UNSUBSCRIBE -> requireChannel(selected).unsubscribe(id);
         default ->
             throw new MalformedDataException("unknown link record " + LinkFormat.getKind(tag));
@@ -115,26 +119,18 @@ final class BinarySession implements ConnectionListener {
       encoder.writeStatus(channel.id, table.getPath(), pinnedCopyCount);
     }
 
-    void subscribe(int linkId, WireReader frame) {
-      int serial = frame.readVarInt();
+    void subscribe(SubscriptionCodec codec, long tag, WireReader frame) {
       List<ActorSchema> schemas = cache.getMap().getSettings().schemas();
-      ActorSchema schema = schemas.get(frame.readIndex(schemas.size()));
-      String actorId = frame.readString();
-      long heldVersion = frame.readVarLong() + Copy.NO_VERSION;
+      SubscriptionCodec.Subscription request = codec.readSubscription(frame, tag, schemas.size());
+      ActorSchema schema = schemas.get(request.typeIndex());
       StreamKind kind =
-          frame.readBoolean() ? StreamKind.BACKGROUND : StreamKind.forPriority(schema.priority());
-      if (actorId.length() > LinkFormat.MAX_ID_LENGTH) {
-        throw new MalformedDataException(
-            "actor id has "
-                + actorId.length()
-                + " characters; the limit is "
-                + LinkFormat.MAX_ID_LENGTH);
-      }
+          request.background() ? StreamKind.BACKGROUND : StreamKind.forPriority(schema.priority());
+      int linkId = request.linkId();
       if (linkId >= links.length) {
         growLinks(linkId);
       }
-      ActorAddress address = new ActorAddress(schema.name(), actorId);
-      PublishedLink link = channel.openLink(address, kind, linkId, serial, heldVersion);
+      ActorAddress address = new ActorAddress(schema.name(), request.actorId());
+      PublishedLink link = channel.openLink(address, kind, linkId, request.serial(), request.heldVersion());
       unsubscribe(linkId);
       links[linkId] = link;
     }

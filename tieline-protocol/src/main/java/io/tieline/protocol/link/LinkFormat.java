@@ -17,7 +17,7 @@ final class LinkFormat {
   static final int SUBSCRIBE = 4;
   static final int UNSUBSCRIBE = 5;
 
-  // Publisher to subscriber.
+  // Publisher to subscriber. The records up to GONE name a link.
   static final int DELTA_ROW = 0;
   static final int FULL_ROW = 1;
   static final int JOIN = 2;
@@ -40,6 +40,21 @@ final class LinkFormat {
 
   static WireWriter writeTag(WireWriter output, int kind, int id) {
     return output.writeVarLong((long) id << KIND_BITS | kind);
+  }
+
+  /** Writes a tag whose id is the zigzag-coded difference between two link ids. */
+  static WireWriter writeLinkTag(WireWriter output, int kind, int linkId, int previousLinkId) {
+    int difference = linkId - previousLinkId;
+    return writeTag(output, kind, difference << 1 ^ difference >> (Integer.SIZE - 1));
+  }
+
+  /** Returns the link id of a tag that {@link #writeLinkTag} wrote. */
+  static int getLinkId(long tag, int previousLinkId) {
+    int linkId = previousLinkId + (getId(tag) >>> 1 ^ -(getId(tag) & 1));
+    if (linkId < 0) {
+      throw new MalformedDataException("link id " + linkId + " is negative");
+    }
+    return linkId;
   }
 
   static long readTag(WireReader input) {

@@ -141,6 +141,7 @@ final class SubscriberChannel implements Upstream {
     }
     ClusterSettings settings = cache.getMap().getSettings();
     ArrayDeque<Copy> copies = unsentCopiesByPriority.get(priority.ordinal());
+    SubscriptionCodec codec = new SubscriptionCodec();
     boolean proofsDetached = false;
     while (!copies.isEmpty() && output.getLength() < limitBytes) {
       Copy copy = copies.remove();
@@ -154,12 +155,7 @@ final class SubscriberChannel implements Upstream {
         table.confirmedSlots.clear(copy.slot);
         lastSerial = lastSerial % Integer.MAX_VALUE + 1;
         copy.upstreamId = lastSerial;
-        LinkFormat.writeTag(output, LinkFormat.SUBSCRIBE, copy.slot)
-            .writeVarLong(lastSerial)
-            .writeVarLong(settings.findTypeIndex(copy.address.type()))
-            .writeString(copy.address.id())
-            .writeVarLong(copy.getVersion() - Copy.NO_VERSION)
-            .writeBoolean(copy.background);
+        codec.writeSubscription(output, new SubscriptionCodec.Subscription(copy.slot, lastSerial, settings.findTypeIndex(copy.address.type()), copy.address.id(), copy.getVersion(), copy.background));
       }
     }
     if (proofsDetached) {

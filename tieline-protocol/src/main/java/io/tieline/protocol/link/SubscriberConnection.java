@@ -157,17 +157,26 @@ final class SubscriberConnection implements Dialer.Listener {
 
   private void readRecords(WireReader frame) {
     SubscriberChannel channel = null;
+    int linkId = 0;
     while (frame.hasRemaining()) {
       long tag = LinkFormat.readTag(frame);
       int id = LinkFormat.getId(tag);
       CopyTable table = channel == null ? null : channel.table;
-      switch (LinkFormat.getKind(tag)) {
-        case LinkFormat.DELTA_ROW -> cache.rowDecoder.readDeltaRow(frame, table, id);
-        case LinkFormat.FULL_ROW -> cache.rowDecoder.readFullRow(frame, table, id);
-        case LinkFormat.SELECT_STREAM -> channel = selectStream(id, frame.readEnum(STREAM_KINDS));
+      int kind = LinkFormat.getKind(tag);
+      if (kind <= LinkFormat.GONE) {
+        linkId = LinkFormat.getLinkId(tag, linkId);
+      }
+      switch (kind) {
+        case LinkFormat.DELTA_ROW -> cache.rowDecoder.readDeltaRow(frame, table, linkId);
+        case LinkFormat.FULL_ROW -> cache.rowDecoder.readFullRow(frame, table, linkId);
+        case LinkFormat.SELECT_STREAM -> {
+          channel = selectStream(id, frame.readEnum(STREAM_KINDS));
+          linkId = 0;
+        }
         case LinkFormat.STATUS -> readStatus(frame, channels.get(id));
         case LinkFormat.END -> readEnd(frame);
-        default -> readProofRecord(frame, channel, tag);
+        case LinkFormat.PROOF -> readProof(frame, channel, id);
+        default -> readConfirmation(frame, channel, kind, linkId);
       }
     }
   }
@@ -184,19 +193,19 @@ final class SubscriberConnection implements Dialer.Listener {
     return channel;
   }
 
-  private void readProofRecord(WireReader frame, @Nullable SubscriberChannel channel, long tag) {
-    int id = LinkFormat.getId(tag);
-    if (LinkFormat.getKind(tag) == LinkFormat.PROOF) {
-      Proof proof = LinkFormat.readProof(frame).shiftTime(-cache.getSleptNs());
-      if (channel != null) {
-        channel.onProof(id, proof);
-      }
-      return;
-    }
-    int serial = frame.readVarInt();
-    int group = LinkFormat.getKind(tag) == LinkFormat.JOIN ? frame.readVarInt() : -1;
+  private void readProof(WireReader frame, @Nullable SubscriberChannel channel, int group) {
+    Proof proof = LinkFormat.readProof(frame).shiftTime(-cache.getSleptNs());
     if (channel != null) {
-      channel.onConfirmation(id, serial, group);
+      channel.onProof(group, proof);
+    }
+  }
+
+  private static void readConfirmation(
+      WireReader frame, @Nullable SubscriberChannel channel, int kind, int linkId) {
+    int serial = frame.readVarInt();
+    int group = kind == LinkFormat.JOIN ? frame.readVarInt() : -1;
+    if (channel != null) {
+      channel.onConfirmation(linkId, serial, group);
     }
   }
 

@@ -19,6 +19,7 @@ final class EmulatedPath {
   private final EmulatorCounters counters;
   private volatile Conditions conditions = Conditions.NONE;
   private volatile boolean blocked;
+  private volatile boolean wasBlocked;
 
   /**
    * All paths from one site to another share {@code idleTimeNs}, the time at which a capped link
@@ -43,6 +44,9 @@ final class EmulatedPath {
     conditions = state.findConditions(fromSite, toSite);
     blocked =
         conditions.lossPercent() >= 100 || state.isBlocked(fromNode, fromSite, toNode, toSite);
+    if (blocked) {
+      wasBlocked = true;
+    }
   }
 
   boolean isBlocked() {
@@ -92,7 +96,7 @@ final class EmulatedPath {
 
   void recordDelivery(int byteCount) {
     if (!fromSite.equals(toSite)) {
-      counters.addCrossSiteBytes(byteCount);
+      counters.addCrossSiteBytes(byteCount, wasBlocked);
     }
   }
 

@@ -16,6 +16,7 @@ public final class EmulatorCounters {
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int REVISION_OFFSET = 0;
   private static final int CROSS_SITE_BYTES_OFFSET = 8;
+  private static final int HEALED_PATH_BYTES_OFFSET = 16;
 
   private final ByteBuffer memory;
 
@@ -26,7 +27,7 @@ public final class EmulatorCounters {
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE)) {
-      memory = file.map(FileChannel.MapMode.READ_WRITE, 0, 2 * Long.BYTES);
+      memory = file.map(FileChannel.MapMode.READ_WRITE, 0, 3 * Long.BYTES);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -42,11 +43,19 @@ public final class EmulatorCounters {
     return (long) LONG.getVolatile(memory, CROSS_SITE_BYTES_OFFSET);
   }
 
+  /** Returns the part of {@link #getCrossSiteBytes} on paths that had been blocked before. */
+  public long getHealedPathBytes() {
+    return (long) LONG.getVolatile(memory, HEALED_PATH_BYTES_OFFSET);
+  }
+
   void setRevision(long revision) {
     LONG.setVolatile(memory, REVISION_OFFSET, revision);
   }
 
-  void addCrossSiteBytes(long byteCount) {
+  void addCrossSiteBytes(long byteCount, boolean healedPath) {
     LONG.getAndAdd(memory, CROSS_SITE_BYTES_OFFSET, byteCount);
+    if (healedPath) {
+      LONG.getAndAdd(memory, HEALED_PATH_BYTES_OFFSET, byteCount);
+    }
   }
 }

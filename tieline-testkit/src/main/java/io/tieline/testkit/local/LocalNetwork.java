@@ -36,6 +36,11 @@ public final class LocalNetwork {
     return counters.getCrossSiteBytes();
   }
 
+  /** Returns the bytes between sites on the paths that a partition had blocked before. */
+  public long getHealedPathBytes() {
+    return counters.getHealedPathBytes();
+  }
+
   /** Replaces the conditions of every pair of sites with the result of {@code change}. */
   public void changeConditions(UnaryOperator<Conditions> change)
       throws IOException, InterruptedException {

@@ -45,12 +45,12 @@ class LinkFrameFuzzTest implements ConnectionListener {
   private static WireWriter createRequests(long linkId) {
     WireWriter frame = new WireWriter().writeRaw(new byte[] {0, 0, 0, 1, 1, 3}, 0, 6);
     return frame
-        .writeVarLong(linkId << 3 | 4)
-        .writeByte(1)
-        .writeByte(2)
-        .writeString("a0")
+        .writeVarLong(2 * linkId << 3 | 4)
+        .writeSignedVarLong(1)
+        .writeByte(2 << 1)
         .writeByte(0)
-        .writeBoolean(false);
+        .writeString("a0")
+        .writeSignedVarLong(-1);
   }
 
   @Test

@@ -10,11 +10,8 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/**
- * Measures the live heap objects and the direct buffers of a local cluster's nodes with {@code
- * jcmd}.
- */
-final class LiveMemory {
+/** The live heap objects and the direct buffers of a local cluster's nodes, from {@code jcmd}. */
+record LiveMemory(long heapBytes, long directBytes) {
   /** The option that the nodes need. */
   static final String JVM_OPTION = "-XX:NativeMemoryTracking=summary";
 
@@ -22,12 +19,15 @@ final class LiveMemory {
   private static final Pattern DIRECT_BYTES =
       Pattern.compile("Other \\(reserved=\\d+, committed=(\\d+)");
 
-  private LiveMemory() {}
-
   /** Returns the sum over all nodes. Each node pauses for a full collection. */
-  static long measureBytes(LocalCluster cluster) throws IOException, InterruptedException {
-    return sumMatches(cluster, HEAP_BYTES, "GC.class_histogram")
-        + sumMatches(cluster, DIRECT_BYTES, "VM.native_memory summary scale=1");
+  static LiveMemory measure(LocalCluster cluster) throws IOException, InterruptedException {
+    return new LiveMemory(
+        sumMatches(cluster, HEAP_BYTES, "GC.class_histogram"),
+        sumMatches(cluster, DIRECT_BYTES, "VM.native_memory summary scale=1"));
+  }
+
+  long sumBytes() {
+    return heapBytes + directBytes;
   }
 
   private static long sumMatches(LocalCluster cluster, Pattern pattern, String command)

@@ -61,14 +61,16 @@ final class PartitionScenario implements Scenario {
       window.waitUntilElapsed(HEALTHY_DURATION.plus(options.duration()));
 
       limitBandwidth(network, HEAL_MBIT_S);
-      long bytesBeforeHeal = network.getCrossSiteBytes();
+      long allBytesBeforeHeal = network.getCrossSiteBytes();
+      long bytesBeforeHeal = network.getHealedPathBytes();
       Stopwatch heal = new Stopwatch();
       network.heal();
       double healMs =
           heal.measureUntil(() ->
               observers.hasSeenMarkers(heal.getStartNs())
                   && groups.stream().allMatch(group -> group.isCurrentSince(heal.getStartNs())));
-      long healBytes = network.getCrossSiteBytes() - bytesBeforeHeal;
+      long healBytes = network.getHealedPathBytes() - bytesBeforeHeal;
+      long allBytes = network.getCrossSiteBytes() - allBytesBeforeHeal;
       observers.setSitesConnected(true);
       Thread.sleep(HEALTHY_DURATION);
       Measurement measurement = window.close(Harness.MARKER_TIMEOUT);
@@ -79,6 +81,7 @@ final class PartitionScenario implements Scenario {
           .putNumber("stale_flag_max_ms", staleFlagMs)
           .putNumber("heal_ms", healMs)
           .putNumber("heal_bytes", healBytes)
+          .putNumber("heal_all_sites_bytes", allBytes)
           .putNumber("resynced_link_count", countLinksAcrossCut(views, side))
           .addErrors(Stopwatch.describeTimeout(staleFlagMs, "the regions did not all turn stale"))
           .addErrors(Stopwatch.describeTimeout(healMs, "the copies did not all recover"));

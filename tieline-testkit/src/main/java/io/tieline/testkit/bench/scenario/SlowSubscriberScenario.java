@@ -19,6 +19,10 @@ import java.util.Random;
  * Subscribers that each link all regions and some substations stop reading, and later resume. The
  * result's lag is that of the other subscribers meanwhile. Memory is read between windows, because
  * reading it forces a full collection.
+ *
+ * <p>The load itself changes the heap, by retained log entries and sequence gaps. So the heap that
+ * the subscribers hold is measured twice: as what their connecting adds, and as what their
+ * disconnecting frees. Direct buffers are pooled and not freed, so all of their growth counts.
  */
 final class SlowSubscriberScenario implements Scenario {
   private static final int DEFAULT_SUBSCRIBER_COUNT = 1_000;
@@ -39,7 +43,7 @@ final class SlowSubscriberScenario implements Scenario {
     try (Harness harness =
         Harness.start(options.withTarget(tracked).withClients(options.gatewaysPerSite(), 0))) {
       Measurement before = harness.measureWindow(options.duration().dividedBy(2));
-      long initialBytes = LiveMemory.measureBytes(harness.getLocalCluster());
+      LiveMemory initial = measureMemory(harness);
 
       List<SubscriberGroup> groups =
           options.shape().listSites().stream().map(harness::createSubscriberGroup).toList();
@@ -48,31 +52,44 @@ final class SlowSubscriberScenario implements Scenario {
               groups, subscriberCount, harness.getTopology(), new Random(options.shape().seed()));
       double connectMs = measureUntilCurrent(groups);
       groups.forEach(SubscriberGroup::pauseReading);
-      long earlyBytes = LiveMemory.measureBytes(harness.getLocalCluster());
-      Stopwatch collection = new Stopwatch();
-      collection.measureUntil(() -> harness.getObservers().hasSeenMarkers(collection.getStartNs()));
+      LiveMemory early = measureMemory(harness);
       Measurement measurement = harness.measureWindow(options.duration());
-      long lateBytes = LiveMemory.measureBytes(harness.getLocalCluster());
-      Stopwatch lastCollection = new Stopwatch();
-      lastCollection.measureUntil(
-          () -> harness.getObservers().hasSeenMarkers(lastCollection.getStartNs()));
-
+      LiveMemory late = measureMemory(harness);
       groups.forEach(SubscriberGroup::resumeReading);
       double resumeMs = measureUntilCurrent(groups);
       groups.forEach(SubscriberGroup::close);
+      LiveMemory disconnected = measureMemory(harness);
+      Measurement after = harness.measureWindow(options.duration().dividedBy(2));
+
+      long earlyBytes = early.sumBytes() - initial.sumBytes();
+      long lateBytes =
+          late.heapBytes() - disconnected.heapBytes() + late.directBytes() - initial.directBytes();
+      long totalBytes = late.sumBytes() - initial.sumBytes();
+      double controlLagMs = Math.min(before.getLagMs(99), after.getLagMs(99));
       return harness
           .finish(measurement)
           .putNumber(
               "bytes_per_slow_subscriber",
-              Math.max(0, Math.max(earlyBytes, lateBytes) - initialBytes) / subscriberCount)
-          .putNumber("growth_bytes_per_slow_subscriber", (lateBytes - earlyBytes) / subscriberCount)
+              Math.max(0, Math.max(totalBytes, Math.max(earlyBytes, lateBytes))) / subscriberCount)
+          .putNumber("early_bytes_per_slow_subscriber", earlyBytes / subscriberCount)
+          .putNumber("late_bytes_per_slow_subscriber", lateBytes / subscriberCount)
           .putNumber("resume_ms", resumeMs)
           .putNumber("slow_subscriber_count", subscriberCount)
           .putNumber("links_per_slow_subscriber", linkCount)
           .putNumber("lag_p99_before_ms", before.getLagMs(99))
+          .putNumber("lag_p99_after_ms", after.getLagMs(99))
+          .putNumber("lag_p99_change_percent", 100 * (measurement.getLagMs(99) / controlLagMs - 1))
           .addErrors(Stopwatch.describeTimeout(connectMs, "the subscribers did not all connect"))
           .addErrors(Stopwatch.describeTimeout(resumeMs, "the subscribers did not all resume"));
     }
+  }
+
+  /** Returns once the views have caught up with the pause of the measurement. */
+  private static LiveMemory measureMemory(Harness harness) throws IOException, InterruptedException {
+    LiveMemory memory = LiveMemory.measure(harness.getLocalCluster());
+    Stopwatch recovery = new Stopwatch();
+    recovery.measureUntil(() -> harness.getObservers().hasSeenMarkers(recovery.getStartNs()));
+    return memory;
   }
 
   /** Returns the number of links of each subscriber. */

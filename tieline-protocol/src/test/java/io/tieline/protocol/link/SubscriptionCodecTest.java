@@ -1,0 +1,60 @@
+package io.tieline.protocol.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.protocol.link.SubscriptionCodec.Subscription;
+import io.tieline.protocol.wire.MalformedDataException;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SubscriptionCodecTest {
+  private static byte[] encodeSubscriptions(List<Subscription> subscriptions) {
+    WireWriter output = new WireWriter();
+    SubscriptionCodec codec = new SubscriptionCodec();
+    subscriptions.forEach(subscription -> codec.writeSubscription(output, subscription));
+    return output.toByteArray();
+  }
+
+  private static List<Subscription> decodeSubscriptions(byte[] bytes) {
+    WireReader input = new WireReader(bytes);
+    SubscriptionCodec codec = new SubscriptionCodec();
+    List<Subscription> subscriptions = new ArrayList<>();
+    while (input.hasRemaining()) {
+      subscriptions.add(codec.readSubscription(input, LinkFormat.readTag(input), 3));
+    }
+    return subscriptions;
+  }
+
+  @Test
+  void unrelatedSubscriptionsSurviveTheRoundTrip() {
+    List<Subscription> subscriptions =
+        List.of(
+            new Subscription(4_000_000, Integer.MAX_VALUE, 2, "Té1", 1L << 52, true),
+            new Subscription(0, 1, 0, "Tè1", Copy.NO_VERSION, false),
+            new Subscription(0, 2, 1, "Tè1", 0, false),
+            new Subscription(7, 3, 1, "T", 9, true));
+    assertThat(decodeSubscriptions(encodeSubscriptions(subscriptions))).isEqualTo(subscriptions);
+  }
+
+  @Test
+  void neighborsTakeUnderNineBytesEach() {
+    List<Subscription> subscriptions =
+        IntStream.range(10_000, 11_000)
+            .mapToObj(id -> new Subscription(id, id, 1, "T" + id, 5_000_000 + id % 40, false))
+            .toList();
+    assertThat(encodeSubscriptions(subscriptions).length).isLessThan(9 * subscriptions.size());
+  }
+
+  @Test
+  void negativeLinkIdIsMalformed() {
+    byte[] bytes = encodeSubscriptions(List.of(new Subscription(-1, 1, 0, "T", 0, false)));
+    assertThatThrownBy(() -> decodeSubscriptions(bytes))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("link id -1");
+  }
+}
