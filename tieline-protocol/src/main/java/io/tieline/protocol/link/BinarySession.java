@@ -130,7 +130,8 @@ final class BinarySession implements ConnectionListener {
         growLinks(linkId);
       }
       ActorAddress address = new ActorAddress(schema.name(), request.actorId());
-      PublishedLink link = channel.openLink(address, kind, linkId, request.serial(), request.heldVersion());
+      PublishedLink link =
+          channel.openLink(address, kind, linkId, request.serial(), request.heldVersion());
       unsubscribe(linkId);
       links[linkId] = link;
     }

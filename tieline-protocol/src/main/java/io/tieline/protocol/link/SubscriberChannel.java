@@ -155,7 +155,15 @@ final class SubscriberChannel implements Upstream {
         table.confirmedSlots.clear(copy.slot);
         lastSerial = lastSerial % Integer.MAX_VALUE + 1;
         copy.upstreamId = lastSerial;
-        codec.writeSubscription(output, new SubscriptionCodec.Subscription(copy.slot, lastSerial, settings.findTypeIndex(copy.address.type()), copy.address.id(), copy.getVersion(), copy.background));
+        codec.writeSubscription(
+            output,
+            new SubscriptionCodec.Subscription(
+                copy.slot,
+                lastSerial,
+                settings.findTypeIndex(copy.address.type()),
+                copy.address.id(),
+                copy.getVersion(),
+                copy.background));
       }
     }
     if (proofsDetached) {

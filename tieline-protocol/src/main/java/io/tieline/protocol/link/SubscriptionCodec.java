@@ -13,7 +13,12 @@ import java.util.Arrays;
  */
 final class SubscriptionCodec {
   record Subscription(
-      int linkId, int serial, int typeIndex, String actorId, long heldVersion, boolean background) {}
+      int linkId,
+      int serial,
+      int typeIndex,
+      String actorId,
+      long heldVersion,
+      boolean background) {}
 
   private int previousLinkId;
   private int previousSerial;
@@ -49,7 +54,8 @@ final class SubscriptionCodec {
     }
     long heldVersion = previousVersion + input.readSignedVarLong();
     Subscription subscription =
-        new Subscription(linkId, serial, typeAndPace >>> 1, id, heldVersion, (typeAndPace & 1) != 0);
+        new Subscription(
+            linkId, serial, typeAndPace >>> 1, id, heldVersion, (typeAndPace & 1) != 0);
     setPrevious(subscription, actorId);
     return subscription;
   }

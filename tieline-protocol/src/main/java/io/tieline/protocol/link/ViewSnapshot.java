@@ -26,23 +26,32 @@ public final class ViewSnapshot {
       @Nullable SleepDetector sleepDetector,
       long includedSleepNs) {
     long getAgeMs(long nowNs, long wallClockMs) {
+      return getAgeMs(
+          nowNs,
+          wallClockMs,
+          sleepDetector == null ? includedSleepNs : sleepDetector.getSleptNs(nowNs, wallClockMs));
+    }
+
+    private long getAgeMs(long nowNs, long wallClockMs, long totalSleepNs) {
       if (!proof.hasTime()) {
         return Long.MAX_VALUE;
       }
-      long sleptNs =
-          sleepDetector == null
-              ? 0
-              : sleepDetector.getSleptNs(nowNs, wallClockMs) - includedSleepNs;
+      long sleptNs = totalSleepNs - includedSleepNs;
       long elapsedNs =
           Math.max(nowNs - observedNs + sleptNs, (wallClockMs - observedWallClockMs) * NS_PER_MS);
       long ageNs = ClockDrift.getUpperBound(observedNs - proof.timeNs() + elapsedNs);
       return Math.max(0, (ageNs + NS_PER_MS - 1) / NS_PER_MS);
     }
 
-    /** Returns whether {@code earlier} had expired when this proof, which had not, arrived. */
+    /**
+     * Returns whether {@code earlier} had expired when this proof, which had not, arrived. This
+     * runs for every row, so it must not ask the detector: {@code observedNs} is the start of a
+     * callback, and a few milliseconds later each call would look like a clock step and poll the
+     * boot clock.
+     */
     boolean endsStaleness(TimedProof earlier) {
-      return getAgeMs(observedNs, observedWallClockMs) <= staleAfterMs
-          && earlier.getAgeMs(observedNs, observedWallClockMs) > staleAfterMs;
+      return getAgeMs(observedNs, observedWallClockMs, includedSleepNs) <= staleAfterMs
+          && earlier.getAgeMs(observedNs, observedWallClockMs, includedSleepNs) > staleAfterMs;
     }
   }
 

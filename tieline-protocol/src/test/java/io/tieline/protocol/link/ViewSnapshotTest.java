@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.LinkPriority;
+import io.tieline.protocol.runtime.Clocks;
+import io.tieline.protocol.runtime.SleepDetector;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ViewSnapshotTest {
@@ -20,6 +23,37 @@ class ViewSnapshotTest {
             row,
             new ViewSnapshot.TimedProof(proof, SECOND_NS, 0, 1_000, null, 0))
         .getFreshness(nowNs, 0);
+  }
+
+  @Test
+  void comparingProofsReadsNoClock() {
+    AtomicInteger readCount = new AtomicInteger();
+    SleepDetector detector =
+        new SleepDetector(
+            new Clocks() {
+              @Override
+              public long readMonotonicNs() {
+                return SECOND_NS;
+              }
+
+              @Override
+              public long readWallClockMs() {
+                return 0;
+              }
+
+              @Override
+              public long readBootClockNs() {
+                readCount.incrementAndGet();
+                return SECOND_NS;
+              }
+            });
+    Proof proof = new Proof(SECOND_NS, 0, StaleReason.INPUT_UNREACHABLE);
+    var earlier = new ViewSnapshot.TimedProof(proof, SECOND_NS, 0, 1_000, detector, 0);
+    var afterSleep =
+        new ViewSnapshot.TimedProof(proof, SECOND_NS, 50, 1_000, detector, 2 * SECOND_NS);
+    readCount.set(0);
+    assertThat(afterSleep.endsStaleness(earlier)).isTrue();
+    assertThat(readCount).hasValue(0);
   }
 
   @Test

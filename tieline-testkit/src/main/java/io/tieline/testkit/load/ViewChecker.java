@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.client.Subscription;
 import io.tieline.client.TielineClient;
 import io.tieline.client.transport.NettyLoop;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.process.Polling;
@@ -97,7 +98,9 @@ public final class ViewChecker implements AutoCloseable {
             + field.getValue();
       }
     }
-    return isStale(snapshot) ? "stale" : null;
+    Freshness freshness =
+        snapshot.getFreshness(NettyLoop.readClockNs(), System.currentTimeMillis());
+    return freshness.status() == ViewStatus.STALE ? "stale: " + freshness : null;
   }
 
   /** Returns whether a read of {@code snapshot} at this moment is stale, or there is no copy. */

@@ -85,7 +85,8 @@ final class SlowSubscriberScenario implements Scenario {
   }
 
   /** Returns once the views have caught up with the pause of the measurement. */
-  private static LiveMemory measureMemory(Harness harness) throws IOException, InterruptedException {
+  private static LiveMemory measureMemory(Harness harness)
+      throws IOException, InterruptedException {
     LiveMemory memory = LiveMemory.measure(harness.getLocalCluster());
     Stopwatch recovery = new Stopwatch();
     recovery.measureUntil(() -> harness.getObservers().hasSeenMarkers(recovery.getStartNs()));
