@@ -80,7 +80,8 @@ final class ApplyCommand implements Callable<Integer> {
     }
     try (AdminSession session =
         new AdminSession(connection.getCredentials(), Duration.ofSeconds(timeoutSeconds))) {
-      ClusterMap map = session.fetchMap(connection.getUrls());
+      AdminSession.Contact contact = session.fetchContact(connection.getUrls());
+      ClusterMap map = contact.map();
       Graph target =
           Application.find(map.getSettings().application())
               .readTopology(
@@ -88,8 +89,9 @@ final class ApplyCommand implements Callable<Integer> {
                   map.getSites().stream().map(SiteMap::name).toList(),
                   map.getSettings().applicationSettings());
       TopologyEditor editor =
-          session.runOperation(
-              admin -> CompletableFuture.completedFuture(new TopologyEditor(admin, map)));
+          session.runOperation(admin ->
+              CompletableFuture.completedFuture(
+                  new TopologyEditor(admin, map, contact.node().site())));
       return applyTarget(session, editor, target);
     }
   }

@@ -60,7 +60,7 @@ final class LinkRepairer {
     requestProbe();
     for (int siteIndex : repairing ? List.<Integer>of() : listSkippedSites()) {
       ClusterMap map = Objects.requireNonNull(directory.getMap());
-      admin.findOwner(map, map.getSites().get(siteIndex).catalog()).thenRun(this::startRepair);
+      SiteProbe.probeSite(admin, map, siteIndex).thenRun(this::startRepair);
     }
   }
 
@@ -69,7 +69,9 @@ final class LinkRepairer {
       return;
     }
     repairing = true;
-    TopologyEditor editor = new TopologyEditor(admin, Objects.requireNonNull(directory.getMap()));
+    TopologyEditor editor =
+        new TopologyEditor(
+            admin, Objects.requireNonNull(directory.getMap()), directory.getSelf().site());
     editor
         .readTopologyOnce(partitionId -> false)
         .thenCompose(current ->

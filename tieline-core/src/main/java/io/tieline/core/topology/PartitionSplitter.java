@@ -36,14 +36,12 @@ public final class PartitionSplitter {
 
   private final AdminClient admin;
   private final ClusterMap map;
-  private final TopologyEditor editor;
   private final Consumer<String> progressListener;
 
   public PartitionSplitter(AdminClient admin, ClusterMap map, Consumer<String> progressListener) {
     this.admin = admin;
     this.map = map;
     this.progressListener = progressListener;
-    editor = new TopologyEditor(admin, map);
   }
 
   /** Splits one partition into {@code partCount} parts, and returns its site's new map. */
@@ -101,13 +99,9 @@ public final class PartitionSplitter {
   private CompletableFuture<SiteMap> splitPartitions(
       SiteMap site, Function<ClusterTopology, Map<Integer, Integer>> partCounter) {
     int siteIndex = site.getIndex();
-    return admin
-        .retryStep(
-            "read the topology",
-            attempt ->
-                editor
-                    .readTopologyOnce(id -> false)
-                    .thenApply(topology -> requireSite(topology, site)))
+    TopologyEditor editor = new TopologyEditor(admin, map, site.name());
+    return editor
+        .readTopology(id -> false)
         .thenCompose(before -> {
           Map<Integer, Integer> partCounts = partCounter.apply(before);
           int newCount = partCounts.values().stream().mapToInt(count -> count - 1).sum();
@@ -123,18 +117,9 @@ public final class PartitionSplitter {
                       partCounts::containsKey,
                       current ->
                           TopologyPlanner.planMove(
-                              current,
-                              planDestinations(
-                                  requireSite(current, site), siteIndex, partCounts))));
+                              current, planDestinations(current, siteIndex, partCounts))));
         })
         .thenCompose(ignored -> admin.readSite(site));
-  }
-
-  private static ClusterTopology requireSite(ClusterTopology topology, SiteMap site) {
-    if (topology.unreachableSites().contains(site.getIndex())) {
-      throw new AdminException("site " + site.name() + " is unreachable");
-    }
-    return topology;
   }
 
   private CompletableFuture<?> createPartitions(

@@ -33,10 +33,17 @@ public final class TopologyEditor {
   private final AdminClient probingAdmin;
   private final PartitionClient partitions;
   private final PartitionClient probedPartitions;
+  private final String homeSite;
   private ClusterMap map;
 
-  /** {@code map} may be out of date. */
+  /** During a cut, edits the side of the first site that answers. */
   public TopologyEditor(AdminClient admin, ClusterMap map) {
+    this(admin, map, "");
+  }
+
+  /** During a cut, edits the side of {@code homeSite}. {@code map} may be out of date. */
+  public TopologyEditor(AdminClient admin, ClusterMap map, String homeSite) {
+    this.homeSite = homeSite;
     this.admin = admin;
     this.map = map;
     probingAdmin = admin.withRetryTimeout(PROBE_TIMEOUT_NS);
@@ -56,8 +63,8 @@ public final class TopologyEditor {
 
   /** Fails with {@link AdminException} where {@link #readTopology} would wait. */
   public CompletableFuture<ClusterTopology> readTopologyOnce(IntPredicate listsSources) {
-    TopologyReader reader = new TopologyReader(probingAdmin, map, listsSources);
-    return reader.readTopology().whenComplete((topology, failure) -> map = reader.getMap());
+    ClusterReader reader = new ClusterReader(probingAdmin, map, listsSources);
+    return reader.readTopology(homeSite).whenComplete((topology, failure) -> map = reader.getMap());
   }
 
   /**

@@ -8,7 +8,9 @@ import io.tieline.core.partition.change.ChangeStatus;
 import io.tieline.core.partition.change.ChangeStatus.Phase;
 import io.tieline.core.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.control.ControlServer;
 import io.tieline.protocol.runtime.EventLoop;
@@ -41,6 +43,9 @@ public final class TopologyService {
    * Request: a partition id, the change, a destination, a position. Reply: next position, states.
    */
   static final String EXPORT_METHOD = "topology.export";
+
+  /** Request: a partition id, a site index. Succeeds if this node reaches that site. */
+  static final String PROBE_METHOD = "topology.probe";
 
   private static final long RETRY_DELAY_NS = 100_000_000;
 
@@ -83,6 +88,23 @@ public final class TopologyService {
         (state, request, reply) -> state.getChange().getStatus().write(reply));
     registerMethod(server, READ_METHOD, TopologyService::writeTopology);
     registerMethod(server, EXPORT_METHOD, TopologyService::writeExport);
+    server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
+  }
+
+  private void handleProbe(WireReader request, ControlCallback reply) {
+    ClusterMap map = directory.getMap();
+    if (host.findOwnedState(request.readVarInt()) == null || map == null) {
+      reply.onFailure("this node does not own the partition");
+      return;
+    }
+    SiteProbe.probeSite(admin, map, request.readIndex(map.getSites().size()))
+        .whenComplete((owner, failure) -> {
+          if (failure == null) {
+            reply.onSuccess(new WireWriter(0));
+          } else {
+            reply.onFailure("this node cannot reach the site");
+          }
+        });
   }
 
   private void registerMethod(ControlServer server, String method, OwnerHandler handler) {

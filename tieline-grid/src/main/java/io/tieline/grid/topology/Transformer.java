@@ -13,4 +13,8 @@ public record Transformer(
     String regionId,
     String site,
     long ratingVa,
-    List<String> meterIds) {}
+    List<String> meterIds) {
+  public Transformer withMeterIds(List<String> newIds) {
+    return new Transformer(id, substationId, regionId, site, ratingVa, newIds);
+  }
+}

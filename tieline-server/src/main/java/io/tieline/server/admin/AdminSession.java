@@ -65,11 +65,19 @@ public final class AdminSession implements AutoCloseable {
 
   /** Returns the map from the first of the nodes at {@code urls} that has one. */
   public ClusterMap fetchMap(List<String> urls) throws IOException, InterruptedException {
+    return fetchContact(urls).map();
+  }
+
+  /** A node that answered, and its copy of the map. */
+  public record Contact(NodeInfo node, ClusterMap map) {}
+
+  /** Returns the first of the nodes at {@code urls} that has a map. */
+  public Contact fetchContact(List<String> urls) throws IOException, InterruptedException {
     List<String> failures = new ArrayList<>();
     for (String url : urls) {
       try {
-        Endpoint endpoint = fetchNodes(List.of(url)).getFirst().endpoint();
-        return runOperation(client -> client.getMap(endpoint));
+        NodeInfo node = fetchNodes(List.of(url)).getFirst();
+        return new Contact(node, runOperation(client -> client.getMap(node.endpoint())));
       } catch (IOException exception) {
         failures.add(String.valueOf(exception.getMessage()));
       }

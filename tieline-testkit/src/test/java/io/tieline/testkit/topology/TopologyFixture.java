@@ -121,7 +121,7 @@ final class TopologyFixture {
 
   TopologyEditor createEditor(String site) {
     ClusterMap map = cluster.listNodes(site).getFirst().getNode().getDirectory().getMap();
-    return new TopologyEditor(cluster.createAdminClient(site), Objects.requireNonNull(map));
+    return new TopologyEditor(cluster.createAdminClient(site), Objects.requireNonNull(map), site);
   }
 
   TopologyPlan planDraft(TopologyEditor editor) {

@@ -39,11 +39,7 @@ final class PartitionScenario implements Scenario {
     List<String> side = sites.subList(0, sites.size() / 2);
     try (Harness harness = Harness.start(options)) {
       List<ViewDefinition> views = GridGraph.build(harness.getTopology(), settings).views();
-      List<ActorAddress> areas =
-          views.stream()
-              .map(ViewDefinition::address)
-              .filter(address -> !address.type().equals(GridTypes.TRANSFORMER))
-              .toList();
+      List<ActorAddress> areas = listAreas(views);
       List<SubscriberGroup> groups = sites.stream().map(harness::createSubscriberGroup).toList();
       groups.forEach(group -> group.addSubscriber(areas, subscription -> {}));
       LocalNetwork network = harness.getLocalCluster().getNetwork();
@@ -86,6 +82,14 @@ final class PartitionScenario implements Scenario {
           .addErrors(Stopwatch.describeTimeout(staleFlagMs, "the regions did not all turn stale"))
           .addErrors(Stopwatch.describeTimeout(healMs, "the copies did not all recover"));
     }
+  }
+
+  /** Returns every view above the transformers. */
+  static List<ActorAddress> listAreas(List<ViewDefinition> views) {
+    return views.stream()
+        .map(ViewDefinition::address)
+        .filter(address -> !address.type().equals(GridTypes.TRANSFORMER))
+        .toList();
   }
 
   private static void limitBandwidth(LocalNetwork network, double mbitS)

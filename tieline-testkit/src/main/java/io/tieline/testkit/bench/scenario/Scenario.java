@@ -27,6 +27,7 @@ public interface Scenario {
                 "startup", new StartupScenario()));
     scenarios.put("overload", new OverloadScenario());
     scenarios.put("catch-up", new CatchUpScenario());
+    scenarios.put("topology", new TopologyScenario());
     scenarios.put("websocket", new WebSocketScenario());
     scenarios.put("http", new HttpScenario(EventFormat.CSV));
     scenarios.put("http-json", new HttpScenario(EventFormat.JSON));

@@ -98,7 +98,7 @@ final class TwoSidedChange {
             .filter(Objects::nonNull)
             .findFirst()
             .orElseGet(() -> context.cluster.getNewestMap(site));
-    return new TopologyEditor(context.createAdminClient(site), map)
+    return new TopologyEditor(context.createAdminClient(site), map, site)
         .applyChange(
             id -> true,
             current ->

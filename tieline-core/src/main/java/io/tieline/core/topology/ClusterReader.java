@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to read a {@link ClusterTopology}. A site whose catalog does not answer within the
- * retry timeout of the {@link AdminClient} is unreachable.
+ * retry timeout of the {@link AdminClient} is unreachable, as is one that {@link SiteProbe} leaves
+ * out.
  */
-final class TopologyReader {
+final class ClusterReader {
   /** The partitions of one site that are read at once, which bounds the load on its links. */
   private static final int PARALLEL_READ_COUNT = 4;
 
@@ -37,7 +38,7 @@ final class TopologyReader {
   private ClusterMap map;
 
   /** {@code listsSources} selects the ids of the partitions whose sources are read. */
-  TopologyReader(AdminClient admin, ClusterMap map, IntPredicate listsSources) {
+  ClusterReader(AdminClient admin, ClusterMap map, IntPredicate listsSources) {
     this.admin = admin;
     this.map = map;
     this.listsSources = listsSources;
@@ -48,9 +49,13 @@ final class TopologyReader {
     return map;
   }
 
-  /** Fails with {@link AdminException} while a change is in progress. */
-  CompletableFuture<ClusterTopology> readTopology() {
+  /**
+   * Fails with {@link AdminException} while a change is in progress, or {@code homeSite} is
+   * unreachable. If that is empty, the first reachable site is the home.
+   */
+  CompletableFuture<ClusterTopology> readTopology(String homeSite) {
     return AdminClient.runForEach(map.getSites(), this::probeSite)
+        .thenCompose(ignored -> selectSide(homeSite))
         .thenCompose(ignored -> AdminClient.runForEach(listReachableSites(), this::readSite))
         // A change that ran meanwhile has left another status, and one that ended before has
         // updated the map.
@@ -69,14 +74,27 @@ final class TopologyReader {
   }
 
   private CompletableFuture<Boolean> probeSite(SiteMap site) {
-    return readCatalog(site)
-        .exceptionallyCompose(failure -> {
-          unreachableSites.add(site.getIndex());
-          return AdminClient.unwrapFailure(failure) instanceof AdminException
-                  && !listReachableSites().isEmpty()
-              ? CompletableFuture.completedFuture(false)
-              : CompletableFuture.failedFuture(failure);
-        });
+    return SiteProbe.convertToReachability(readCatalog(site))
+        .thenApply(reachable -> reachable || unreachableSites.add(site.getIndex()));
+  }
+
+  private CompletableFuture<?> selectSide(String homeSite) {
+    List<SiteMap> sites = listReachableSites();
+    SiteMap home =
+        sites.stream()
+            .filter(site -> homeSite.isEmpty() || site.name().equals(homeSite))
+            .findFirst()
+            .orElseThrow(() ->
+                new AdminException(
+                    "waiting for the catalog of "
+                        + (homeSite.isEmpty() ? "any site" : "site " + homeSite)));
+    return new SiteProbe(partitions)
+        .selectConnectedSites(sites, home)
+        .thenAccept(selected ->
+            sites.stream()
+                .map(SiteMap::getIndex)
+                .filter(index -> !selected.contains(index))
+                .forEach(unreachableSites::add));
   }
 
   private CompletableFuture<Boolean> readCatalog(SiteMap known) {
