@@ -35,9 +35,9 @@ groups:
       - alert: TielineEventsRejected
         expr: >-
           sum by (site, result) (
-            rate(tieline_http_events_total{result=~"unknown_.*|invalid_field"}[5m])
-            or rate(tieline_owner_events_total{result=~"invalid_field|expired|timestamp_in_future|sequence_conflict"}[5m])
-          ) > 0
+            rate(tieline_http_events_total{result=~"unknown_.*|invalid_field"}[5m]) > 0
+            or rate(tieline_owner_events_total{result=~"invalid_field|expired|timestamp_in_future|sequence_conflict"}[5m]) > 0
+          )
         for: 15m
         labels: {severity: warning}
         annotations:

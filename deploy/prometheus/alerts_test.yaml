@@ -35,3 +35,15 @@ tests:
           - exp_labels: {severity: warning, node: a-1}
             exp_annotations:
               summary: "Groups on a-1 keep changing owners. Check the site's network, disks and pauses."
+  - name: an idle HTTP series does not hide an owner's rejections with the same labels
+    interval: 1m
+    input_series:
+      - {series: 'tieline_http_events_total{site="a", result="invalid_field"}', values: 0+0x20}
+      - {series: 'tieline_owner_events_total{site="a", result="invalid_field"}', values: 0+9x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: TielineEventsRejected
+        exp_alerts:
+          - exp_labels: {severity: warning, site: a, result: invalid_field}
+            exp_annotations:
+              summary: "Events in a are rejected as invalid_field, and are not saved."

@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,8 +33,9 @@ import picocli.CommandLine.ScopeType;
     description = "A streaming actor graph whose views stay coherent while the network splits.",
     mixinStandardHelpOptions = true,
     versionProvider = Main.ManifestVersion.class,
-    scope = ScopeType.INHERIT,
-    subcommands = {
+    scope = ScopeType.INHERIT)
+public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS = List.of(
       DemoCommand.class,
       LocalCommand.class,
       TopologyCommand.class,
@@ -49,9 +51,8 @@ import picocli.CommandLine.ScopeType;
       LoadCommand.class,
       BenchCommand.class,
       VerifyCommand.class,
-      CommandLine.HelpCommand.class,
-    })
-public final class Main {
+      CommandLine.HelpCommand.class);
+
   /** Reads the version from the jar's manifest, which a directory of classes lacks. */
   static final class ManifestVersion implements IVersionProvider {
     @Override
@@ -64,12 +65,23 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Building the parsers of all subcommands would take most of a short command's time.
+    List<Class<?>> selected =
+        SUBCOMMANDS.stream()
+            .filter(type -> type != CommandLine.HelpCommand.class && arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    System.exit(createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected).execute(arguments));
   }
 
   /** Creates the parser with every subcommand. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine parser = new CommandLine(new Main());
+    subcommands.forEach(parser::addSubcommand);
+    return parser
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

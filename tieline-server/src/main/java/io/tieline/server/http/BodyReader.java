@@ -7,11 +7,8 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
-import java.io.ByteArrayInputStream;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.util.ArrayDeque;
-import java.util.Enumeration;
 import java.util.function.Function;
 
 /**
@@ -29,39 +26,47 @@ final class BodyReader {
 
   private long heldBytes;
 
-  /** A complete body. Reading it releases its chunks. */
-  static final class Body implements Enumeration<InputStream> {
-    private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+  /** A complete body. Its chunks are unpooled copies on the heap, and reading drops them. */
+  static final class Body extends InputStream {
+    private final ArrayDeque<Buffer> chunks = new ArrayDeque<>();
     private int length;
     private long heldBytes;
+    private int chunkOffset;
 
     int getLength() {
       return length;
     }
 
-    /** Returns how often {@code character} occurs in the unread part. */
+    /** Returns how often {@code character} occurs in a body that is still unread. */
     int countCharacter(char character) {
       int count = 0;
-      for (byte[] chunk : chunks) {
-        for (byte value : chunk) {
-          count += value == character ? 1 : 0;
+      for (Buffer chunk : chunks) {
+        for (int index = 0; index < chunk.length(); index++) {
+          count += chunk.getByte(index) == character ? 1 : 0;
         }
       }
       return count;
     }
 
-    InputStream openStream() {
-      return new SequenceInputStream(this);
+    @Override
+    public int read() {
+      byte[] single = new byte[1];
+      return read(single, 0, 1) < 0 ? -1 : single[0] & 0xFF;
     }
 
     @Override
-    public boolean hasMoreElements() {
-      return !chunks.isEmpty();
-    }
-
-    @Override
-    public InputStream nextElement() {
-      return new ByteArrayInputStream(chunks.remove());
+    public int read(byte[] destination, int offset, int maxCount) {
+      while (!chunks.isEmpty() && chunkOffset == chunks.element().length()) {
+        chunks.remove();
+        chunkOffset = 0;
+      }
+      if (chunks.isEmpty()) {
+        return maxCount == 0 ? 0 : -1;
+      }
+      int count = Math.min(maxCount, chunks.element().length() - chunkOffset);
+      chunks.element().getBytes(chunkOffset, chunkOffset + count, destination, offset);
+      chunkOffset += count;
+      return count;
     }
   }
 
@@ -123,7 +128,7 @@ final class BodyReader {
     } else {
       heldBytes += cost;
       body.heldBytes += cost;
-      body.chunks.add(chunk.getBytes());
+      body.chunks.add(chunk);
     }
   }
 

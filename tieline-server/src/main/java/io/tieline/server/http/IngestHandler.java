@@ -198,7 +198,7 @@ final class IngestHandler {
       ParsedEvents events =
           ParsedEvents.parse(
               isHeartbeat ? EventFormat.JSON_LINES : submission.format(),
-              body.openStream(),
+              body,
               submission.schema(),
               buffer,
               MAX_EVENT_COUNT);
