@@ -35,23 +35,24 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.ManifestVersion.class,
     scope = ScopeType.INHERIT)
 public final class Main {
-  private static final List<Class<?>> SUBCOMMANDS = List.of(
-      DemoCommand.class,
-      LocalCommand.class,
-      TopologyCommand.class,
-      IngestCommand.class,
-      GetCommand.class,
-      WatchCommand.class,
-      ExplainCommand.class,
-      SourceCommand.class,
-      RulesCommand.class,
-      ServerCommand.class,
-      ClusterCommand.class,
-      SecurityCommand.class,
-      LoadCommand.class,
-      BenchCommand.class,
-      VerifyCommand.class,
-      CommandLine.HelpCommand.class);
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          LocalCommand.class,
+          TopologyCommand.class,
+          IngestCommand.class,
+          GetCommand.class,
+          WatchCommand.class,
+          ExplainCommand.class,
+          SourceCommand.class,
+          RulesCommand.class,
+          ServerCommand.class,
+          ClusterCommand.class,
+          SecurityCommand.class,
+          LoadCommand.class,
+          BenchCommand.class,
+          VerifyCommand.class,
+          CommandLine.HelpCommand.class);
 
   /** Reads the version from the jar's manifest, which a directory of classes lacks. */
   static final class ManifestVersion implements IVersionProvider {
@@ -68,7 +69,10 @@ public final class Main {
     // Building the parsers of all subcommands would take most of a short command's time.
     List<Class<?>> selected =
         SUBCOMMANDS.stream()
-            .filter(type -> type != CommandLine.HelpCommand.class && arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .filter(type ->
+                type != CommandLine.HelpCommand.class
+                    && arguments.length > 0
+                    && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
     System.exit(createCommandLine(selected.isEmpty() ? SUBCOMMANDS : selected).execute(arguments));
   }

@@ -9,8 +9,11 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5DisconnectException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
 import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientConnectedContext;
+import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5ConnectRestrictions;
+import com.hivemq.client.mqtt.mqtt5.message.disconnect.Mqtt5DisconnectReasonCode;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCode;
@@ -20,12 +23,12 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +81,6 @@ public final class MqttSource implements Source {
   private static final long SESSION_EXPIRY_SECONDS = TimeUnit.DAYS.toSeconds(7);
   private static final int KEEP_ALIVE_SECONDS = 3;
   private static final long RECONNECT_DELAY_MS = 250;
-  private static final int MAX_QUEUED_MESSAGE_COUNT = 256;
   private static final long RECEIVE_TIMEOUT_MS = 20;
   private static final long MARK_INTERVAL_NS = 100_000_000L;
   private static final long LOST_MARK_INTERVAL_NS = 500_000_000L;
@@ -86,14 +88,21 @@ public final class MqttSource implements Source {
   private final Options options;
   private final MessageSink sink;
   private final String markTopic;
-  private final BlockingQueue<Mqtt5Publish> messages =
-      new ArrayBlockingQueue<>(MAX_QUEUED_MESSAGE_COUNT);
+
+  /** Holds at most one window of QoS 1 messages, and one of QoS 0. */
+  private final BlockingQueue<Mqtt5Publish> messages = new LinkedBlockingQueue<>();
+
+  private final AtomicInteger unacknowledgedCount = new AtomicInteger();
+
+  /** Completes when every received message is acknowledged. */
+  private volatile CompletableFuture<Boolean> drained = new CompletableFuture<>();
 
   /** Tells this process's marks from those that an earlier one left in the session. */
   private final long processId = ThreadLocalRandom.current().nextLong();
 
   private long publishedMark;
   private long receivedMark;
+  private volatile boolean droppedMessage;
   private volatile boolean markRefused;
   private volatile boolean started;
   private volatile boolean stopped;
@@ -107,13 +116,12 @@ public final class MqttSource implements Source {
   @Override
   public void run() throws IOException, InterruptedException {
     Mqtt5BlockingClient client = createClient();
-    ExecutorService receiver =
-        Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("tieline-mqtt").daemon().factory());
     // The session's queued messages arrive right after the connect, so the receiver comes first. It
-    // is never cancelled, because the library would then acknowledge what it has not delivered. The
-    // blocking API is not used: it scans all unacknowledged messages for each one that it delivers.
-    client.toAsync().publishes(MqttGlobalPublishFilter.ALL, this::queueMessage, receiver, true);
+    // is never cancelled, because the library would then acknowledge what it has not delivered. It
+    // never blocks, because the library would then scan its whole window for each message.
+    client
+        .toAsync()
+        .publishes(MqttGlobalPublishFilter.ALL, this::queueMessage, Runnable::run, true);
     try {
       openSession(client);
       while (!stopped) {
@@ -121,6 +129,8 @@ public final class MqttSource implements Source {
           Mqtt5Publish message = messages.poll(RECEIVE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
           if (message != null) {
             handleMessage(message);
+          } else if (unacknowledgedCount.get() == 0) {
+            drained.complete(true);
           }
           publishMark(client);
         }
@@ -129,18 +139,17 @@ public final class MqttSource implements Source {
     } finally {
       stopped = true;
       client.toAsync().disconnect().exceptionally(failure -> null).join();
-      // The idle thread ends when its executor is collected; the library may still submit to it.
-      messages.clear();
     }
   }
 
   private void queueMessage(Mqtt5Publish message) {
-    try {
-      if (!stopped) {
-        messages.put(message);
-      }
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
+    if (message.getQos() != MqttQos.AT_MOST_ONCE
+        || messages.size() < Mqtt5ConnectRestrictions.DEFAULT_RECEIVE_MAXIMUM) {
+      unacknowledgedCount.incrementAndGet();
+      messages.add(message);
+    } else if (!droppedMessage) {
+      droppedMessage = true;
+      LOGGER.warn("dropping QoS 0 messages, because the cluster is behind; publish with QoS 1");
     }
   }
 
@@ -191,6 +200,14 @@ public final class MqttSource implements Source {
         LOGGER.warn("reconnecting to {}: {}", options.broker(), context.getCause().getMessage());
       }
       context.getReconnector().reconnect(true).delay(RECONNECT_DELAY_MS, TimeUnit.MILLISECONDS);
+      // The library counts an earlier connection's messages against the window, and disconnects
+      // when the broker sends them again. Reconnecting at once would repeat that without end.
+      if (context.getCause() instanceof Mqtt5DisconnectException exception
+          && exception.getMqttMessage().getReasonCode()
+              == Mqtt5DisconnectReasonCode.RECEIVE_MAXIMUM_EXCEEDED) {
+        drained = new CompletableFuture<>();
+        context.getReconnector().reconnectWhen(drained, (result, failure) -> {});
+      }
     }
   }
 
@@ -235,7 +252,11 @@ public final class MqttSource implements Source {
   }
 
   private void handleMessage(Mqtt5Publish message) throws IOException, InterruptedException {
-    Delivery delivery = new Delivery(message::acknowledge);
+    Delivery delivery =
+        new Delivery(() -> {
+          message.acknowledge();
+          unacknowledgedCount.decrementAndGet();
+        });
     String topic = message.getTopic().toString();
     if (!topic.startsWith("tieline/marks/")) {
       sink.writeMessage(message.getPayloadAsBytes(), delivery, () -> "topic " + topic);
