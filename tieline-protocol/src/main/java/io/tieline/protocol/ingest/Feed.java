@@ -1,6 +1,8 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,14 +20,23 @@ import org.jspecify.annotations.Nullable;
  * steps.
  *
  * <p>A restarted gateway does not know what it wrote before, so the feed starts by asking every
- * partition, and drops those that have none of its sources until it writes to them or the map
- * changes.
+ * partition, and drops those that have none of its sources until it writes to them or a
+ * topology changes. Asking connects to every owner, so other changes of the map must not repeat it.
  */
 final class Feed implements PartitionQueue.TokenListener {
   private static final long TOKEN_INTERVAL_NS = 100_000_000L;
   private static final long RECENT_WRITE_NS = 2_000_000_000L;
-  private static final long DISCOVERY_INTERVAL_NS = 2_000_000_000L;
   private static final int MAX_TOKEN_COUNT = 32;
+
+  /** The part of a site's map that changes when sources move. Moves of replicas leave it equal. */
+  private record SiteTopology(long version, boolean stable, List<Integer> partitionIds) {
+    static SiteTopology create(SiteMap site) {
+      return new SiteTopology(
+          site.topologyVersion(),
+          site.topologyStable(),
+          site.partitions().stream().map(PartitionInfo::id).toList());
+    }
+  }
 
   private static final class Token {
     final long value;
@@ -42,9 +53,8 @@ final class Feed implements PartitionQueue.TokenListener {
   private final IngestRouter router;
   private final String name;
   private final Map<PartitionQueue, ArrayDeque<Token>> tokens = new LinkedHashMap<>();
-  private @Nullable ClusterMap discoveredMap;
-  private long discoveredTopologySum;
-  private long nextDiscoveryNs;
+  private @Nullable ClusterMap checkedMap;
+  private List<SiteTopology> discoveredTopologies = List.of();
   private long nextRequestNs;
 
   Feed(IngestRouter router, String name) {
@@ -80,18 +90,12 @@ final class Feed implements PartitionQueue.TokenListener {
 
   private void updatePartitions(long nowNs) {
     ClusterMap map = router.directory.getMap();
-    if (map != null && map != discoveredMap) {
+    if (map != null && map != checkedMap) {
+      checkedMap = map;
       // Moved sources bring their feed along, and their views wait for its confirmation.
-      long topologySum =
-          map.getSites().stream()
-              .mapToLong(site -> 2 * site.topologyVersion() + (site.topologyStable() ? 0 : 1))
-              .sum();
-      if (nowNs >= nextDiscoveryNs || topologySum != discoveredTopologySum) {
-        if (nowNs >= nextDiscoveryNs) {
-          discoveredMap = map;
-          nextDiscoveryNs = nowNs + DISCOVERY_INTERVAL_NS;
-        }
-        discoveredTopologySum = topologySum;
+      List<SiteTopology> topologies = map.getSites().stream().map(SiteTopology::create).toList();
+      if (!topologies.equals(discoveredTopologies)) {
+        discoveredTopologies = topologies;
         tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
         router.listQueues(map).forEach(this::addPartition);
       }

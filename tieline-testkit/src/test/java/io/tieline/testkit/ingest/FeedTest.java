@@ -52,6 +52,21 @@ class FeedTest {
   }
 
   @Test
+  void asksEveryPartitionAgainOnlyAfterATopologyChange() {
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(3000, "a1");
+    remote.feeds.add("gateway");
+
+    cluster.updateSite("b", site -> site.withVersion(2));
+    gateway.writeFor(3000, "a1");
+    assertThat(remote.getFeedAgeMs()).isGreaterThan(3000);
+
+    cluster.updateSite("b", site -> site.withTopology(site.topologyVersion() + 1, true));
+    gateway.writeFor(1000, "a1");
+    assertThat(remote.getFeedAgeMs()).isLessThan(300);
+  }
+
+  @Test
   void stopsConfirmingWhileBehind() {
     ScriptedGateway gateway = startGateway();
     gateway.writeFor(500, "a1");

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ final class ScriptedCluster {
   final Map<String, SimulatedLoop> nodes = new HashMap<>();
   final Map<String, Integer> movedSiteIndexes = new HashMap<>();
   PathConditions crossSiteConditions = PathConditions.withDelay(40 * MS);
-  private final ClusterMap map;
+  private ClusterMap map;
   private int clientCount;
 
   ScriptedCluster(long seed) {
@@ -76,6 +77,10 @@ final class ScriptedCluster {
     map =
         new ClusterMap(
             new ClusterSettings(1, "test", Map.of(), List.of(schema), 1000, 6000), sites);
+  }
+
+  void updateSite(String name, UnaryOperator<SiteMap> change) {
+    map = map.withSite(change.apply(Objects.requireNonNull(map.findSite(name))));
   }
 
   SimulatedLoop getNode(String name) {

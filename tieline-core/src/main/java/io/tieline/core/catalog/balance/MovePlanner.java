@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Hysteresis: a partition moves only if the gap between the two nodes exceeds both 1.5 times its
  * load and 30% of the mean. The move leaves at most half of its load as the opposite gap, so noise
- * cannot move it back.
+ * cannot move it back. A real change of load can, but only after two minutes.
  */
 final class MovePlanner {
   private static final double MIN_GAP_PER_LOAD = 1.5;
@@ -160,6 +160,7 @@ final class MovePlanner {
             .toList();
     List<PartitionInfo> groups =
         site.partitions().stream()
+            .filter(group -> step == Step.REPLICA || !observer.hasRecentOwnerMove(group.id()))
             .sorted(Comparator.comparingDouble(group -> -observer.getLoad(group.id())))
             .toList();
     for (String source : sources) {
@@ -196,6 +197,7 @@ final class MovePlanner {
       String target = findLeastLoaded(group.replicas(), ownerLoads, eligible);
       if (target != null) {
         moveOwner(group, target, source + " owns more load than " + target);
+        observer.recordOwnerMove(group.id());
         busyNodes.addAll(List.of(source, target));
         freeMoveCount--;
       }

@@ -25,6 +25,9 @@ final class SiteObserver {
   /** The weight of the newest one-second sample. */
   private static final double SMOOTHING_FACTOR = 0.1;
 
+  /** Bursts of load outlast the average, and would otherwise move an owner back and forth. */
+  private static final long OWNER_MOVE_INTERVAL_NS = 120_000_000_000L;
+
   /** The replica that owns a group, as it last reported. */
   record Owner(String nodeName, ReplicaStatus replica) {}
 
@@ -32,6 +35,7 @@ final class SiteObserver {
   private final Map<String, Long> lastAnswersNs = new HashMap<>();
   private final Map<String, Long> readyStartsNs = new HashMap<>();
   private final Map<Integer, Double> eventRates = new HashMap<>();
+  private final Map<Integer, Long> ownerMoveTimesNs = new HashMap<>();
   private Map<String, NodeStatus> statuses = Map.of();
   private Map<Integer, Owner> owners = Map.of();
   private long roundTimeNs;
@@ -64,6 +68,7 @@ final class SiteObserver {
     for (PartitionInfo partition : site.partitions()) {
       recordRate(owners.get(partition.id()), newOwners.get(partition.id()), nowNs);
     }
+    ownerMoveTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= OWNER_MOVE_INTERVAL_NS);
     statuses = newStatuses;
     owners = newOwners;
     roundTimeNs = nowNs;
@@ -71,6 +76,15 @@ final class SiteObserver {
 
   @Nullable Owner findOwner(int groupId) {
     return owners.get(groupId);
+  }
+
+  /** Records that balancing has moved the group's owner in this round. */
+  void recordOwnerMove(int groupId) {
+    ownerMoveTimesNs.put(groupId, roundTimeNs);
+  }
+
+  boolean hasRecentOwnerMove(int groupId) {
+    return ownerMoveTimesNs.containsKey(groupId);
   }
 
   /** Returns whether the node answered in the latest round and was ready. */
