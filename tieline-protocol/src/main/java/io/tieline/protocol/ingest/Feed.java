@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * steps.
  *
  * <p>A restarted gateway does not know what it wrote before, so the feed starts by asking every
- * partition, and drops those that have none of its sources until it writes to them or a
- * topology changes. Asking connects to every owner, so other changes of the map must not repeat it.
+ * partition, and drops those that have none of its sources until it writes to them or a topology
+ * changes. Asking connects to every owner, so other changes of the map must not repeat it.
  */
 final class Feed implements PartitionQueue.TokenListener {
   private static final long TOKEN_INTERVAL_NS = 100_000_000L;
