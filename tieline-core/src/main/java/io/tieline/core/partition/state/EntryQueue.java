@@ -127,7 +127,8 @@ public final class EntryQueue {
     while (!heldEntries.isEmpty() && heldEntries.element().index() <= lastIndex) {
       HeldEntry entry = removeHeldEntry();
       WireReader body = entry.body();
-      if (coveredEntries.getLength() + entry.byteCount() + MAX_RECORD_HEADER_BYTES > capacity) {
+      // A large entry touches most rows by itself, so copying it would gain nothing.
+      if (entry.byteCount() > capacity / 4 || coveredEntries.getLength() + entry.byteCount() + MAX_RECORD_HEADER_BYTES > capacity) {
         applyCoveredEntries();
         applyEntry(entry.type(), entry.index(), body);
       } else {
