@@ -72,7 +72,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private boolean cyclePending;
   private long nowNs = readClockNs();
   private long clusterId;
-  private byte[] frameBuffer = new byte[1 << 16];
+  private final FrameBufferPool frameBuffers = new FrameBufferPool();
 
   public NettyLoop(TransportOptions options) {
     this.options = options;
@@ -314,12 +314,8 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     return options;
   }
 
-  /** Returns the array that all connections share for the frame being handled. */
-  byte[] getFrameBuffer(int length) {
-    if (frameBuffer.length < length) {
-      frameBuffer = new byte[Integer.highestOneBit(length - 1) << 1];
-    }
-    return frameBuffer;
+  FrameBufferPool getFrameBuffers() {
+    return frameBuffers;
   }
 
   void requestFlush(SocketConnection connection) {

@@ -33,6 +33,9 @@ final class SocketConnection extends AbstractConnection {
   private static final long TOKEN_CHECK_INTERVAL_NS = 5_000_000_000L;
   private static final int WRITE_BUFFER_BYTES = 64 << 10;
 
+  /** Once this much of a frame has arrived, its whole length is reserved. Above any handshake. */
+  private static final int LONG_FRAME_BYTES = 32 << 10;
+
   private final boolean inbound;
   private final @Nullable Endpoint target;
   private final Timer handshakeTimer;
@@ -327,6 +330,11 @@ final class SocketConnection extends AbstractConnection {
     /** Whether the socket no longer belongs to this connection. */
     boolean detached;
 
+    /** A long frame collects here, because Netty's cumulation would copy it several times. */
+    private byte @Nullable [] longFrame;
+
+    private int receivedBytes;
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
       SslContext tls = loop.getOptions().credentials().getDialContext();
@@ -346,6 +354,8 @@ final class SocketConnection extends AbstractConnection {
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
       if (isClosed() || detached) {
         input.skipBytes(input.readableBytes());
+      } else if (longFrame != null) {
+        continueLongFrame(input, longFrame);
       } else if (input.readableBytes() >= Integer.BYTES) {
         long length = input.getUnsignedIntLE(input.readerIndex());
         int limit = peer == null ? Handshake.MAX_BYTES : MAX_FRAME_BYTES;
@@ -360,15 +370,36 @@ final class SocketConnection extends AbstractConnection {
         } else if (input.readableBytes() >= Integer.BYTES + length) {
           incompleteFrameBytes = 0;
           updateBufferedBytes();
-          byte[] bytes = loop.getFrameBuffer((int) length);
+          byte[] bytes = loop.getFrameBuffers().acquireBuffer((int) length);
           input.skipBytes(Integer.BYTES).readBytes(bytes, 0, (int) length);
           WireReader frame = new WireReader(bytes, 0, (int) length);
           loop.runCallback(
               peer == null ? () -> completeHandshake(frame) : () -> deliverFrame(frame));
+          loop.getFrameBuffers().releaseBuffer(bytes);
+        } else if (input.readableBytes() >= LONG_FRAME_BYTES) {
+          longFrame = loop.getFrameBuffers().acquireBuffer((int) length);
+          receivedBytes = 0;
+          incompleteFrameBytes = (int) length;
+          continueLongFrame(input.skipBytes(Integer.BYTES), longFrame);
+          updateBufferedBytes();
         } else {
           incompleteFrameBytes = input.readableBytes();
           updateBufferedBytes();
         }
+      }
+    }
+
+    private void continueLongFrame(ByteBuf input, byte[] bytes) {
+      int count = Math.min(input.readableBytes(), incompleteFrameBytes - receivedBytes);
+      input.readBytes(bytes, receivedBytes, count);
+      receivedBytes += count;
+      if (receivedBytes == incompleteFrameBytes) {
+        longFrame = null;
+        incompleteFrameBytes = 0;
+        updateBufferedBytes();
+        WireReader frame = new WireReader(bytes, 0, receivedBytes);
+        loop.runCallback(() -> deliverFrame(frame));
+        loop.getFrameBuffers().releaseBuffer(bytes);
       }
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** File operations for one thread. The file that was last written stays open. */
 final class DirectoryOperations implements FileOperations {
   /** The JDK copies through a direct buffer of the size of a call, and keeps it for the thread. */
-  private static final int MAX_CALL_BYTES = 1 << 20;
+  private static final int MAX_CALL_BYTES = 256 << 10;
 
   /** Bounds the burst of a large file's writes that a commit can queue behind in the device. */
   private static final int MAX_UNSYNCED_BYTES = 4 << 20;
