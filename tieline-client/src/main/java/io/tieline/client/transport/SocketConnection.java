@@ -34,7 +34,7 @@ final class SocketConnection extends AbstractConnection {
   private static final int WRITE_BUFFER_BYTES = 64 << 10;
 
   /** Once this much of a frame has arrived, its whole length is reserved. Above any handshake. */
-  private static final int LONG_FRAME_BYTES = 32 << 10;
+  static final int LONG_FRAME_BYTES = 32 << 10;
 
   private final boolean inbound;
   private final @Nullable Endpoint target;

@@ -116,7 +116,8 @@ class NettyLoopTest {
   void closesTheClientWithTheLargestIncompleteFrameAboveTheTotalLimit() throws Exception {
     try (Socket small = openClientSocket();
         Socket large = openClientSocket()) {
-      writeFrameStart(large, 4_000_000, 3_900_000);
+      // Just enough to reserve the whole length: unread bytes would turn the close into a reset.
+      writeFrameStart(large, 4_000_000, SocketConnection.LONG_FRAME_BYTES - Integer.BYTES);
       writeFrameStart(small, 1_500_000, 1_400_000);
       assertThat(large.getInputStream().read()).isEqualTo(-1);
       small.getOutputStream().write(new byte[100_000]);

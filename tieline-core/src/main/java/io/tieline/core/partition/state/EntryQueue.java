@@ -128,7 +128,8 @@ public final class EntryQueue {
       HeldEntry entry = removeHeldEntry();
       WireReader body = entry.body();
       // A large entry touches most rows by itself, so copying it would gain nothing.
-      if (entry.byteCount() > capacity / 4 || coveredEntries.getLength() + entry.byteCount() + MAX_RECORD_HEADER_BYTES > capacity) {
+      if (entry.byteCount() > capacity / 4
+          || coveredEntries.getLength() + entry.byteCount() + MAX_RECORD_HEADER_BYTES > capacity) {
         applyCoveredEntries();
         applyEntry(entry.type(), entry.index(), body);
       } else {
