@@ -19,10 +19,34 @@ argument and have no numbers.
 A reading costs no extra check: the frozen bit is tested in the comparison that already tested the source's type. A
 removed source leaves a tombstone, so its handle never names another id.
 
-A change needs every site, even one that it does not edit. An unknown id may belong to the cut site, and a region
-there may link the edited transformers. Applying only the reachable part would leave that region stale after the heal
-until the file was applied again, unless the nodes repaired their expected versions by themselves. That repair is the
-next thing to build.
+## A cut during a change
+
+The first version had one coordinator for all steps. `InterruptedChangeTest` cuts site b from it in each phase, and
+found two violations of P6. Only the first had been suspected.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `region_local` was stale until the heal, in 1 of 5 phases | It linked a substation that had arrived from the cut site. That view must be stale until its former owner stops, or readers could see it go back, and its parent inherited that | The row carries its version negated. Readers treat it as stale, and parents accept it: they wait for a proof of their own anyway |
+| Meters that moved between two partitions of site b refused readings until the heal, in 3 of 5 phases | Every split edits the regions' partitions, so its coordinator was in site a | Transfers between sites go first. Each site then freezes, moves, activates and releases its own actors under a coordinator of its own |
+
+## A change during a cut
+
+The first version needed every site, even one that it did not edit: an unknown id may belong to the cut site, and a
+region there may link the edited transformers.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who decides a link between sites | The input's site, which stores it. The parent's list is a copy | A queue of pending edits for the parent: both sides' queues would need merging, and a side could not diff a file against links that it does not know |
+| How the copy catches up | A node applies an ordinary change that moves nothing. It reads views without their sources | Each owner adopting the versions that it sees: it cannot tell a finished move from half of one. A sum of meter hashes in each row: it needs no repair after a move within a region, but still does after every other change |
+| How the parent is stale until then | One of its present inputs from that site gets a new version | Nothing: a region would be fresh without a transformer that another region had already given up. A new version for all inputs: every substation would be edited |
+| What a partial repair may assume | A view that keeps old expectations of an unreachable input is stale until it has a new proof | Trusting the versions alone: a held row from before a move and a new one from after it would both match |
+| Who may add an id | A quorum of sites: more than half, or half with the first | Both sides: two sides that cannot talk cannot tell whether the other is adding the same id, and two rows with acknowledged readings cannot be merged. A site chosen by the id's hash: half of each file would be refused on each side |
+| How the quorum knows that an id is new | The file's actors for the cut sites must match a digest in their last maps. Locks record how recent those maps must be | A copy of all ids in every site: at least 160 MB for 20M meters. It would let a file add here and change the cut site's actors at once, which now waits |
+| Which link changes wait | Those that alter the set of sites beneath a view across the cut | Allowing all: moving site c's transformer into a substation that lay wholly in site a would put it into `region_local@a` |
+| Which sites are reachable | The sites probe each other, and `--url` names the side | What the command reaches. This was built first. In a local cluster, or on a management network, the command reaches both sides, so it would commit and then wait for the heal |
+
+A site without meters now gets an empty partition at `cluster init`. Creating one on demand would also have let it gain
+meters, but a site needs a partition to hold a lock, and so to count toward the quorum.
 
 ## What the tests found
 
@@ -37,5 +61,16 @@ topologies that were planned.
 | `verify simulation`, about 65 of 100,000 seeds | Wrong sums after a change; a moved aggregate that went back | Replicas that had published at different times chose different bases for a new remote input. A moved view was built from older copies than its former owner had | Publish before the edit. A moved view waits for a proof from after its release |
 | `verify cluster`, seed 401 | A partial sum had the reason `input_unreachable` | A missing proof took precedence over the row's mark | The row's reason comes first |
 
-The 150 seeds of `RandomChangeTest` missed the wrong sums, which took the larger run. The pause of an activation and
-the duration of a change have not been measured at 2M meters.
+The 150 seeds of `RandomChangeTest` missed the wrong sums, which took the larger run.
+
+Twice a test of changes during a cut reported a meter that had lost its readings. The fixture had given the operator
+the newest map of any node, so one side knew that the other had removed the meter, and added it again legally. The
+operator now gets the map of a node on their own side.
+
+## Automatic splits
+
+Balancing moves whole partitions, so the catalog splits one whose load alone is twice the mean of the site's nodes.
+Partitions are never merged, hence the floor of 20,000 events a second: without it, an outage of most gateways would
+lower the mean and split healthy partitions. The split divides by size, not by load per view, so the load of a single
+hot meter survives it; the doubling wait and the limit of four partitions per node bound that case. The thresholds were
+chosen by this argument, and tested only in the simulator.

@@ -1,6 +1,7 @@
 package io.tieline.core.catalog;
 
 import io.tieline.core.catalog.balance.SiteController;
+import io.tieline.core.catalog.balance.SplitPolicy;
 import io.tieline.core.catalog.lookup.LookupService;
 import io.tieline.core.partition.PartitionHost;
 import io.tieline.core.replication.Replica;
@@ -42,14 +43,15 @@ public final class CatalogService implements SiteController.Catalog {
       ControlServer server,
       ControlClient control,
       ReplicationHost replication,
-      PartitionHost partitions) {
+      PartitionHost partitions,
+      SplitPolicy.Splitter splitter) {
     this.loop = loop;
     this.directory = directory;
     this.replication = replication;
     proofWaiter = new ProofWaiter(loop);
     statusReporter = new StatusReporter(directory, replication, partitions);
     new LookupService(loop, directory, server, control, replication, partitions, proofWaiter);
-    new SiteController(loop, directory, server, control, replication, this);
+    new SiteController(loop, directory, server, control, replication, this, splitter);
     server.register(
         AdminMethods.GET_STATUS,
         Role.VIEWER,

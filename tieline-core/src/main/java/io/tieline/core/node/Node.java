@@ -58,10 +58,17 @@ public final class Node {
         new ReplicationHost(
             loop, self.name(), logStore, directory::findEndpoint, this::createStateMachine, limits);
     replicationHost.registerControlMethods(controlServer);
+    TopologyService topologyService =
+        new TopologyService(loop, directory, controlServer, controlClient, partitionHost);
     catalogService =
         new CatalogService(
-            loop, directory, controlServer, controlClient, replicationHost, partitionHost);
-    new TopologyService(loop, directory, controlServer, controlClient, partitionHost);
+            loop,
+            directory,
+            controlServer,
+            controlClient,
+            replicationHost,
+            partitionHost,
+            topologyService::splitPartition);
     linkService = new LinkService(loop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
     linkService.start();

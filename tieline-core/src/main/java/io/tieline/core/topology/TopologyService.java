@@ -64,6 +64,8 @@ public final class TopologyService {
   private final Set<Long> coordinatedChangeIds = new HashSet<>();
   private final Set<Long> delegatedChangeIds = new HashSet<>();
 
+  private boolean splitting;
+
   public TopologyService(
       EventLoop loop,
       NodeDirectory directory,
@@ -103,6 +105,35 @@ public final class TopologyService {
             reply.onSuccess(new WireWriter(0));
           } else {
             reply.onFailure("this node cannot reach the site");
+          }
+        });
+  }
+
+  /** Starts to split a partition of this site, unless this node is already splitting one. */
+  public void splitPartition(int partitionId, int partCount) {
+    ClusterMap map = directory.getMap();
+    if (splitting || map == null || map.findPartition(partitionId) == null) {
+      return;
+    }
+    splitting = true;
+    loop.getLog()
+        .logInfo(
+            "splitting partition "
+                + partitionId
+                + " into "
+                + partCount
+                + " parts because of its load");
+    new PartitionSplitter(admin, map, message -> {})
+        .splitPartition(partitionId, partCount)
+        .whenComplete((site, failure) -> {
+          splitting = false;
+          if (failure != null) {
+            loop.getLog()
+                .logWarning(
+                    "could not split partition "
+                        + partitionId
+                        + ": "
+                        + AdminClient.unwrapFailure(failure).getMessage());
           }
         });
   }

@@ -15,6 +15,7 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class PartitionSplitterTest {
@@ -50,6 +51,53 @@ final class PartitionSplitterTest {
     List<Long> after = listSourceCounts(grid);
     assertThat(after.get(4)).isPositive().isEqualTo(before.get(busyId) - after.get(busyId));
     traffic.stopAndCheckCounts();
+  }
+
+  @Test
+  void theCatalogSplitsAPartitionThatStaysHot() {
+    GridFixture grid = new GridFixture(2, 2, 3, 240).initialize();
+    GridTraffic traffic = new GridTraffic(grid, listHotReadings(grid));
+
+    grid.world.runFor(35 * SECOND);
+    assertThat(grid.getHomeSite().partitions()).hasSize(3);
+    grid.cluster.getNetwork().isolate(HOME);
+    grid.cluster.waitUntil("a split", 30 * SECOND, () -> grid.getHomeSite().topologyVersion() > 2);
+    grid.world.runFor(25 * SECOND);
+    grid.cluster.getNetwork().heal();
+    grid.world.runFor(5 * SECOND);
+
+    assertThat(listSourceCounts(grid).subList(1, 5)).allMatch(count -> count > 0);
+    assertThat(grid.getHomeSite().partitions()).hasSize(4);
+    assertThat(traffic.getMaxAcknowledgementNs()).isLessThan(2 * SECOND);
+    traffic.stopAndCheckCounts();
+  }
+
+  @Test
+  void theCatalogDoesNotSplitUnderEvenLoad() {
+    GridFixture grid = new GridFixture(2, 1, 3, 120).initialize();
+    GridTraffic traffic = new GridTraffic(grid, repeatIds(grid.listMeters(HOME), 7_500));
+
+    grid.world.runFor(55 * SECOND);
+
+    assertThat(grid.getHomeSite().partitions()).hasSize(3);
+    traffic.stopAndCheckCounts();
+  }
+
+  /** Returns 25,000 readings a second for the meters of one partition. */
+  private static List<String> listHotReadings(GridFixture grid) {
+    List<String> ids = grid.listMeters(HOME);
+    long[] locations =
+        grid.locateMeters(grid.cluster.addClient(HOME).getDirectory(), ids).locations();
+    return repeatIds(
+        IntStream.range(0, ids.size())
+            .filter(index -> Directory.getPartitionId(locations[index]) == 1)
+            .mapToObj(ids::get)
+            .toList(),
+        2_500);
+  }
+
+  private static List<String> repeatIds(List<String> ids, int count) {
+    return IntStream.range(0, count).mapToObj(index -> ids.get(index % ids.size())).toList();
   }
 
   @Test

@@ -72,6 +72,7 @@ public final class SiteController {
   private final Timer timer;
   private final Map<Integer, Transfer> lastTransfers = new HashMap<>();
   private final Map<Integer, Ownership> ownerships = new HashMap<>();
+  private final SplitPolicy splitPolicy;
   private @Nullable SiteObserver observer;
 
   public SiteController(
@@ -80,7 +81,9 @@ public final class SiteController {
       ControlServer server,
       ControlClient control,
       ReplicationHost replication,
-      Catalog catalog) {
+      Catalog catalog,
+      SplitPolicy.Splitter splitter) {
+    splitPolicy = new SplitPolicy(splitter);
     this.loop = loop;
     this.directory = directory;
     this.control = control;
@@ -130,6 +133,7 @@ public final class SiteController {
     List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
     if (moves.isEmpty()) {
       reconcileGroups(site, termObserver);
+      splitPolicy.checkPartitions(site, termObserver, loop.getNowNs());
       return;
     }
     SiteMap changed = site.withVersion(site.version() + 1);

@@ -140,9 +140,11 @@ final class TopologyScenario implements Scenario {
       long startNs = System.nanoTime();
       applyPlan(planChange(target));
       figures.put("cut_total_ms", (System.nanoTime() - startNs) / 1e6);
+      Window window = harness.openWindow();
       Stopwatch heal = new Stopwatch();
       network.heal();
       figures.put("cut_heal_ms", waitUntilCurrent(heal));
+      figures.put("cut_heal_ack_max_ms", window.close(Harness.MARKER_TIMEOUT).getAckLatencyMs(100));
     }
 
     private double waitUntilCurrent(Stopwatch stopwatch) throws InterruptedException {

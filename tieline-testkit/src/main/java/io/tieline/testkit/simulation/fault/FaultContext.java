@@ -123,6 +123,10 @@ final class FaultContext {
         world.schedule(
             0,
             () -> {
+              if (failure != null
+                  && AdminClient.unwrapFailure(failure) instanceof Violation violation) {
+                throw violation;
+              }
               if (failure != null) {
                 throw new Violation(
                     "operation", "in " + site + ": " + AdminClient.unwrapFailure(failure));
