@@ -26,6 +26,9 @@ Seeds refer to the commit before each fix.
 | Seeds 3140039 and 3710618 | After a split, backfill over HTTP left views stale until the meter reported or turned silent | A moved meter lost its feed until its next reading, so the feed dropped the new partition. A backfilled reading then tied the meter to the feed again, and its reply has no token. The same gap let **a moved meter's view stay fresh behind a stopped gateway**, which the simulator had exempted | A moved meter keeps its feed, and feeds ask all partitions at once when a site's topology version changes. Not attaching backfill to a feed was rejected: it turns a false stale into a false fresh |
 | Seed 6402145, once the checks applied after topology changes | A moved meter's readings were not saved for as long as one node's disk stalled | That node's replica still had the meter, and answered every look-up with the old location | A replica that has lacked committed entries for 500 ms answers no look-up. Refusing whenever a replica has no leader was rejected: one dead partition would hold back a new gateway's feed in its whole site |
 | Seed 6300830 | An HTTP feed's views were stale after one leadership transfer | The catalog moved the leadership back 250 ms later, and each owner needs new tokens | An owner keeps its partition for 1.5 s, unless its node drains |
+| Seed 7502829 | A dark meter was flagged silent over 1 s late | Two stopping nodes passed a group back and forth 70 times, and each term lost one commit's worth of owner time | A stopping node hands a group over at most twice |
+| Seed 8003407 | A region that a topology change did not touch was stale in one site | While its owner restarted for the edit, the relay switched to a node that held more pinned views, and then waited 400 ms before it probed the owner again | After such a switch it probes at once |
+| Seed 8004798 | A drain made an HTTP feed's views stale | Every change of the map made requests wait 100 ms for all partitions, while their tokens aged | Only a new topology version starts a discovery, and tokens are renewed while a reply waits |
 
 ### Limits of the design that it showed
 

@@ -3,7 +3,9 @@ package io.tieline.core.catalog;
 import io.tieline.core.replication.Replica;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Before a shutdown, gives each group that this node leads to another voter, in rotation. */
@@ -12,11 +14,19 @@ final class LeadershipHandover {
 
   private static final int MAX_POLL_COUNT = 300;
 
+  /**
+   * Two stopping nodes would otherwise pass a group back and forth, and its owner time would stand
+   * still.
+   */
+  private static final int MAX_HANDOVER_COUNT = 2;
+
+  private final Map<Integer, Integer> handoverCounts = new HashMap<>();
   private final EventLoop loop;
   private final String nodeName;
   private final Supplier<List<Replica>> replicas;
   private final Runnable callback;
   private final Timer timer;
+  private List<Replica> previousLeaders = List.of();
   private int pollCount;
 
   /** Starts the handover. {@code callback} runs once this node leads no group, or after 3 s. */
@@ -31,10 +41,16 @@ final class LeadershipHandover {
   }
 
   private void pollGroups() {
+    previousLeaders.stream()
+        .filter(replica -> !replica.isLeader())
+        .forEach(replica -> handoverCounts.merge(replica.getGroupId(), 1, Integer::sum));
     List<Replica> leaders =
         replicas.get().stream()
             .filter(replica -> replica.isLeader() && replica.getVoters().size() > 1)
+            .filter(replica ->
+                handoverCounts.getOrDefault(replica.getGroupId(), 0) < MAX_HANDOVER_COUNT)
             .toList();
+    previousLeaders = leaders;
     if (leaders.isEmpty() || pollCount == MAX_POLL_COUNT) {
       callback.run();
       return;

@@ -30,6 +30,11 @@ public final class ClusterMap {
     return settings;
   }
 
+  /** Returns a number that increases whenever actors are added, removed or moved in any site. */
+  public long sumTopologyVersions() {
+    return getSites().stream().mapToLong(SiteMap::topologyVersion).sum();
+  }
+
   public List<SiteMap> getSites() {
     return sites;
   }

@@ -14,9 +14,9 @@ import java.util.TreeMap;
  *
  * @param ownerTokens by partition id, the token of each owner that may have sources of the feed;
  *     {@link #NO_TOKEN} for one that did not answer
- * @param mapVersion the sum of the sites' map versions when all partitions were last asked
+ * @param topologySum the sum of the sites' topology versions when all partitions were last asked
  */
-public record FeedToken(SortedMap<Integer, Long> ownerTokens, long mapVersion) {
+public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) {
   public static final long NO_TOKEN = Long.MIN_VALUE;
 
   private static final int VERSION = 1;
@@ -41,12 +41,12 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long mapVersion) {
       if (version != VERSION) {
         throw new MalformedDataException("format version " + version + "; expected " + VERSION);
       }
-      long mapVersion = input.readVarLong();
+      long topologySum = input.readVarLong();
       SortedMap<Integer, Long> ownerTokens = new TreeMap<>();
       for (int remaining = input.readCount(); remaining > 0; remaining--) {
         ownerTokens.put(input.readVarInt(), input.readLong());
       }
-      return new FeedToken(ownerTokens, mapVersion);
+      return new FeedToken(ownerTokens, topologySum);
     } catch (IllegalArgumentException | MalformedDataException exception) {
       throw new IllegalArgumentException(
           "feed_token is not a token from an earlier reply: " + exception.getMessage(), exception);
@@ -56,7 +56,7 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long mapVersion) {
   /** Returns URL-safe text. */
   @Override
   public String toString() {
-    WireWriter output = new WireWriter().writeByte(VERSION).writeVarLong(mapVersion);
+    WireWriter output = new WireWriter().writeByte(VERSION).writeVarLong(topologySum);
     output.writeList(
         ownerTokens.entrySet(),
         (writer, entry) -> writer.writeVarLong(entry.getKey()).writeLong(entry.getValue()));

@@ -37,6 +37,7 @@ final class PendingRequest {
   private int offeredCount;
   private int resultCount;
   private long tokenRequestNs;
+  private long nextRenewalNs;
 
   PendingRequest(
       IngestRouter router, ClusterMap map, IngestRequest request, Consumer<IngestReply> callback) {
@@ -98,6 +99,10 @@ final class PendingRequest {
           feedDeadlineNs = nowNs + TOKEN_TIMEOUT_NS;
         }
         feed.requestTokens();
+        nextRenewalNs = nowNs + 2 * FEED_STEP_NS;
+      } else if (complete && nowNs >= nextRenewalNs) {
+        feed.renewTokens();
+        nextRenewalNs = nowNs + 2 * FEED_STEP_NS;
       }
       complete &= feed.hasTokens(nowNs - tokenRequestNs);
       timer.scheduleBy(nowNs + FEED_STEP_NS);

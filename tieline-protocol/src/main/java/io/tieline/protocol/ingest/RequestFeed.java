@@ -1,7 +1,6 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.SiteMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,18 +26,18 @@ final class RequestFeed implements PartitionQueue.TokenListener {
 
   private final Set<PartitionQueue> unansweredQueues = new LinkedHashSet<>();
   private final SortedMap<Integer, Long> newTokens = new TreeMap<>();
-  private long mapVersion;
+  private long topologySum;
 
   RequestFeed(IngestStream stream, IngestRequest request, ClusterMap map, Runnable completionTask) {
     this.stream = stream;
     this.completionTask = completionTask;
     FeedToken previous = request.confirmedToken();
-    mapVersion = map.getSites().stream().mapToLong(SiteMap::version).sum();
-    if (previous == null || previous.mapVersion() < mapVersion) {
+    topologySum = map.sumTopologyVersions();
+    if (previous == null || previous.topologySum() < topologySum) {
       queues.addAll(stream.router.listQueues(map));
     }
     if (previous != null) {
-      mapVersion = Math.max(mapVersion, previous.mapVersion());
+      topologySum = Math.max(topologySum, previous.topologySum());
       previous
           .ownerTokens()
           .forEach((partitionId, token) -> addPreviousToken(map, partitionId, token));
@@ -48,7 +47,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   private void addPreviousToken(ClusterMap map, int partitionId, long token) {
     if (map.findPartition(partitionId) == null) {
       // This node's map may be the older one. A later request asks all partitions again.
-      mapVersion = 0;
+      topologySum = 0;
       return;
     }
     PartitionQueue queue = stream.router.getQueue(partitionId);
@@ -83,6 +82,15 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     }
   }
 
+  /** Replaces the tokens that have arrived, which age while the reply waits for the others. */
+  void renewTokens() {
+    for (PartitionQueue queue : queues) {
+      if (!unansweredQueues.contains(queue) && newTokens.containsKey(queue.partitionId)) {
+        queue.requestToken(stream.feed, this);
+      }
+    }
+  }
+
   /**
    * Returns whether every owner has answered, except those that are known to be unreachable. The
    * tokens age while the reply waits, so a partition that may have no source of the feed, in a site
@@ -107,10 +115,10 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   }
 
   FeedToken createToken() {
-    unansweredQueues.forEach(queue -> queue.removeTokenListener(stream.feed, this));
+    queues.forEach(queue -> queue.removeTokenListener(stream.feed, this));
     stream
         .getLanes()
         .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));
-    return new FeedToken(newTokens, stream.locator.isBusy() ? 0 : mapVersion);
+    return new FeedToken(newTokens, stream.locator.isBusy() ? 0 : topologySum);
   }
 }

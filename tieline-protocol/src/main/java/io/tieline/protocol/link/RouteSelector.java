@@ -210,6 +210,10 @@ final class RouteSelector {
     }
     if (best != current) {
       activateChannel(best);
+      if (bestRank == UNUSABLE) {
+        // The former channel may be the one that regains the owner, so it is probed without delay.
+        unusableSinceNs = nowNs - PROBE_DELAY_NS;
+      }
     }
   }
 
