@@ -29,6 +29,7 @@ Seeds refer to the commit before each fix.
 | Seed 7502829 | A dark meter was flagged silent over 1 s late | Two stopping nodes passed a group back and forth 70 times, and each term lost one commit's worth of owner time | A stopping node hands a group over at most twice |
 | Seed 8003407 | A region that a topology change did not touch was stale in one site | While its owner restarted for the edit, the relay switched to a node that held more pinned views, and then waited 400 ms before it probed the owner again | After such a switch it probes at once |
 | Seed 8004798 | A drain made an HTTP feed's views stale | Every change of the map made requests wait 100 ms for all partitions, while their tokens aged | Only a new topology version starts a discovery, and tokens are renewed while a reply waits |
+| Seed 9614009 and four others of 156,000, the first run with `force-recover` | **Acknowledged readings were lost**, or the recovered replica never became ready | While the recovered log waited for a slow disk, the replica voted with its old log. The dead node returned, the old group went on, and the recovery then replaced it | The replica ignores its peers until the recovered log is durable |
 
 ### Limits of the design that it showed
 

@@ -68,7 +68,7 @@ final class ForcedRecovery {
                 + log.getLastIndex()
                 + " without a quorum of "
                 + formerVoters);
-    group.enterTerm(position.term(), group.incarnation);
+    group.beginForcedRecovery(position.term());
     log.commitUpTo(log.getLastIndex());
     while (group.applier.getAppliedIndex() < log.getLastIndex()) {
       group.applier.applyCommittedEntries();

@@ -41,6 +41,7 @@ final class RaftGroup implements Replica {
   private long lastMessageNs;
   private boolean cycleRequested;
   private boolean stopped;
+  private boolean recovering;
 
   RaftGroup(
       HostContext context,
@@ -88,7 +89,8 @@ final class RaftGroup implements Replica {
   }
 
   void onMessage(PeerChannel peer, Header header, Message message) {
-    if (message instanceof Message.MembershipQuery) {
+    // A vote now could let the old log continue, and the recovery would then discard its commits.
+    if (message instanceof Message.MembershipQuery || recovering) {
       return;
     }
     lastMessageNs = context.clock.getTimeNs();
@@ -218,7 +220,14 @@ final class RaftGroup implements Replica {
   }
 
   /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */
+  /** Ignores the other members until the recovered log is durable. */
+  void beginForcedRecovery(long term) {
+    recovering = true;
+    enterTerm(term, incarnation);
+  }
+
   void finishForcedRecovery(List<String> formerVoters) {
+    recovering = false;
     votersBeforeRecovery = formerVoters;
     if (barrierState == JoinBarrier.State.EMPTY) {
       barrierState = JoinBarrier.State.STARTED;

@@ -52,6 +52,23 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @Test
+  void replicaWhoseRecoveryWaitsForItsDiskElectsNobody() {
+    a.kill();
+    c.restart();
+    assertStaysLeaderless();
+    RecoveryPlan.Source source = Objects.requireNonNull(createPlans().getFirst().source());
+    TestNode recoveringNode = cluster.getNode(source.node().name());
+    recoveringNode.disk.stallSyncs(TestCluster.SECOND);
+    planner.forceRecovery(source);
+    cluster.world.runFor(100 * TestCluster.MS);
+    a.start();
+
+    assertThat(cluster.waitForLeader(GROUP)).isSameAs(recoveringNode);
+    cluster.commitCommands(GROUP, 3);
+    cluster.waitForReplication(GROUP, VOTERS);
+  }
+
+  @Test
   void versionsContinueAboveLostEntriesAndFormerMembersReviveNothing() {
     cluster.isolate(c);
     cluster.commitCommands(GROUP, 5);
