@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
         "Measure a new local cluster, or the one at --url, under open-loop load, and check every view.")
 public final class BenchCommand implements Callable<Integer> {
   private static final int MIN_WARM_UP_SECONDS = 3;
-  private static final int MAX_DEFAULT_WARM_UP_SECONDS = 20;
+  private static final int MAX_DEFAULT_WARM_UP_SECONDS = 60;
 
   /** The scenario names, for the help text. */
   static final class ScenarioNames implements Iterable<String> {
@@ -65,7 +65,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--warm-up-seconds",
       paramLabel = "N",
-      description = "Load before the measurement (default: --seconds, from 3 to 20).")
+      description = "Load before the measurement (default: twice --seconds, from 3 to 60).")
   private @Nullable Integer warmUpSeconds;
 
   @Option(
@@ -125,7 +125,7 @@ public final class BenchCommand implements Callable<Integer> {
             Duration.ofSeconds(
                 warmUpSeconds != null
                     ? warmUpSeconds
-                    : Math.clamp(seconds, MIN_WARM_UP_SECONDS, MAX_DEFAULT_WARM_UP_SECONDS)),
+                    : Math.clamp(2L * seconds, MIN_WARM_UP_SECONDS, MAX_DEFAULT_WARM_UP_SECONDS)),
             traffic.getGatewaysPerSite(),
             subscriberCount,
             createTarget(),

@@ -30,6 +30,7 @@ public final class Report {
     putNumber("ack_p99_ms", measurement.getAckLatencyMs(99));
     ServerUsage servers = measurement.servers();
     putNumber("server_cpu_cores", servers.sumCores());
+    putNumber("compiler_cpu_cores", servers.compilerCores());
     putNumber("server_rss_mib", servers.sumRssMib());
     putNumber(
         "false_stale_fraction", (double) measurement.staleReadCount() / measurement.readCount());

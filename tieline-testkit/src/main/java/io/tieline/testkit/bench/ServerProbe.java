@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads the operating system's accounting of each server process that can be reached. */
 interface ServerProbe {
@@ -24,8 +25,10 @@ interface ServerProbe {
    * The counters of one process at one time.
    *
    * @param cpuSeconds user and system time of all threads, the compiler and the collector included
+   * @param compilerSeconds the compiler's part of that; NaN if unknown
    */
-  record Sample(String nodeName, double cpuSeconds, double rssBytes, long timeNs) {}
+  record Sample(
+      String nodeName, double cpuSeconds, double compilerSeconds, double rssBytes, long timeNs) {}
 
   /** Returns a sample per process, by a key that tells a restarted process from its predecessor. */
   Map<String, Sample> readSamples() throws IOException;
@@ -44,6 +47,7 @@ interface ServerProbe {
               new Sample(
                   node.name(),
                   cpuTime.toNanos() / 1e9,
+                  readCompilerSeconds(node.pid()),
                   readRssBytes(node.pid()),
                   System.nanoTime()));
         }
@@ -75,6 +79,7 @@ interface ServerProbe {
                               new Sample(
                                   node.name(),
                                   cpuSeconds,
+                                  Double.NaN,
                                   findNumber(text, "process_resident_memory_bytes"),
                                   System.nanoTime()));
                         }
@@ -85,6 +90,21 @@ interface ServerProbe {
       requests.forEach(CompletableFuture::join);
       return samples;
     };
+  }
+
+  /** Returns NaN where the system has no {@code /proc}, or if a thread ends during the call. */
+  private static double readCompilerSeconds(long pid) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
+      long totalNs = 0;
+      for (Path thread : threads.toList()) {
+        if (Files.readString(thread.resolve("comm")).contains("CompilerThre")) {
+          totalNs += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+        }
+      }
+      return totalNs / 1e9;
+    } catch (IOException exception) {
+      return Double.NaN;
+    }
   }
 
   /** Returns NaN where the system has no {@code /proc}. */

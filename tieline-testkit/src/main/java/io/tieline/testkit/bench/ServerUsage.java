@@ -2,9 +2,15 @@ package io.tieline.testkit.bench;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.DoubleAdder;
 
-/** The CPU that each server used during a window, and its resident memory at the end. */
-public record ServerUsage(Map<String, Double> coresByNode, Map<String, Double> rssMibByNode) {
+/**
+ * The CPU that each server used during a window, and its resident memory at the end.
+ *
+ * @param compilerCores the JIT compilers' part of all servers' CPU; NaN if unknown
+ */
+public record ServerUsage(
+    Map<String, Double> coresByNode, Map<String, Double> rssMibByNode, double compilerCores) {
   /** {@code last} has the latest sample of every process that ran between the two times. */
   static ServerUsage create(
       Map<String, ServerProbe.Sample> first,
@@ -13,6 +19,7 @@ public record ServerUsage(Map<String, Double> coresByNode, Map<String, Double> r
       long endNs) {
     Map<String, Double> cores = new TreeMap<>();
     Map<String, Double> rssMib = new TreeMap<>();
+    DoubleAdder compilerCores = new DoubleAdder();
     last.forEach((process, sample) -> {
       ServerProbe.Sample initial = first.get(process);
       double cpuSeconds = sample.cpuSeconds() - (initial == null ? 0 : initial.cpuSeconds());
@@ -21,9 +28,13 @@ public record ServerUsage(Map<String, Double> coresByNode, Map<String, Double> r
           Math.max(endNs, sample.timeNs())
               - (initial == null ? startNs : Math.min(startNs, initial.timeNs()));
       cores.merge(sample.nodeName(), cpuSeconds * 1e9 / elapsedNs, Double::sum);
+      compilerCores.add(
+          (sample.compilerSeconds() - (initial == null ? 0 : initial.compilerSeconds()))
+              * 1e9
+              / elapsedNs);
       rssMib.merge(sample.nodeName(), sample.rssBytes() / (1 << 20), Math::max);
     });
-    return new ServerUsage(cores, rssMib);
+    return new ServerUsage(cores, rssMib, compilerCores.sum());
   }
 
   public double sumCores() {
