@@ -8,8 +8,8 @@ import io.tieline.protocol.link.RelayLayout;
 import io.tieline.protocol.link.Route;
 import io.tieline.protocol.link.RouteList;
 import io.tieline.protocol.link.RoutePolicy;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The nodes of a large site form a square grid, and a node reaches any other through the one in
  * its own row and the target's column. That makes a two-level tree for every wide fan-in and
- * fan-out, and limits a node's peers in a site of 250 to the 30 in its row and column.
+ * fan-out, and limits a node's peers in a site of 250 to the 30 in its row and column. Only the
+ * target's row and column ever contact it, because while the owner is cut off every node probes all
+ * of its routes.
  */
 final class NodeRoutes implements RoutePolicy {
   private final NodeInfo self;
@@ -45,7 +47,10 @@ final class NodeRoutes implements RoutePolicy {
     int relayIndex = relays.indexOf(self.name());
     boolean home = map.getHomeSite(partition.id()).name().equals(site.name());
     if (relayIndex < 0 && !partition.replicas().contains(self.name())) {
-      routes.addRelays(listIntermediates(site, relays.getFirst()));
+      List<String> intermediates = listIntermediates(site, relays.getFirst());
+      if (!intermediates.isEmpty()) {
+        return routes.addRelays(intermediates).toList();
+      }
     }
     if (home) {
       routes.addReplicas(partition.replicas());
@@ -55,24 +60,29 @@ final class NodeRoutes implements RoutePolicy {
     return routes.addRelays(relays).toList();
   }
 
-  /** Returns the grid's corners between this node and {@code target}; none for a neighbor. */
+  /**
+   * Returns nodes in the row and column of {@code target}: the grid's two corners between it and
+   * this node, and then those next to them. A node in that row or column gets none.
+   */
   private List<String> listIntermediates(SiteMap site, String target) {
     List<NodeInfo> nodes = site.nodes();
     int width = (int) Math.ceil(Math.sqrt(nodes.size()));
     int selfIndex = site.findNodeIndex(self.name());
     int targetIndex = site.findNodeIndex(target);
-    int columnDistance = targetIndex % width - selfIndex % width;
-    List<String> corners = new ArrayList<>();
-    if (nodes.size() > RelayLayout.MAX_FULL_MESH_NODES
-        && selfIndex >= 0
-        && columnDistance != 0
-        && selfIndex / width != targetIndex / width) {
-      for (int index : new int[] {selfIndex + columnDistance, targetIndex - columnDistance}) {
-        if (index < nodes.size()) {
-          corners.add(nodes.get(index).name());
-        }
-      }
+    if (nodes.size() <= RelayLayout.MAX_FULL_MESH_NODES
+        || selfIndex < 0
+        || selfIndex % width == targetIndex % width
+        || selfIndex / width == targetIndex / width) {
+      return List.of();
     }
-    return corners;
+    return IntStream.range(0, width)
+        .flatMap(offset ->
+            IntStream.of(
+                (selfIndex / width + offset) % width * width + targetIndex % width,
+                targetIndex / width * width + (selfIndex + offset) % width))
+        .filter(index -> index < nodes.size() && index != targetIndex)
+        .limit(RelayLayout.INTERMEDIATE_COUNT)
+        .mapToObj(index -> nodes.get(index).name())
+        .toList();
   }
 }

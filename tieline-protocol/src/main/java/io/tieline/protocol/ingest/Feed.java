@@ -5,6 +5,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,11 @@ final class Feed implements PartitionQueue.TokenListener {
   private static final long TOKEN_INTERVAL_NS = 100_000_000L;
   private static final long RECENT_WRITE_NS = 2_000_000_000L;
   private static final int MAX_TOKEN_COUNT = 32;
+
+  /** Asking costs a connection, so a large cluster's further partitions are asked at 40 a second. */
+  private static final int FIRST_DISCOVERY_COUNT = 64;
+
+  private static final int DISCOVERY_COUNT_PER_INTERVAL = 4;
 
   /** The part of a site's map that changes when sources move. Moves of replicas leave it equal. */
   private record SiteTopology(long version, boolean stable, List<Integer> partitionIds) {
@@ -55,6 +61,7 @@ final class Feed implements PartitionQueue.TokenListener {
   private final Map<PartitionQueue, ArrayDeque<Token>> tokens = new LinkedHashMap<>();
   private @Nullable ClusterMap checkedMap;
   private List<SiteTopology> discoveredTopologies = List.of();
+  private ArrayDeque<PartitionQueue> unaskedQueues = new ArrayDeque<>();
   private long nextRequestNs;
 
   Feed(IngestRouter router, String name) {
@@ -97,15 +104,28 @@ final class Feed implements PartitionQueue.TokenListener {
       if (!topologies.equals(discoveredTopologies)) {
         discoveredTopologies = topologies;
         tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
-        router.listQueues(map).forEach(this::addPartition);
+        List<PartitionQueue> queues = new ArrayList<>(router.listQueues(map));
+        if (queues.size() > FIRST_DISCOVERY_COUNT) {
+          // Feeds that start together begin with different owners.
+          Collections.rotate(queues, router.loop.getRandom().nextInt(queues.size()));
+        }
+        unaskedQueues = new ArrayDeque<>(queues);
+        askPartitions(FIRST_DISCOVERY_COUNT);
       }
     }
+    askPartitions(DISCOVERY_COUNT_PER_INTERVAL);
     for (IngestStream stream : streams) {
       for (Lane lane : stream.getLanes()) {
         if (lane.appliedNs > nowNs - RECENT_WRITE_NS) {
           addPartition(lane.queue);
         }
       }
+    }
+  }
+
+  private void askPartitions(int maxCount) {
+    for (int count = 0; count < maxCount && !unaskedQueues.isEmpty(); count++) {
+      addPartition(unaskedQueues.remove());
     }
   }
 

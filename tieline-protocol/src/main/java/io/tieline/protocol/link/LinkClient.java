@@ -7,6 +7,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The links of a client. */
@@ -59,7 +60,15 @@ public final class LinkClient extends LinkCache {
     RouteList routes = new RouteList("");
     int nodeCount = site.nodes().size();
     if (nodeCount > RelayLayout.MAX_FULL_MESH_NODES) {
-      routes.addRelays(List.of(site.nodes().get(Math.floorMod(entryNodeHash, nodeCount)).name()));
+      // The relays are no fallback here: during a cut, every client of the site would probe them.
+      int firstIndex = Math.floorMod(entryNodeHash, nodeCount);
+      int stride = nodeCount / RelayLayout.INTERMEDIATE_COUNT;
+      return routes
+          .addRelays(
+              IntStream.range(0, RelayLayout.INTERMEDIATE_COUNT)
+                  .mapToObj(step -> site.nodes().get((firstIndex + step * stride) % nodeCount).name())
+                  .toList())
+          .toList();
     }
     if (map.getHomeSite(partition.id()).name().equals(site.name())) {
       routes.addReplicas(partition.replicas());

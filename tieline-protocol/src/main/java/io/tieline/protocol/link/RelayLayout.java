@@ -22,6 +22,9 @@ public final class RelayLayout {
   /** The largest site in which every subscriber connects to its relay directly. */
   public static final int MAX_FULL_MESH_NODES = 16;
 
+  /** In a larger site, the number of nodes through which a subscriber can reach the relays. */
+  public static final int INTERMEDIATE_COUNT = 3;
+
   private RelayLayout() {}
 
   /** Returns the names of the partition's relays in {@code site}, preferred one first. */

@@ -23,6 +23,58 @@ import org.junit.jupiter.api.Test;
 class LinkScaleTest {
   private static final int REGION_COUNT = 6;
 
+  /** Starts a client for each node of site b, times {@code factor}, that reads {@code region}. */
+  private static void startClients(LinkTestCluster cluster, ModelActor region, int factor) {
+    for (int index = 0; index < factor * cluster.listNodes().size() / 2; index++) {
+      cluster.subscribe(cluster.startClient("b", true), region);
+    }
+  }
+
+  @Test
+  void probesOfACutOwnerAreSpreadOverTheSite() {
+    LinkTestCluster cluster = new LinkTestCluster(1, 2, 64);
+    ModelActor region = cluster.getRegion("a0");
+    cluster.addEvent(region);
+    cluster.runFor(SECOND);
+    cluster.blocked = LinkTestCluster::isCrossSite;
+    cluster.runFor(2 * SECOND);
+    startClients(cluster, region, 4);
+
+    cluster.waitUntil(() -> cluster.readers.stream().allMatch(CheckedReader::hasCopy), 2 * SECOND);
+    cluster.runFor(SECOND);
+    // A relay that all 256 clients and 64 nodes probed would have over 300.
+    assertThat(cluster.listNodes())
+        .allMatch(node -> node.links.getServer().getSubscriberCount() < 60);
+    cluster.blocked = (from, to) -> false;
+    cluster.waitUntilCurrent(2 * SECOND);
+  }
+
+  @Test
+  void subscribersOfALargeSiteSurviveAnyTwoCrashes() {
+    for (int seed = 0; seed < 20; seed++) {
+      LinkTestCluster cluster = new LinkTestCluster(seed, 2, 17 + seed);
+      ModelActor region = cluster.getRegion("a" + cluster.world.getRandom().nextInt(17 + seed));
+      startClients(cluster, region, 2);
+      cluster.waitUntilCurrent(3 * SECOND);
+      // The nodes on a reader's path matter most.
+      for (int crashCount = 0; crashCount < 2; crashCount++) {
+        ModelNode entry =
+            cluster.listNodes().reversed().stream()
+                .filter(node -> node.loop.isAlive())
+                .findFirst()
+                .orElseThrow();
+        List<String> path = entry.links.getPath(region.partitionId);
+        List<String> victims = path.stream().filter(name -> name.startsWith("b")).toList();
+        (victims.isEmpty() ? entry : cluster.getNode(victims.get(seed % victims.size())))
+            .loop
+            .crash(seed % 2 == 0);
+        cluster.addEvent(region);
+        cluster.runFor(100 * MS);
+        cluster.waitUntilCurrent(3 * SECOND);
+      }
+    }
+  }
+
   @Test
   void peersOfANodeAreItsRowAndColumn() {
     int nodesPerSite = Integer.getInteger("link.nodesPerSite", 30);
