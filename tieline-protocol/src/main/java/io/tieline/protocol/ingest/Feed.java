@@ -29,7 +29,9 @@ final class Feed implements PartitionQueue.TokenListener {
   private static final long RECENT_WRITE_NS = 2_000_000_000L;
   private static final int MAX_TOKEN_COUNT = 32;
 
-  /** Asking costs a connection, so a large cluster's further partitions are asked at 40 a second. */
+  /**
+   * Asking costs a connection, so a large cluster's further partitions are asked at 40 a second.
+   */
   private static final int FIRST_DISCOVERY_COUNT = 64;
 
   private static final int DISCOVERY_COUNT_PER_INTERVAL = 4;

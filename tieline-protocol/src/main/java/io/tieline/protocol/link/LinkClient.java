@@ -66,7 +66,8 @@ public final class LinkClient extends LinkCache {
       return routes
           .addRelays(
               IntStream.range(0, RelayLayout.INTERMEDIATE_COUNT)
-                  .mapToObj(step -> site.nodes().get((firstIndex + step * stride) % nodeCount).name())
+                  .mapToObj(
+                      step -> site.nodes().get((firstIndex + step * stride) % nodeCount).name())
                   .toList())
           .toList();
     }

@@ -66,8 +66,7 @@ class LinkScaleTest {
         List<String> path = entry.links.getPath(region.partitionId);
         List<String> victims = path.stream().filter(name -> name.startsWith("b")).toList();
         (victims.isEmpty() ? entry : cluster.getNode(victims.get(seed % victims.size())))
-            .loop
-            .crash(seed % 2 == 0);
+            .loop.crash(seed % 2 == 0);
         cluster.addEvent(region);
         cluster.runFor(100 * MS);
         cluster.waitUntilCurrent(3 * SECOND);
