@@ -57,3 +57,9 @@ Runs far above capacity ended with missing readings. The client had answered `ov
 resent them, and they stayed in the expected totals. A real loss could have hidden among them. The generator now resends
 them, as a gateway must, from the meter and sequence in the tag. At 6M readings/s on eight cores, with two of three nodes
 paused for 3 s, it resent 68M times, and all 41,912 views were exact.
+
+## A copy that matched too early
+
+The test that plants one extra reading failed once: two copies in another site were fresh, had not yet received the
+reading, and so matched. The check took the first match as final, so a reading counted twice at the very end of a run
+could have passed in those copies. A copy now counts only with a proof from after the check began.

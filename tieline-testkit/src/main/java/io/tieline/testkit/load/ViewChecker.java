@@ -52,14 +52,15 @@ public final class ViewChecker implements AutoCloseable {
   }
 
   /**
-   * Waits until each copy has once been current and equal to {@code expected}, and describes those
-   * that were not within {@code timeout}.
+   * Waits until each copy has once been equal to {@code expected}, with a proof from after the
+   * start of this call, and describes those that were not within {@code timeout}.
    *
    * @param isCompared selects the fields to compare, by name
    */
   public List<String> findMismatches(
       Map<ActorAddress, Map<String, Long>> expected, Predicate<String> isCompared, Duration timeout)
       throws InterruptedException {
+    long startNs = NettyLoop.readClockNs();
     List<Copy> pending = new ArrayList<>();
     expected.keySet().forEach(address -> pending.addAll(copies.getOrDefault(address, List.of())));
     List<String> mismatches = new ArrayList<>();
@@ -70,7 +71,10 @@ public final class ViewChecker implements AutoCloseable {
             ActorAddress address = copy.subscription().getAddress();
             String difference =
                 describeDifference(
-                    copy.subscription(), expected.getOrDefault(address, Map.of()), isCompared);
+                    copy.subscription(),
+                    expected.getOrDefault(address, Map.of()),
+                    isCompared,
+                    startNs);
             if (difference != null) {
               mismatches.add(address + " in " + copy.site() + ": " + difference);
             }
@@ -83,7 +87,10 @@ public final class ViewChecker implements AutoCloseable {
   }
 
   private static @Nullable String describeDifference(
-      Subscription subscription, Map<String, Long> expected, Predicate<String> isCompared) {
+      Subscription subscription,
+      Map<String, Long> expected,
+      Predicate<String> isCompared,
+      long startNs) {
     ViewSnapshot snapshot = subscription.getSnapshot();
     if (snapshot == null) {
       return "no copy, state " + subscription.getState();
@@ -98,9 +105,12 @@ public final class ViewChecker implements AutoCloseable {
             + field.getValue();
       }
     }
-    Freshness freshness =
-        snapshot.getFreshness(NettyLoop.readClockNs(), System.currentTimeMillis());
-    return freshness.status() == ViewStatus.STALE ? "stale: " + freshness : null;
+    long nowNs = NettyLoop.readClockNs();
+    Freshness freshness = snapshot.getFreshness(nowNs, System.currentTimeMillis());
+    // An older copy can match only because it lacks an event that was counted twice.
+    boolean current =
+        freshness.status() != ViewStatus.STALE && freshness.ageMs() < (nowNs - startNs) / 1_000_000;
+    return current ? null : "not current: " + freshness;
   }
 
   /** Returns whether a read of {@code snapshot} at this moment is stale, or there is no copy. */
