@@ -71,6 +71,8 @@ late its own ticks are and tells its peers; stalls above 900 ms count as suspens
 Each real figure is one run, the longer pause of one kill and one SIGSTOP as the gateway saw it. The
 second misses the 500 ms target; how much of it is the lengthened timeout was not measured.
 
+[Timing](timing.md#failover) has the later measurements, and why the timeout is now 200 ms.
+
 The whole-system simulator found one bug here: an owner that lost power and was back within 300 ms
 won the election without knowing when it had last led, so one restart made every meter silent.
 Joined voters now get the first chance.

@@ -102,8 +102,7 @@ ready instead of 65 s. The two parts of the change were not measured separately.
 - The first version of the fix crashed nodes: a waiting socket can close one task before its connection learns of it. The
   unit tests and the 16 machines passed; the next local runs all failed. It was on main for five minutes.
 - With a timeout of 2 s, twelve nodes on 8 cores still timed out handshakes for 20 s at start. It is now 5 s.
-- Still open: 16 nodes with TLS on 8 cores needed over 60 s to be fresh for the first time (seeds 644, 648 and 652). The
-  cause was not isolated; those runs also had a different garbage collector and timeout than seeds 321 and 327.
+- 16 nodes with TLS on 8 cores still needed over 60 s to be fresh for the first time. [The cause](timing.md) was the JIT compiler.
 
 **A partial sum looked like a last known value** (seeds 401, 645 and 653). After a move, a substation had 39 of its 53 meters and a lower
 `reading_count` at a higher version. The row was marked as mixed and the copy was stale, but a missing or old proof took

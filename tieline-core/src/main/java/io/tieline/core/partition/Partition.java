@@ -183,6 +183,14 @@ final class Partition implements StateMachine {
   }
 
   @Override
+  public void onLeaderSilent() {
+    ActorGraph graph = state.getGraph();
+    if (graph != null) {
+      graph.getEntries().catchUp();
+    }
+  }
+
+  @Override
   public void onLeadershipGained() {
     leading = true;
     onProgress();

@@ -22,12 +22,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Election {
   /** The silence after which a follower suspects its leader. */
-  static final long LEADER_TIMEOUT_NS = 6 * TICK_NS;
+  private static final long LEADER_TIMEOUT_NS = 5 * TICK_NS;
+
+  /** The silence after which a follower does the deferred work that a takeover would wait for. */
+  private static final long PREPARATION_TIMEOUT_NS = 3 * TICK_NS;
+
+  /** The least time that an election gets to finish. */
+  private static final long ELECTION_TIMEOUT_NS = 6 * TICK_NS;
 
   private static final long PRE_VOTE_INTERVAL_NS = 2 * TICK_NS;
 
   /** How long after its last leader a joined voter keeps starting replicas from being elected. */
-  private static final long JOINED_PRECEDENCE_NS = 3 * LEADER_TIMEOUT_NS;
+  private static final long JOINED_PRECEDENCE_NS = 3 * ELECTION_TIMEOUT_NS;
 
   private static final long BALLOT_REPORT_NS = 1_000_000_000;
   private static final int MAX_BACKOFF_SHIFT = 3;
@@ -58,7 +64,7 @@ final class Election {
     this.group = group;
     context = group.context;
     leaderContactNs = context.clock.getTimeNs();
-    nextAttemptNs = leaderContactNs + getRank(context.nodeName) * LEADER_TIMEOUT_NS;
+    nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_NS;
   }
 
   String getLeaderName() {
@@ -126,11 +132,16 @@ final class Election {
 
   void onTick() {
     long nowNs = context.clock.getTimeNs();
-    if (leader == null
-        ? nowNs >= nextAttemptNs
-        : nowNs - leaderContactNs >= LEADER_TIMEOUT_NS + leader.getPeerAllowanceNs()) {
+    if (leader == null ? nowNs >= nextAttemptNs : isSilentFor(leader, LEADER_TIMEOUT_NS)) {
       startPreVote();
+    } else if (leader != null && isSilentFor(leader, PREPARATION_TIMEOUT_NS)) {
+      context.requestPreparation(group);
     }
+  }
+
+  private boolean isSilentFor(PeerChannel currentLeader, long timeoutNs) {
+    return context.clock.getTimeNs() - leaderContactNs
+        >= timeoutNs + currentLeader.getPeerAllowanceNs();
   }
 
   void onTimeoutNow() {
@@ -141,7 +152,7 @@ final class Election {
 
   /** Gives an election time to finish. The time grows with each failure, for slow disks. */
   private void postponeElection() {
-    long timeoutNs = LEADER_TIMEOUT_NS << Math.min(failedTermCount, MAX_BACKOFF_SHIFT);
+    long timeoutNs = ELECTION_TIMEOUT_NS << Math.min(failedTermCount, MAX_BACKOFF_SHIFT);
     nextAttemptNs = drawDeadlineNs(timeoutNs + context.clock.getAllowanceNs());
   }
 
@@ -204,8 +215,7 @@ final class Election {
   private boolean hearsLeader(PeerChannel candidate) {
     return leader != null
         && leader != candidate
-        && context.clock.getTimeNs() - leaderContactNs
-            < LEADER_TIMEOUT_NS + leader.getPeerAllowanceNs() - TICK_NS;
+        && !isSilentFor(leader, LEADER_TIMEOUT_NS - TICK_NS);
   }
 
   private boolean canCampaign() {

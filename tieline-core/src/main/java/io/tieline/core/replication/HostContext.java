@@ -5,6 +5,8 @@ import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ final class HostContext {
 
   private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
+  private final Timer preparationTimer;
+  private final SequencedSet<RaftGroup> unpreparedGroups = new LinkedHashSet<>();
   private boolean groupsRunning;
   private int snapshotTransferCount;
 
@@ -42,6 +46,7 @@ final class HostContext {
     clock = new TimeoutClock(loop);
     pacer = new RoundPacer(loop);
     cycleTimer = loop.createTimer(this::runCycle);
+    preparationTimer = loop.createTimer(this::prepareNextGroup);
     network = new PeerNetwork(loop, clock, nodeName, resolver, listener, this::scheduleCycle);
   }
 
@@ -49,6 +54,25 @@ final class HostContext {
   void enqueueGroup(RaftGroup group) {
     pendingGroups.add(group);
     scheduleCycle();
+  }
+
+  /**
+   * Calls {@link StateMachine#onLeaderSilent} for one group per callback, so that this node's own
+   * heartbeats continue.
+   */
+  void requestPreparation(RaftGroup group) {
+    unpreparedGroups.add(group);
+    preparationTimer.scheduleBy(loop.getNowNs());
+  }
+
+  private void prepareNextGroup() {
+    RaftGroup group = unpreparedGroups.removeFirst();
+    if (!group.isStopped() && !group.isElected()) {
+      group.applier.getStateMachine().onLeaderSilent();
+    }
+    if (!unpreparedGroups.isEmpty()) {
+      preparationTimer.scheduleBy(loop.getNowNs());
+    }
   }
 
   boolean isDiskStalled() {

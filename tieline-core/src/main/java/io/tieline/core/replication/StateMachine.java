@@ -24,6 +24,12 @@ public interface StateMachine {
    */
   void onHistoryReset(long index);
 
+  /**
+   * On a follower, at each tick while an election is likely to follow. Work that it has deferred
+   * and does now does not delay the takeover.
+   */
+  default void onLeaderSilent() {}
+
   /** {@link Replica#isLeader} became true. */
   void onLeadershipGained();
 

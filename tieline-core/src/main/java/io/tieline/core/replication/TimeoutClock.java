@@ -14,7 +14,7 @@ final class TimeoutClock {
   private static final long MAX_STEP_NS = 2 * TICK_NS;
 
   /** The leader timeout already covers a heartbeat period plus twice this. */
-  private static final long ORDINARY_STALL_NS = 100_000_000;
+  private static final long ORDINARY_STALL_NS = 80_000_000;
 
   private static final long MAX_ALLOWANCE_NS = 1_000_000_000;
 

@@ -71,7 +71,8 @@ final class OwnerRoute {
     usable = false;
   }
 
-  void onNotOwner(NodeChannel source, String hint) {
+  /** Returns whether the queue should send again in the next round. */
+  boolean onNotOwner(NodeChannel source, String hint) {
     if (source == channel) {
       usable = false;
       router.directory.reportNotOwner(partitionId, source.node.name(), hint);
@@ -79,6 +80,12 @@ final class OwnerRoute {
     if (!hint.isEmpty()) {
       ownerHint = hint;
     }
+    // A node that names itself has won the election, and serves after its first commits.
+    boolean takeoverPending = hint.equals(source.node.name()) && isSearching() && !isStalled();
+    if (takeoverPending) {
+      hastenSearch();
+    }
+    return takeoverPending || source == channel;
   }
 
   /** Handles a node's claim, and returns whether the route moved to it. */

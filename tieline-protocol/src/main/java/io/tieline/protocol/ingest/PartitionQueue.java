@@ -249,8 +249,7 @@ final class PartitionQueue {
       case REFUSED -> onRefused(source, input.readVarLong(), input.readEnum(RESULTS));
       case OWNER -> onOwner(source, input.readString(), input.readBoolean(), input.readLong());
       case NOT_OWNER -> {
-        route.onNotOwner(source, input.readString());
-        if (route.usesChannel(source)) {
+        if (route.onNotOwner(source, input.readString())) {
           router.scheduleFlush(this);
         }
       }
@@ -327,6 +326,8 @@ final class PartitionQueue {
 
   private void onOwner(NodeChannel source, String feed, boolean hasFeed, long token) {
     if (route.onOwner(source)) {
+      // A small first round gets the oldest events acknowledged while the new owner is still slow.
+      batchEventLimit = Batch.SMALL_EVENT_COUNT;
       requeueBatches();
       sentConfirmations.forEach(unsentConfirmations::putIfAbsent);
     }
