@@ -2,6 +2,7 @@ package io.tieline.protocol.cluster;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -83,50 +84,20 @@ public record SiteMap(
   }
 
   public SiteMap withVersion(long newVersion) {
-    return new SiteMap(
-        name,
-        newVersion,
-        nodes,
-        catalog,
-        partitions,
-        pinnedViews,
-        drainingNodes,
-        topologyVersion,
-        topologyStable,
-        reservedPartitions,
-        summary);
+    return copyMap(draft -> draft.version = newVersion);
   }
 
   public SiteMap withNodes(List<NodeInfo> newNodes, List<String> newDrainingNodes) {
-    return new SiteMap(
-        name,
-        version,
-        newNodes,
-        catalog,
-        partitions,
-        pinnedViews,
-        newDrainingNodes,
-        topologyVersion,
-        topologyStable,
-        reservedPartitions,
-        summary);
+    return copyMap(draft -> {
+      draft.nodes = newNodes;
+      draft.drainingNodes = newDrainingNodes;
+    });
   }
 
   /** Returns a copy in which {@code group} is added, or replaces the group with its id. */
   public SiteMap withGroup(PartitionInfo group) {
     if (group.id() == catalog.id()) {
-      return new SiteMap(
-          name,
-          version,
-          nodes,
-          group,
-          partitions,
-          pinnedViews,
-          drainingNodes,
-          topologyVersion,
-          topologyStable,
-          reservedPartitions,
-          summary);
+      return copyMap(draft -> draft.catalog = group);
     }
     return withPartitions(
         Stream.concat(
@@ -136,62 +107,44 @@ public record SiteMap(
   }
 
   public SiteMap withPartitions(List<PartitionInfo> newPartitions, List<PinnedView> newViews) {
-    return new SiteMap(
-        name,
-        version,
-        nodes,
-        catalog,
-        newPartitions,
-        newViews,
-        drainingNodes,
-        topologyVersion,
-        topologyStable,
-        reservedPartitions,
-        summary);
+    return copyMap(draft -> {
+      draft.partitions = newPartitions;
+      draft.pinnedViews = newViews;
+    });
   }
 
   public SiteMap withReservedPartitions(List<PartitionInfo> reserved) {
-    return new SiteMap(
-        name,
-        version,
-        nodes,
-        catalog,
-        partitions,
-        pinnedViews,
-        drainingNodes,
-        topologyVersion,
-        topologyStable,
-        reserved,
-        summary);
+    return copyMap(draft -> draft.reservedPartitions = reserved);
   }
 
   public SiteMap withTopology(long newTopologyVersion, boolean stable) {
-    return new SiteMap(
-        name,
-        version,
-        nodes,
-        catalog,
-        partitions,
-        pinnedViews,
-        drainingNodes,
-        newTopologyVersion,
-        stable,
-        reservedPartitions,
-        summary);
+    return copyMap(draft -> {
+      draft.topologyVersion = newTopologyVersion;
+      draft.topologyStable = stable;
+    });
   }
 
   public SiteMap withSummary(SiteSummary newSummary) {
-    return new SiteMap(
-        name,
-        version,
-        nodes,
-        catalog,
-        partitions,
-        pinnedViews,
-        drainingNodes,
-        topologyVersion,
-        topologyStable,
-        reservedPartitions,
-        newSummary);
+    return copyMap(draft -> draft.summary = newSummary);
+  }
+
+  private SiteMap copyMap(Consumer<Draft> editor) {
+    Draft draft = new Draft();
+    editor.accept(draft);
+    return new SiteMap(name, draft.version, draft.nodes, draft.catalog, draft.partitions, draft.pinnedViews, draft.drainingNodes, draft.topologyVersion, draft.topologyStable, draft.reservedPartitions, draft.summary);
+  }
+
+  /** The components of a copy, which start as those of this map. */
+  private final class Draft {
+    long version = version();
+    List<NodeInfo> nodes = nodes();
+    PartitionInfo catalog = catalog();
+    List<PartitionInfo> partitions = partitions();
+    List<PinnedView> pinnedViews = pinnedViews();
+    List<String> drainingNodes = drainingNodes();
+    long topologyVersion = topologyVersion();
+    boolean topologyStable = topologyStable();
+    List<PartitionInfo> reservedPartitions = reservedPartitions();
+    SiteSummary summary = summary();
   }
 }
