@@ -131,7 +131,18 @@ public record SiteMap(
   private SiteMap copyMap(Consumer<Draft> editor) {
     Draft draft = new Draft();
     editor.accept(draft);
-    return new SiteMap(name, draft.version, draft.nodes, draft.catalog, draft.partitions, draft.pinnedViews, draft.drainingNodes, draft.topologyVersion, draft.topologyStable, draft.reservedPartitions, draft.summary);
+    return new SiteMap(
+        name,
+        draft.version,
+        draft.nodes,
+        draft.catalog,
+        draft.partitions,
+        draft.pinnedViews,
+        draft.drainingNodes,
+        draft.topologyVersion,
+        draft.topologyStable,
+        draft.reservedPartitions,
+        draft.summary);
   }
 
   /** The components of a copy, which start as those of this map. */

@@ -56,7 +56,7 @@ final class Lane {
     if (!listed) {
       queue.addOpenLane(this);
     }
-    if (count >= queue.getBatchEventLimit(stream.isBackfill())) {
+    if (count >= queue.window.getBatchEventLimit(stream.isBackfill())) {
       sealBatch();
     }
   }

@@ -21,22 +21,11 @@ final class PartitionQueue {
     void onToken(PartitionQueue queue, boolean hasFeed, long token);
   }
 
-  /**
-   * With this many current events unanswered, new ones wait. The busier the owner, the larger the
-   * batches then are, and an event in a large batch costs a fraction of one in a small batch.
-   */
-  private static final int MAX_IN_FLIGHT_EVENTS_BEFORE_ROUND = 8192;
-
   private static final int MAX_IN_FLIGHT_BATCHES = 1024;
 
-  /** Backfill is sent only below this, which bounds how long it delays a current batch. */
-  private static final int MAX_IN_FLIGHT_BACKFILL_EVENTS = 8192;
-
   private static final int MAX_HEALTHY_BUFFERED_EVENTS = 5 * EventBatchCodec.MAX_EVENT_COUNT;
-  private static final int MAX_HEALTHY_BUFFERED_BACKFILL_EVENTS = 4 * MAX_IN_FLIGHT_BACKFILL_EVENTS;
-
-  /** While answers come within this time, the limit on batches grows, as in TCP's slow start. */
-  private static final long PROMPT_ANSWER_NS = 400_000_000L;
+  private static final int MAX_HEALTHY_BUFFERED_BACKFILL_EVENTS =
+      8 * SendWindow.MAX_BACKFILL_BATCH_EVENTS;
 
   private static final long REFUSAL_PAUSE_NS = 20_000_000L;
 
@@ -50,6 +39,7 @@ final class PartitionQueue {
   final int partitionId;
   final int queueIndex;
   final OwnerRoute route;
+  final SendWindow window = new SendWindow();
   private final IngestRouter router;
   private final List<Lane> openLanes = new ArrayList<>();
   private final PriorityQueue<Batch> waitingBatches = new PriorityQueue<>();
@@ -64,8 +54,6 @@ final class PartitionQueue {
   private int bufferedCount;
   private int bufferedBackfillCount;
   private long nextBatchNumber;
-  private int batchEventLimit = 4 * Batch.SMALL_EVENT_COUNT;
-  private long lastSendNs;
   private long currentResumeNs;
   private long backfillResumeNs;
   private long activeUntilNs;
@@ -102,13 +90,6 @@ final class PartitionQueue {
 
   long createBatchNumber() {
     return nextBatchNumber++ * Batch.NUMBER_STEP;
-  }
-
-  /** Returns the largest batch that the present connection is known to carry within its timeout. */
-  int getBatchEventLimit(boolean backfill) {
-    return backfill
-        ? Math.min(batchEventLimit, MAX_IN_FLIGHT_BACKFILL_EVENTS / 2)
-        : batchEventLimit;
   }
 
   void addOpenLane(Lane lane) {
@@ -198,12 +179,12 @@ final class PartitionQueue {
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
     }
-    if (sentCount - sentBackfillCount >= MAX_IN_FLIGHT_EVENTS_BEFORE_ROUND) {
+    if (!SendWindow.allowsRound(sentCount - sentBackfillCount)) {
       return;
     }
     long nowNs = router.loop.getNowNs();
     boolean sealed = false;
-    while (sentCount - sentBackfillCount < 2 * batchEventLimit
+    while (window.allowsBatch(false, sentCount - sentBackfillCount)
         && sentBatches.size() < MAX_IN_FLIGHT_BATCHES
         && nowNs >= currentResumeNs
         && channel.prepareSend()) {
@@ -214,15 +195,15 @@ final class PartitionQueue {
       Batch batch = waitingBatches.peek();
       if (batch == null
           || (batch.isBackfill()
-              && (sentBackfillCount >= 2 * getBatchEventLimit(true) || nowNs < backfillResumeNs))) {
+              && (!window.allowsBatch(true, sentBackfillCount) || nowNs < backfillResumeNs))) {
         return;
       }
       waitingBatches.remove();
-      if (batch.getCount() > batchEventLimit) {
+      if (batch.getCount() > window.getBatchEventLimit(batch.isBackfill())) {
         batch.lane().splitBatch(batch);
         continue;
       }
-      lastSendNs = nowNs;
+      window.onSent(nowNs);
       sentBatches.put(batch.number(), batch);
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
@@ -282,11 +263,7 @@ final class PartitionQueue {
     }
     if (batch != null) {
       sentBatches.remove(number);
-      if (router.loop.getNowNs() - lastSendNs < PROMPT_ANSWER_NS
-          && 2 * bufferedCount >= batchEventLimit) {
-        batchEventLimit =
-            Math.min(EventBatchCodec.MAX_EVENT_COUNT, batchEventLimit + batch.getCount());
-      }
+      window.onApplied(batch.getCount(), bufferedCount, router.loop.getNowNs());
       if (!waitingBatches.isEmpty() || !openLanes.isEmpty()) {
         router.scheduleFlush(this);
       }
@@ -327,7 +304,7 @@ final class PartitionQueue {
   private void onOwner(NodeChannel source, String feed, boolean hasFeed, long token) {
     if (route.onOwner(source)) {
       // A small first round gets the oldest events acknowledged while the new owner is still slow.
-      batchEventLimit = Batch.SMALL_EVENT_COUNT;
+      window.onTimeout();
       requeueBatches();
       sentConfirmations.forEach(unsentConfirmations::putIfAbsent);
     }
@@ -352,7 +329,7 @@ final class PartitionQueue {
     if (route.usesChannel(channel)) {
       route.suspendRoute();
       if (channel.hasTimedOut()) {
-        batchEventLimit = Batch.SMALL_EVENT_COUNT;
+        window.onTimeout();
       }
       requeueBatches();
       if (isActive()) {

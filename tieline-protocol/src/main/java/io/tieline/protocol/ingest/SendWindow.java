@@ -1,0 +1,48 @@
+package io.tieline.protocol.ingest;
+
+/**
+ * How many events a {@link PartitionQueue} may have in one batch, and unanswered.
+ *
+ * <p>While many current events are unanswered, new ones wait. The busier the owner, the larger the
+ * batches then are, and an event in a large batch costs a fraction of one in a small batch. A batch
+ * must still arrive within the connection's silence timeout, so its limit grows only while answers
+ * are prompt, as in TCP's slow start, and starts anew after a timeout.
+ */
+final class SendWindow {
+  /** Two of these may be unanswered, which bounds how long backfill delays a current batch. */
+  static final int MAX_BACKFILL_BATCH_EVENTS = 4096;
+
+  private static final int MAX_UNANSWERED_EVENTS_BEFORE_ROUND = 8192;
+  private static final long PROMPT_ANSWER_NS = 400_000_000L;
+
+  private int batchEventLimit = 4 * Batch.SMALL_EVENT_COUNT;
+  private long lastSendNs;
+
+  int getBatchEventLimit(boolean backfill) {
+    return backfill ? Math.min(batchEventLimit, MAX_BACKFILL_BATCH_EVENTS) : batchEventLimit;
+  }
+
+  static boolean allowsRound(int unansweredCurrentCount) {
+    return unansweredCurrentCount < MAX_UNANSWERED_EVENTS_BEFORE_ROUND;
+  }
+
+  /** {@code unansweredCount} counts the events of the kind that {@code backfill} selects. */
+  boolean allowsBatch(boolean backfill, int unansweredCount) {
+    return unansweredCount < 2 * getBatchEventLimit(backfill);
+  }
+
+  void onSent(long nowNs) {
+    lastSendNs = nowNs;
+  }
+
+  /** {@code bufferedCount} counts the queue's events without a result, the batch's included. */
+  void onApplied(int eventCount, int bufferedCount, long nowNs) {
+    if (nowNs - lastSendNs < PROMPT_ANSWER_NS && 2 * bufferedCount >= batchEventLimit) {
+      batchEventLimit = Math.min(EventBatchCodec.MAX_EVENT_COUNT, batchEventLimit + eventCount);
+    }
+  }
+
+  void onTimeout() {
+    batchEventLimit = Batch.SMALL_EVENT_COUNT;
+  }
+}
