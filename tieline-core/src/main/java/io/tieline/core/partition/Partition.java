@@ -178,6 +178,10 @@ final class Partition implements StateMachine {
   public void onHistoryReset(long index) {
     ActorGraph graph = state.getGraph();
     if (graph != null) {
+      if (state.getChange().mayHaveExportedActors()) {
+        // Readers would ignore the new owner's rows if these versions passed them.
+        graph.limitVersionJump(index);
+      }
       graph.resetVersions(index);
     }
   }

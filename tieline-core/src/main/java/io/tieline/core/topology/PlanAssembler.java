@@ -21,12 +21,6 @@ import java.util.function.IntFunction;
 
 /** Collects the edits of all partitions, and adds what each site needs to coordinate them. */
 final class PlanAssembler {
-  /**
-   * A former owner goes on marking a frozen source as silent, and updating a view, until it
-   * activates. The new owner's versions start this far above all that were read: weeks of entries.
-   */
-  private static final long VERSION_MARGIN = 1L << 32;
-
   private final ClusterTopology current;
   private final long version;
   private final Map<Integer, EditBuilder> builders = new TreeMap<>();
@@ -104,12 +98,12 @@ final class PlanAssembler {
     // The second bound covers an actor that an unreachable site has removed.
     long minimumVersion =
         Math.max(
-            VERSION_MARGIN
+            PartitionEdit.VERSION_MARGIN
                 + current.partitions().values().stream()
                     .mapToLong(ClusterTopology.Part::newestVersion)
                     .max()
                     .orElse(0),
-            VERSION_MARGIN * version);
+            PartitionEdit.VERSION_MARGIN * version);
     List<Integer> editedIds =
         builders.keySet().stream().filter(id -> getBuilder(id).isChanged()).toList();
     Map<Integer, PartitionEdit> edits = new TreeMap<>();

@@ -6,17 +6,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.core.catalog.operation.PartitionCreator;
 import io.tieline.core.partition.change.ChangeStatus.Phase;
+import io.tieline.core.replication.recovery.RecoveryPlan;
+import io.tieline.core.replication.recovery.RecoveryPlanner;
 import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlan;
 import io.tieline.core.topology.TopologyPlanner;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Site b is cut off from the coordinator, in site a, in each phase of a committed change. */
+/**
+ * Site b loses its quorum, or is cut off from the coordinator in site a, in each phase of a
+ * committed change.
+ */
 final class InterruptedChangeTest {
   private final TopologyFixture fixture = new TopologyFixture(1, Map.of(), true);
   private final SimulatedCluster cluster = fixture.cluster;
@@ -55,6 +64,34 @@ final class InterruptedChangeTest {
                 ActorAddress.parse("region_local/R1@b"), partitionId));
 
     checkCut(editor, plan, locateView("transformer/T4"), phase);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PREPARED", "FROZEN", "DELEGATED", "SEALED", "ACTIVATED"})
+  void readersFollowAnActorWhoseFormerPartitionIsForciblyRecovered(Phase phase) {
+    fixture.draft.sites[4] = "a";
+    int partitionId = locateView("transformer/T4");
+    TopologyEditor editor = fixture.createEditor("c");
+    TopologyPlan plan = fixture.planDraft(editor);
+    CompletableFuture<Boolean> result = editor.applyPlan(plan);
+    fixture.waitForPhase(plan, partitionId, phase);
+    List<SimulatedNode> nodes = cluster.listNodes("b");
+    nodes.get(0).kill();
+    nodes.get(1).kill();
+    nodes.get(1).start();
+    fixture.world.runFor(3_000 * MS);
+
+    SiteMap site = cluster.getNewestMap("b").getSites().get(1);
+    RecoveryPlanner planner = new RecoveryPlanner(cluster.createAdminClient("b"));
+    List<RecoveryPlan> recoveries =
+        cluster.waitForResult(planner.createPlans(site.nodes(), site.listGroups()));
+    assertThat(recoveries).hasSameSizeAs(site.listGroups());
+    for (RecoveryPlan recovery : recoveries) {
+      cluster.waitForResult(planner.forceRecovery(Objects.requireNonNull(recovery.source())));
+    }
+    nodes.get(0).start();
+    cluster.waitForResult(result);
+    fixture.checkConvergence();
   }
 
   private void checkCut(TopologyEditor editor, TopologyPlan plan, int partitionId, Phase phase) {

@@ -89,7 +89,9 @@ public final class ClusterInitializer {
   /** Starts the run. The result is the map that one of the nodes has at the end. */
   public CompletableFuture<ClusterMap> start() {
     List<NodeInfo> nodes = definition.nodes();
+    // A map from an interrupted run may still be in flight, and only a second round sees it.
     return AdminClient.runForEach(nodes, this::checkNode)
+        .thenCompose(ignored -> AdminClient.runForEach(nodes, this::checkNode))
         .thenCompose(statuses ->
             selectMap(statuses)
                 .thenCompose(map ->

@@ -30,6 +30,11 @@ public record PartitionEdit(
     List<ActorAddress> unprovenViews,
     long minimumVersion,
     ChangeSchedule schedule) {
+  /**
+   * A former owner goes on marking a frozen source as silent, and updating a view, until it
+   * activates. The new owner's versions start this far above all that were read: weeks of entries.
+   */
+  public static final long VERSION_MARGIN = 1L << 32;
 
   /** {@code peerId} is the partition at the other end of the move, or {@link #REMOVED}. */
   public record Move(ActorAddress address, int peerId) {

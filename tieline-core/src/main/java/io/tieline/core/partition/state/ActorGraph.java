@@ -2,6 +2,7 @@ package io.tieline.core.partition.state;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
+import io.tieline.core.partition.change.PartitionEdit;
 import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
@@ -100,7 +101,7 @@ public final class ActorGraph {
   ActorGraph createSuccessor(ViewTable newViews, long minimumVersion, long index) {
     ActorGraph graph = new ActorGraph(settings, types, sources, feeds, newViews, scratch, index);
     graph.topologyVersion = topologyVersion;
-    graph.versionOffset = Math.max(versionOffset, minimumVersion - index);
+    graph.versionOffset = Math.max(Math.max(0, versionOffset), minimumVersion - index);
     graph.timeMs = timeMs;
     graph.wallClockMs = wallClockMs;
     return graph;
@@ -218,9 +219,18 @@ public final class ActorGraph {
     evaluator.publishViews(observer);
   }
 
+  /**
+   * Maps the log index {@code index} to a version that is only a fraction of {@link
+   * PartitionEdit#VERSION_MARGIN} above the present ones. The next edit restores the full jump.
+   */
+  public void limitVersionJump(long index) {
+    entries.catchUp();
+    versionOffset = getNewestVersion() + PartitionEdit.VERSION_MARGIN / 8 - index;
+  }
+
   /** Gives every actor the version of the log index {@code index}. */
   public void resetVersions(long index) {
-    entries.catchUp();
+    entries.skipTo(index);
     long version = index + versionOffset;
     for (int handle = 0; handle < sources.getCount(); handle++) {
       sources.rows[handle * sources.stride + SourceTable.VERSION] = version;

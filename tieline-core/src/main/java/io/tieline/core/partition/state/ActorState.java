@@ -18,6 +18,9 @@ final class ActorState {
   /** A view's fields, or a source's row from {@link SourceTable#SEQUENCE_STATE} on. */
   long[] values = new long[0];
 
+  /** A bound on the versions in the former partition at the export. */
+  long version;
+
   private byte[] sequences = new byte[0];
   private long activityMs;
   private boolean silent;
@@ -32,6 +35,7 @@ final class ActorState {
   /** Copies the state of an actor that {@code graph} owns. */
   static ActorState export(ActorGraph graph, ActorAddress address) {
     ActorState state = new ActorState(address);
+    state.version = graph.getNewestVersion();
     int handle = graph.findHandle(address);
     int typeIndex = graph.getSettings().findTypeIndex(address.type());
     if (!graph.isSourceType(typeIndex)) {
@@ -99,7 +103,7 @@ final class ActorState {
   }
 
   void write(WireWriter output, long timeMs) {
-    MapCodec.writeAddress(output, address).writeVarLong(values.length);
+    MapCodec.writeAddress(output, address).writeVarLong(version).writeVarLong(values.length);
     for (long value : values) {
       output.writeSignedVarLong(value);
     }
@@ -109,6 +113,7 @@ final class ActorState {
 
   static ActorState read(WireReader input, long timeMs) {
     ActorState state = new ActorState(MapCodec.readAddress(input));
+    state.version = input.readVarLong();
     state.values = new long[input.readCount()];
     Arrays.setAll(state.values, index -> input.readSignedVarLong());
     state.sequences = input.readBytes();

@@ -63,6 +63,11 @@ public final class ChangeState {
         : edit.listDepartingActors();
   }
 
+  /** Returns whether another partition may have imported an actor that this one still publishes. */
+  public boolean mayHaveExportedActors() {
+    return !status.phase().isBefore(Phase.FROZEN) && !listDepartingActors().isEmpty();
+  }
+
   /** Applies one of {@link ChangeCommands}, or throws and changes nothing. */
   void applyCommand(WireReader input, ActorGraph graph, RuleBook rules) {
     ChangeCommands.Operation operation = input.readEnum(ChangeCommands.Operation.values());

@@ -57,6 +57,12 @@ public final class EntryQueue {
     return appliedIndex;
   }
 
+  /** Continues at {@code index}, to which a forced recovery has moved the log. */
+  void skipTo(long index) {
+    catchUp();
+    appliedIndex = index;
+  }
+
   /** Sets whether this replica is the owner, which applies each entry at once and in full. */
   public void setOwned(boolean owned) {
     this.owned = owned;

@@ -138,7 +138,13 @@ final class GraphEditor {
     // must
     // be the same on every replica, however recently each has published.
     graph.publishViews();
-    ActorGraph edited = graph.createSuccessor(views, edit.minimumVersion(), index);
+    // A forced recovery of a former partition can have raised its versions since the edit was
+    // planned.
+    long minimumVersion =
+        imports.values().stream()
+            .mapToLong(state -> state.version + PartitionEdit.VERSION_MARGIN)
+            .reduce(edit.minimumVersion(), Math::max);
+    ActorGraph edited = graph.createSuccessor(views, minimumVersion, index);
     long version = edited.getVersion(index);
     editSources(edited, imports, version);
     edited.indexSources();
