@@ -20,6 +20,7 @@ import io.tieline.protocol.runtime.Timer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -43,7 +44,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyLoop implements EventLoop, EventLog, Executor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyLoop.class);
-  private static final long CLOCK_ORIGIN_NS = Math.min(0, System.nanoTime() - 1);
+
+  /** A common multiple of the periods to which timers are aligned. */
+  private static final long PHASE_PERIOD_S = 3;
+
+  private static final long CLOCK_ORIGIN_NS = computeClockOriginNs();
   private static final long TIMER_RESOLUTION_NS = 500_000;
 
   /**
@@ -78,6 +83,20 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     this.options = options;
     group = NettyTransport.createGroup("tieline-loop", 1);
     thread = group.next();
+  }
+
+  /**
+   * Makes the clock positive, and gives it the phase of the wall clock. Machines with synchronized
+   * wall clocks then start their rounds together, which saves syncs; nothing else depends on it.
+   */
+  private static long computeClockOriginNs() {
+    Instant wallTime = Instant.now();
+    long nowNs = System.nanoTime();
+    long originNs = Math.min(0, nowNs - 1);
+    long wallNs =
+        TimeUnit.SECONDS.toNanos(wallTime.getEpochSecond() % PHASE_PERIOD_S) + wallTime.getNano();
+    return originNs
+        - Math.floorMod(wallNs - (nowNs - originNs), TimeUnit.SECONDS.toNanos(PHASE_PERIOD_S));
   }
 
   /** Reads the clock of {@link #getNowNs}, which all loops in a process share. */

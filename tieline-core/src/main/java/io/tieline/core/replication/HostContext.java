@@ -24,6 +24,7 @@ final class HostContext {
   final TimeoutClock clock;
   final PeerNetwork network;
   final RoundPacer pacer;
+  final SyncGate syncGate;
 
   private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
@@ -45,6 +46,7 @@ final class HostContext {
     this.limits = limits;
     clock = new TimeoutClock(loop);
     pacer = new RoundPacer(loop);
+    syncGate = new SyncGate(loop, pacer);
     cycleTimer = loop.createTimer(this::runCycle);
     preparationTimer = loop.createTimer(this::prepareNextGroup);
     network = new PeerNetwork(loop, clock, nodeName, resolver, listener, this::scheduleCycle);

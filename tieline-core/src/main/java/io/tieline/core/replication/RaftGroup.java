@@ -160,7 +160,8 @@ final class RaftGroup implements Replica {
     } else {
       follower.sendAcknowledgement();
     }
-    if (leader == null || leader.getReleasedIndex() > log.getSyncRequestIndex()) {
+    long dueIndex = leader == null ? log.getLastIndex() : leader.getReleasedIndex();
+    if (dueIndex > log.getSyncRequestIndex() && context.syncGate.admitSync(this)) {
       log.syncNewEntries(syncListener);
     }
     boolean applied = applier.applyCommittedEntries();

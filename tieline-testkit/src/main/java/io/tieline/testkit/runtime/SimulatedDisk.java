@@ -18,6 +18,7 @@ public final class SimulatedDisk {
   private final RandomGenerator random;
   private final int segmentBytes;
   private SimulatedDirectory directory = new SimulatedDirectory();
+  private long logCommitCount;
   private long minSyncNs = 200_000;
   private long maxSyncNs = 1_500_000;
   private long stallEndNs;
@@ -40,6 +41,7 @@ public final class SimulatedDisk {
     return new Disk() {
       @Override
       public void submit(JobQueue queue, Consumer<FileOperations> job, Runnable callback) {
+        logCommitCount += queue == JobQueue.LOG ? 1 : 0;
         (queue == JobQueue.LOG ? logQueue : backgroundQueue).submit(job, callback);
       }
 
@@ -126,6 +128,11 @@ public final class SimulatedDisk {
 
   public long getUsedBytes() {
     return directory.files.values().stream().mapToLong(SimulatedFile::getLength).sum();
+  }
+
+  /** Returns the number of jobs in the log's queue, each of which is one write and one sync. */
+  public long getLogCommitCount() {
+    return logCommitCount;
   }
 
   long drawSyncDelayNs() {

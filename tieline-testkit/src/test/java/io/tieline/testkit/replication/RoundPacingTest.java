@@ -24,6 +24,32 @@ class RoundPacingTest {
     assertThat(countFramesPerSecond(leader, PathConditions.LOCAL)).isBetween(200L, 230L);
   }
 
+  @Test
+  void roundsOfThreeLeadersInPhaseShareOneSync() {
+    cluster.world.clocksInPhase = true;
+    cluster.nodes.forEach(TestNode::restart);
+    cluster.createGroup(0, List.of("a", "b", "c"));
+    cluster.createGroup(1, List.of("b", "c", "a"));
+    cluster.createGroup(2, List.of("c", "a", "b"));
+    proposeToEachGroup(500);
+    long startCount = cluster.getNode("a").disk.getLogCommitCount();
+    proposeToEachGroup(1_000);
+    assertThat(cluster.getNode("a").disk.getLogCommitCount() - startCount).isBetween(99L, 105L);
+
+    // The others stop waiting for a leader that has gone silent.
+    cluster.getNode("c").getLoop().pause();
+    cluster.commitCommands(0, 3);
+  }
+
+  private void proposeToEachGroup(int count) {
+    for (int number = 0; number < count; number++) {
+      for (int group = 0; group < 3; group++) {
+        cluster.waitForLeader(group).getMachine(group).proposeCommand();
+      }
+      cluster.world.runFor(MS);
+    }
+  }
+
   /** Proposes a command every millisecond, and counts the leader's frames in the fourth second. */
   private long countFramesPerSecond(TestNode leader, PathConditions conditions) {
     cluster.conditions = conditions;
