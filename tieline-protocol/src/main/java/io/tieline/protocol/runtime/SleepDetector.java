@@ -23,7 +23,12 @@ public final class SleepDetector {
   private static final long POLL_INTERVAL_NS = 10 * NS_PER_MS;
 
   /** The offsets are from the monotonic clock, as of the last discontinuity. */
-  private record State(long sleptNs, long wallOffsetNs, long bootOffsetNs, long nextPollNs) {}
+  private record State(long sleptNs, long wallOffsetNs, long bootOffsetNs, long nextPollNs) {
+    boolean isCurrent(long nowNs, long wallClockMs) {
+      return nowNs < nextPollNs
+          && Math.abs(wallClockMs * NS_PER_MS - nowNs - wallOffsetNs) < MIN_STEP_NS;
+    }
+  }
 
   private final Clocks clocks;
   private volatile State state;
@@ -39,9 +44,11 @@ public final class SleepDetector {
   /** Returns the total time asleep until the given recent readings of the clocks. */
   public long getSleptNs(long nowNs, long wallClockMs) {
     State current = state;
-    boolean isContinuous =
-        Math.abs(wallClockMs * NS_PER_MS - nowNs - current.wallOffsetNs()) < MIN_STEP_NS;
-    return isContinuous && nowNs < current.nextPollNs() ? current.sleptNs() : pollClocks();
+    // An event loop's cached time looks like a step, so new readings decide before a poll.
+    boolean isCurrent =
+        current.isCurrent(nowNs, wallClockMs)
+            || current.isCurrent(clocks.readMonotonicNs(), clocks.readWallClockMs());
+    return isCurrent ? current.sleptNs() : pollClocks();
   }
 
   /** Brackets the readings with the monotonic clock, so that a pause between them is no sleep. */
