@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** See journal/row-path.md for the CPU and lag at other intervals. */
-  private static final long FIRST_HOP_INTERVAL_NS = 30_000_000L;
+  private static final long FIRST_HOP_INTERVAL_NS = 30_000_000;
 
   private static final long FIRST_HOP_COMMIT_WAIT_NS = 10_000_000L;
   private static final long LATER_HOP_COMMIT_WAIT_NS = 20_000_000L;

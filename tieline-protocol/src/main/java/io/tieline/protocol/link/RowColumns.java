@@ -12,7 +12,7 @@ import java.util.Arrays;
  * its <i>base</i>. All links of the slot share it, and relays and the log pass its bytes on without
  * encoding them again. A consumer that holds another version needs the full row.
  */
-final class RowColumns {
+public final class RowColumns {
   /** A longer delta is not stored, because it saves little against the full row. */
   private static final int MAX_DELTA_BYTES = 32;
 
@@ -34,7 +34,7 @@ final class RowColumns {
   private byte[] deltaLengths = {};
   private byte[] deltas = {};
 
-  void setCapacity(int slotCount) {
+  public void setCapacity(int slotCount) {
     for (int field = 0; field < columns.length; field++) {
       columns[field] = Arrays.copyOf(columns[field], slotCount);
     }
@@ -46,7 +46,7 @@ final class RowColumns {
     deltas = Arrays.copyOf(deltas, slotCount * MAX_DELTA_BYTES);
   }
 
-  void clearRow(int slot) {
+  public void clearRow(int slot) {
     versions[slot] = Copy.NO_VERSION;
     rowLengths[slot] = 0;
     clearDelta(slot);
@@ -57,7 +57,7 @@ final class RowColumns {
     consumed[slot] = false;
   }
 
-  long getVersion(int slot) {
+  public long getVersion(int slot) {
     return versions[slot];
   }
 
@@ -65,7 +65,7 @@ final class RowColumns {
     return rowLengths[slot];
   }
 
-  int readRow(int slot, long[] destination) {
+  public int readRow(int slot, long[] destination) {
     int length = rowLengths[slot];
     for (int field = 0; field < length; field++) {
       destination[field] = columns[field][slot];
@@ -85,7 +85,7 @@ final class RowColumns {
   }
 
   /** Replaces the row with the first {@code length} values of {@code row}. */
-  void setRow(int slot, long version, long[] row, int length) {
+  public void setRow(int slot, long version, long[] row, int length) {
     if (length != rowLengths[slot]) {
       setRowLength(slot, length);
     }
@@ -151,7 +151,7 @@ final class RowColumns {
   }
 
   /** See {@link RowTable#writeDelta}. */
-  boolean writeDelta(int slot, long heldVersion, WireWriter output) {
+  public boolean writeDelta(int slot, long heldVersion, WireWriter output) {
     consumed[slot] = true;
     if (heldVersion != baseVersions[slot] || heldVersion == Copy.NO_VERSION) {
       return false;

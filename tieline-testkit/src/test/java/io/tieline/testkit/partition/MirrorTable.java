@@ -2,8 +2,10 @@ package io.tieline.testkit.partition;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowColumns;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,15 +17,14 @@ final class MirrorTable implements RowTable {
   private static final class Copy {
     private final ActorAddress address;
     private int referenceCount;
-    private long version;
-    private long[] row = new long[0];
-    private int proofGroup;
 
     Copy(ActorAddress address) {
       this.address = address;
     }
   }
 
+  private final RowColumns rows = new RowColumns();
+  private int[] proofGroups = {};
   private final List<Copy> copies = new ArrayList<>();
   private final Map<ActorAddress, Integer> slots = new HashMap<>();
   private final Map<Integer, Proof> proofs = new HashMap<>();
@@ -39,7 +40,7 @@ final class MirrorTable implements RowTable {
         int ownedSlot = owned.acquire(copy.address);
         int proofGroup = owned.getProofGroup(ownedSlot);
         ownedProofs.computeIfAbsent(proofGroup, owned::getProof);
-        if (owned.getVersion(ownedSlot) > copy.version || proofGroup != copy.proofGroup) {
+        if (owned.getVersion(ownedSlot) > getVersion(slot) || proofGroup != proofGroups[slot]) {
           setRow(
               slot,
               owned.getVersion(ownedSlot),
@@ -53,10 +54,11 @@ final class MirrorTable implements RowTable {
   }
 
   void setRow(int slot, long version, long[] row, int proofGroup) {
-    Copy copy = copies.get(slot);
-    copy.version = version;
-    copy.row = row;
-    copy.proofGroup = proofGroup;
+    if (version <= rows.getVersion(slot)) {
+      rows.clearRow(slot);
+    }
+    rows.setRow(slot, version, row, row.length);
+    proofGroups[slot] = proofGroup;
     listeners.forEach(listener -> listener.onSlotChanged(slot));
   }
 
@@ -71,6 +73,11 @@ final class MirrorTable implements RowTable {
     int slot = slots.computeIfAbsent(address, unused -> copies.size());
     if (slot == copies.size()) {
       copies.add(new Copy(address));
+      if (slot == proofGroups.length) {
+        proofGroups = Arrays.copyOf(proofGroups, slot + slot / 4 + 5);
+        rows.setCapacity(proofGroups.length);
+      }
+      rows.clearRow(slot);
     }
     copies.get(slot).referenceCount++;
     return slot;
@@ -79,30 +86,34 @@ final class MirrorTable implements RowTable {
   @Override
   public void release(int slot) {
     if (--copies.get(slot).referenceCount == 0) {
-      copies.set(slot, new Copy(copies.get(slot).address));
+      rows.clearRow(slot);
+      proofGroups[slot] = 0;
     }
   }
 
   @Override
   public State getState(int slot) {
-    return copies.get(slot).version == 0 ? State.PENDING : State.PRESENT;
+    return getVersion(slot) == 0 ? State.PENDING : State.PRESENT;
   }
 
   @Override
   public long getVersion(int slot) {
-    return copies.get(slot).version;
+    return Math.max(0, rows.getVersion(slot));
   }
 
   @Override
   public int readRow(int slot, long[] destination) {
-    long[] row = copies.get(slot).row;
-    System.arraycopy(row, 0, destination, 0, row.length);
-    return row.length;
+    return rows.readRow(slot, destination);
+  }
+
+  @Override
+  public boolean writeDelta(int slot, long heldVersion, WireWriter output) {
+    return rows.writeDelta(slot, heldVersion, output);
   }
 
   @Override
   public int getProofGroup(int slot) {
-    return copies.get(slot).proofGroup;
+    return proofGroups[slot];
   }
 
   @Override

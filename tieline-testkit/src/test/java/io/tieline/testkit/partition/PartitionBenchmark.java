@@ -189,7 +189,11 @@ final class PartitionBenchmark {
       long ownerNs = 0;
       for (int sweep = 0; sweep < SWEEPS_PER_CYCLE; sweep++) {
         version++;
-        for (int slot : random.ints(0, inputCount).distinct().limit(changedCount).toArray()) {
+        for (int slot = 0, remaining = changedCount; remaining > 0; slot++) {
+          if (random.nextInt(inputCount - slot) >= remaining) {
+            continue;
+          }
+          remaining--;
           changeRow(rows[slot], fields);
           cluster.getMirror(1).setRow(slot, version, rows[slot], 0);
         }

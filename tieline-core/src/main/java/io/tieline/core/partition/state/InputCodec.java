@@ -109,10 +109,13 @@ public final class InputCodec {
       }
       for (int index = 0; index < count; index++) {
         int view = headers[index] >>> KIND_BITS;
-        evaluator.markDirty(view, version);
-        long topologyVersion = views.getRowTopologyVersion(view);
         int kind = headers[index] & ((1 << KIND_BITS) - 1);
+        boolean retracted = evaluator.startInputChange(view, version);
+        long topologyVersion = views.getRowTopologyVersion(view);
         applyRecord(input, view, kind);
+        if (retracted) {
+          evaluator.finishInputChange(view);
+        }
         topologyChanged |=
             kind == KIND_PROVEN || topologyVersion != views.getRowTopologyVersion(view);
       }

@@ -128,6 +128,35 @@ final class ViewEvaluator {
     }
   }
 
+  /**
+   * Call this before changing the working row of a remote input. If it returns true, the row was
+   * retracted from its parents while it is in the cache, and {@link #finishInputChange} must follow
+   * the change. Otherwise the view is dirty, and is published later.
+   */
+  boolean startInputChange(int view, long version) {
+    if (suspended || views.isDirty(view) || !links.isRemote(view)) {
+      markDirty(view, version);
+      return false;
+    }
+    int versionOffset = views.getOffset(view) + ViewTable.VERSION;
+    views.working[versionOffset] = Math.max(views.working[versionOffset], version);
+    accumulateInParents(view, newInput.moveToWorkingRow(view), RETRACT);
+    return true;
+  }
+
+  void finishInputChange(int view) {
+    accumulateInParents(view, newInput, ADD);
+  }
+
+  private void accumulateInParents(int view, ViewInput input, int sign) {
+    long version = views.working[views.getOffset(view) + ViewTable.VERSION];
+    for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
+      int parent = links.getParent(link);
+      markDirty(parent, version);
+      cursor.moveTo(parent).type().addInput(input, cursor.startInput(sign, input.isStale()));
+    }
+  }
+
   /** Accumulates every input of a view that has none accumulated yet. */
   void initializeView(int view, long version) {
     derivedChanges.resize();
@@ -175,14 +204,8 @@ final class ViewEvaluator {
       rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
           cursor.getLayout().type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
     }
-    oldInput.moveToPublishedRow(view);
-    for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
-      int parent = links.getParent(link);
-      markDirty(parent, rows[offset + ViewTable.VERSION]);
-      ViewType parentType = cursor.moveTo(parent).type();
-      parentType.addInput(oldInput, cursor.startInput(RETRACT, oldInput.isStale()));
-      parentType.addInput(newInput, cursor.startInput(ADD, newInput.isStale()));
-    }
+    accumulateInParents(view, oldInput.moveToPublishedRow(view), RETRACT);
+    accumulateInParents(view, newInput, ADD);
     views.markClean(view);
   }
 

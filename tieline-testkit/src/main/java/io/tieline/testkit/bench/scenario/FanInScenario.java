@@ -17,7 +17,12 @@ final class FanInScenario implements Scenario {
   private static final int LINK_COUNT = 7_000;
   private static final int WIDE_LINK_COUNT = 70_000;
 
-  private record Run(Measurement measurement, Report report) {}
+  private record Run(Measurement measurement, Report report) {
+    /** Leaves out the compiler, whose share differs between runs by more than the links' cost. */
+    double getEngineCores() {
+      return measurement.servers().sumCores() - measurement.servers().compilerCores();
+    }
+  }
 
   @Override
   public Report run(BenchOptions options) throws IOException, InterruptedException {
@@ -41,6 +46,8 @@ final class FanInScenario implements Scenario {
         .putNumber("lag_p99_70000_links_ms", wide.measurement().getLagMs(99))
         .putNumber("server_cpu_100_links_cores", base.measurement().servers().sumCores())
         .putNumber("server_cpu_70000_links_cores", wide.measurement().servers().sumCores())
+        .putNumber("added_cpu_cores", normal.getEngineCores() - base.getEngineCores())
+        .putNumber("added_cpu_70000_links_cores", wide.getEngineCores() - base.getEngineCores())
         .putNumber("cross_site_70000_links_mbit_s", wide.measurement().crossSiteMbitS());
   }
 
