@@ -145,7 +145,8 @@ final class MovePlanner {
   }
 
   private boolean isSettled() {
-    return usableNodes.stream().allMatch(observer::isStable)
+    return observer.hasLoadHistory()
+        && usableNodes.stream().allMatch(observer::isStable)
         && site.listGroups().stream().allMatch(observer::hasMappedVoters);
   }
 

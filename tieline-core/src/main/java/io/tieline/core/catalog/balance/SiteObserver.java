@@ -22,10 +22,7 @@ final class SiteObserver {
   /** Each partition counts as this many events a second, so that idle ones are spread by number. */
   private static final double BASE_LOAD = 2_000;
 
-  /** The weight of the newest one-second sample. */
-  private static final double SMOOTHING_FACTOR = 0.1;
-
-  /** Bursts of load outlast the average, and would otherwise move an owner back and forth. */
+  /** Long bursts of load would otherwise move an owner back and forth. */
   private static final long OWNER_MOVE_INTERVAL_NS = 120_000_000_000L;
 
   /** The replica that owns a group, as it last reported. */
@@ -34,11 +31,12 @@ final class SiteObserver {
   private final long replaceAfterNs;
   private final Map<String, Long> lastAnswersNs = new HashMap<>();
   private final Map<String, Long> readyStartsNs = new HashMap<>();
-  private final Map<Integer, Double> eventRates = new HashMap<>();
+  private final Map<Integer, SustainedRate> eventRates = new HashMap<>();
   private final Map<Integer, Long> ownerMoveTimesNs = new HashMap<>();
   private Map<String, NodeStatus> statuses = Map.of();
   private Map<Integer, Owner> owners = Map.of();
   private long roundTimeNs;
+  private long roundCount;
 
   SiteObserver(long replaceAfterNs) {
     this.replaceAfterNs = replaceAfterNs;
@@ -72,6 +70,7 @@ final class SiteObserver {
     statuses = newStatuses;
     owners = newOwners;
     roundTimeNs = nowNs;
+    roundCount++;
   }
 
   @Nullable Owner findOwner(int groupId) {
@@ -116,7 +115,13 @@ final class SiteObserver {
 
   /** Returns the group's load in events a second; 0 for the catalog. */
   double getLoad(int groupId) {
-    return PartitionInfo.isCatalog(groupId) ? 0 : BASE_LOAD + eventRates.getOrDefault(groupId, 0.0);
+    SustainedRate rate = eventRates.get(groupId);
+    return PartitionInfo.isCatalog(groupId) ? 0 : BASE_LOAD + (rate == null ? 0 : rate.getRate());
+  }
+
+  /** Returns whether this leader has seen enough rounds to know the loads. */
+  boolean hasLoadHistory() {
+    return roundCount > SustainedRate.MIN_SAMPLE_COUNT;
   }
 
   private void recordRate(@Nullable Owner previous, @Nullable Owner current, long nowNs) {
@@ -128,11 +133,9 @@ final class SiteObserver {
     }
     long eventCount = current.replica().eventCount() - previous.replica().eventCount();
     if (eventCount >= 0) {
-      int groupId = current.replica().groupId();
-      double oldRate = eventRates.getOrDefault(groupId, 0.0);
-      eventRates.put(
-          groupId,
-          oldRate + SMOOTHING_FACTOR * (eventCount * 1e9 / (nowNs - roundTimeNs) - oldRate));
+      eventRates
+          .computeIfAbsent(current.replica().groupId(), id -> new SustainedRate())
+          .addSample(eventCount * 1e9 / (nowNs - roundTimeNs));
     }
   }
 }

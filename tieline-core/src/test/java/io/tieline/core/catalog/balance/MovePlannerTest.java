@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MovePlannerTest {
   private static final long SECOND = 1_000_000_000;
@@ -61,6 +63,19 @@ class MovePlannerTest {
       }
     }
     assertThat(intervalsSeconds).isNotEmpty().allMatch(seconds -> seconds >= 120);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000_000})
+  void shortBurstsAndPausesMoveNothing(int rate) {
+    SiteObserver observer = new SiteObserver(30 * SECOND);
+    for (int second = 0; second < 120; second++) {
+      for (int id = 1; id <= PARTITION_COUNT; id++) {
+        eventCounts[id] += id % 3 == 0 && second % 40 >= 35 ? rate : 10_000;
+      }
+      observer.recordRound(site, createStatuses(), second * SECOND);
+      assertThat(new MovePlanner(site, observer).planMoves()).isEmpty();
+    }
   }
 
   /** Reports each group as owned by its preferred owner. */
