@@ -32,6 +32,7 @@ Seeds refer to the commit before each fix.
 | Seed 9614009 and four others of 156,000, the first run with `force-recover` | **Acknowledged readings were lost**, or the recovered replica never became ready | While the recovered log waited for a slow disk, the replica voted with its old log. The dead node returned, the old group went on, and the recovery then replaced it | The replica ignores its peers until the recovered log is durable |
 | Seeds 9305715 and 10008491 | A moved meter's copies stayed stale for ever | A forced recovery raised the former partition's versions to 2^51 after the change was planned, so readers ignored the new owner's rows | An import carries the former partition's version. A recovery between the export and the activation jumps by only 2^29, and the activation makes up the rest |
 | Seed 10600707 | A repeated `cluster init` left two cluster ids | The first run's map was in flight from a site that had lost power, while the second found no node with a map | The command asks all nodes twice |
+| Seed 11515104 | A view that a topology change did not touch was stale with `feed_behind` | The edit restarted its partition's owner, which voided the tokens that an HTTP feed in another site held | The restarted owner keeps its feeds' tokens and proofs |
 
 ### Limits of the design that it showed
 

@@ -44,6 +44,9 @@ final class Partition implements StateMachine {
   /** Whether this leader closed its owner for an activation, and so knows the owner time. */
   private boolean resuming;
 
+  /** That owner, until its successor exists. */
+  private @Nullable PartitionOwner closedOwner;
+
   /** When this process first and last applied an entry of an owner. */
   private long firstApplyNs = Replica.NO_TIME;
 
@@ -119,6 +122,7 @@ final class Partition implements StateMachine {
     if (index >= 0) {
       activationIndex = index;
       resuming = true;
+      closedOwner = owner;
       closeOwner();
     }
   }
@@ -216,6 +220,10 @@ final class Partition implements StateMachine {
               state.getChange(),
               host.getRowTables(),
               estimateElapsedMs(graph));
+      if (closedOwner != null) {
+        owner.continueFeedsFrom(closedOwner);
+        closedOwner = null;
+      }
     }
     owner.onProgress();
     if (!serving && owner.isReady()) {
@@ -268,6 +276,7 @@ final class Partition implements StateMachine {
     leading = false;
     activationIndex = 0;
     resuming = false;
+    closedOwner = null;
     closeOwner();
     List<ControlCallback> callbacks = List.copyOf(pendingCommands.values());
     pendingCommands.clear();

@@ -32,9 +32,10 @@ final class FeedMonitor {
 
   private final OwnerLog log;
   private final FeedTable feeds;
-  private final long tokenOffset;
   private final long inheritedProofWallClockMs;
   private final Map<String, FeedProof> proofs = new HashMap<>();
+  private long tokenOffset;
+  private long firstTokenNs;
 
   /**
    * Creates the monitor.
@@ -51,6 +52,7 @@ final class FeedMonitor {
     this.log = log;
     this.feeds = feeds;
     this.tokenOffset = tokenOffset;
+    firstTokenNs = log.getStartNs();
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
     for (int id = 0; id < feeds.getIdBound(); id++) {
@@ -63,6 +65,17 @@ final class FeedMonitor {
     }
   }
 
+  /** Takes over the tokens and proofs of a monitor in the same process and term. */
+  void continueFrom(FeedMonitor predecessor) {
+    tokenOffset = predecessor.tokenOffset;
+    firstTokenNs = predecessor.firstTokenNs;
+    predecessor.proofs.forEach((name, proof) -> {
+      if (feeds.findFeed(name) != null) {
+        getFeedProof(name).confirmedNs = proof.confirmedNs;
+      }
+    });
+  }
+
   long createToken() {
     return log.getNowNs() + tokenOffset;
   }
@@ -71,7 +84,7 @@ final class FeedMonitor {
   boolean confirmFeed(String name, long token) {
     long timeNs = token - tokenOffset;
     Feed feed = feeds.findFeed(name);
-    if (timeNs < log.getStartNs()
+    if (timeNs < firstTokenNs
         || timeNs > log.getNowNs()
         || (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT)) {
       return false;

@@ -113,6 +113,11 @@ public final class PartitionOwner implements IngestTarget {
     checkTimer.scheduleBy(loop.getNowNs());
   }
 
+  /** Keeps the feeds' proofs of the owner that this leader closed for a topology edit. */
+  public void continueFeedsFrom(PartitionOwner predecessor) {
+    feeds.continueFrom(predecessor.feeds);
+  }
+
   /** Returns whether the first tick is applied, so that rows and ingest may be served. */
   public boolean isReady() {
     return ready;
