@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Writes a file's events in windows, and waits for each window's results, so memory is bounded and
+ * Writes a file's events in windows, and waits for all results after a failure or when a result is two windows late, so memory is bounded and
  * a retry never falls far behind its successors. Once a window times out it stops waiting, so that
  * the reachable owners still get theirs.
  */
@@ -109,9 +109,14 @@ final class Upload {
     } else {
       reportError(eventCount, reader.getLineNumber(), EventResult.INVALID_FIELD, error);
     }
-    if (++eventCount % WINDOW_EVENT_COUNT == 0) {
+    if (++eventCount % WINDOW_EVENT_COUNT == 0 && isBehind()) {
       waitForWindow();
     }
+  }
+
+  private boolean isBehind() {
+    long minIndex = eventCount - 2L * WINDOW_EVENT_COUNT;
+    return !failures.isEmpty() || pendingRows.keySet().stream().anyMatch(index -> index < minIndex);
   }
 
   Result finishUpload() throws InterruptedException {

@@ -18,6 +18,11 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Collections;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.HdrHistogram.ConcurrentHistogram;
+import io.tieline.protocol.cluster.NodeInfo;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -38,27 +43,26 @@ record HttpScenario(EventFormat format) implements Scenario {
     try (Harness harness = Harness.start(options, topology, false, format);
         HttpClient http = harness.getAccess().credentials().createHttpClient()) {
       SplittableRandom random = new SplittableRandom(options.shape().seed());
-      List<HttpRequest> reads = createReads(harness, random);
-      for (int index = 0; index < WARM_UP_ROUND_COUNT * reads.size(); index++) {
-        http.send(reads.get(index % reads.size()), HttpResponse.BodyHandlers.discarding());
+      List<NodeInfo> nodes = harness.getNodes();
+      List<List<HttpRequest>> reads =
+          nodes.stream().map(node -> createReads(harness, node, random)).toList();
+      for (int round = 0; round < WARM_UP_ROUND_COUNT * READ_COUNT_PER_NODE; round++) {
+        for (List<HttpRequest> nodeReads : reads) {
+          http.send(nodeReads.get(round % nodeReads.size()), HttpResponse.BodyHandlers.discarding());
+        }
       }
       options.progress().accept("measuring for " + options.duration().toSeconds() + " s");
-      Histogram latenciesUs = new Histogram(3);
-      List<String> errors = new ArrayList<>();
+      Histogram latenciesUs = new ConcurrentHistogram(3);
+      List<String> errors = Collections.synchronizedList(new ArrayList<>());
       Window window = harness.openWindow();
       long startNs = System.nanoTime();
-      for (long dueNs = startNs;
-          dueNs - startNs < options.duration().toNanos();
-          dueNs += READ_INTERVAL_NS) {
-        while (System.nanoTime() < dueNs) {
-          LockSupport.parkNanos(dueNs - System.nanoTime());
-        }
-        HttpResponse<String> response =
-            http.send(
-                reads.get(random.nextInt(reads.size())), HttpResponse.BodyHandlers.ofString());
-        latenciesUs.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - dueNs));
-        if (response.statusCode() != 200) {
-          errors.add("GET " + response.uri() + " returned " + response.body());
+      long endNs = startNs + options.duration().toNanos();
+      // One reader per node, so that a node's pause does not delay the reads of the others.
+      try (ExecutorService readers = Executors.newFixedThreadPool(nodes.size())) {
+        for (int index = 0; index < nodes.size(); index++) {
+          Reader reader = new Reader(http, reads.get(index), latenciesUs, errors);
+          long firstNs = startNs + index * READ_INTERVAL_NS;
+          readers.execute(() -> reader.readViews(firstNs, nodes.size() * READ_INTERVAL_NS, endNs));
         }
       }
       return harness
@@ -70,27 +74,47 @@ record HttpScenario(EventFormat format) implements Scenario {
     }
   }
 
-  /** Chooses regions and transformers of any site for each node. */
-  private static List<HttpRequest> createReads(Harness harness, SplittableRandom random) {
+  /** Reads from one node, and counts each latency from its scheduled time. */
+  private record Reader(
+      HttpClient http, List<HttpRequest> reads, Histogram latenciesUs, List<String> errors) {
+    void readViews(long firstNs, long intervalNs, long endNs) {
+      int readCount = 0;
+      for (long dueNs = firstNs; dueNs < endNs; dueNs += intervalNs) {
+        while (System.nanoTime() < dueNs) {
+          LockSupport.parkNanos(dueNs - System.nanoTime());
+        }
+        HttpRequest request = reads.get(readCount++ % reads.size());
+        try {
+          HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+          latenciesUs.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - dueNs));
+          if (response.statusCode() != 200) {
+            errors.add("GET " + request.uri() + " returned " + response.body());
+          }
+        } catch (IOException | InterruptedException exception) {
+          errors.add("GET " + request.uri() + " failed: " + exception);
+          return;
+        }
+      }
+    }
+  }
+
+  /** Chooses regions and transformers of any site. */
+  private static List<HttpRequest> createReads(Harness harness, NodeInfo node, SplittableRandom random) {
     Credentials credentials = harness.getAccess().credentials();
     List<Transformer> transformers = harness.getTopology().transformers();
     List<HttpRequest> reads = new ArrayList<>();
-    harness
-        .getNodes()
-        .forEach(node -> {
-          for (int index = 0; index < READ_COUNT_PER_NODE; index++) {
-            Transformer transformer = transformers.get(random.nextInt(transformers.size()));
-            String view =
-                index % 2 == 0
-                    ? GridTypes.REGION + "/" + transformer.regionId()
-                    : GridTypes.TRANSFORMER + "/" + transformer.id();
-            reads.add(
-                credentials
-                    .createRequest(URI.create(node.httpUrl() + "/v1/views/" + view))
-                    .timeout(Duration.ofSeconds(10))
-                    .build());
-          }
-        });
+    for (int index = 0; index < READ_COUNT_PER_NODE; index++) {
+      Transformer transformer = transformers.get(random.nextInt(transformers.size()));
+      String view =
+          index % 2 == 0
+              ? GridTypes.REGION + "/" + transformer.regionId()
+              : GridTypes.TRANSFORMER + "/" + transformer.id();
+      reads.add(
+          credentials
+              .createRequest(URI.create(node.httpUrl() + "/v1/views/" + view))
+              .timeout(Duration.ofSeconds(10))
+              .build());
+    }
     return reads;
   }
 }
