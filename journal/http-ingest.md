@@ -140,3 +140,31 @@ JSON meets its target; CSV and the GET p99 do not. Of 3.2 cores for CSV, the loo
 the engine. Parsing bytes without a string per line is untried: it could save part of the 0.41, and makes the young collections
 rarer, which we suspect of setting the GET p99. Each node here holds all 2M meters, four times what the 512 MiB target assumes;
 about 400 MiB are live.
+
+## Rows without strings
+
+Thread CPU time per reading for bodies of 5,000 readings, in three alternating runs on the loaded machine:
+
+| Parser | ns | Allocation |
+|---|---|---|
+| A string per line and per id | 527, 591, 514 | 183 B |
+| Lines and cells as ranges of one `char[]`; an ASCII id is copied as bytes | 282, 316, 199 | 6 B |
+| A cell of digits is delimited and converted in one pass | 248, 250, 147 | 6 B |
+
+The JDK still decodes UTF-8, and FastCSV still unescapes. 66 variants of a sample gave the same results before and after.
+The body is also copied once less, which was not timed by itself.
+
+`bench http --sites 1 --gateways-per-site 3 --seconds 15`, three alternating runs on an idle machine. The second commit also has
+the engine and link changes of the same day, so the gain is not the parser's alone.
+
+| Commit | Per CPU-second | GET p50 | GET p99 |
+|---|---|---|---|
+| be12683 | 333,000 (327,000-338,000) | 1.5 ms | 9.2 ms (7.8-9.9) |
+| 7211495 | 384,000 (372,000-394,000) | 1.4 ms | 8.6 ms (7.7-9.2) |
+
+We had expected rarer collections to fix the GET p99, and they did not. The live data is always above G1's marking threshold, so
+every fourth collection starts a marking cycle, and the pauses take 12 to 40 ms on the loaded machine. The benchmark also read all
+nodes from one blocking loop, which charged each node's pause to the reads of the other two; it now has one reader per node.
+
+At 7211495 the loops take 50% of the CPU, the C2 compiler 13%, the parser 10%, the HTTP threads 10% and marking 5%. Looking ids up
+is about 5%, so a table with two cache misses in place of four was not built.

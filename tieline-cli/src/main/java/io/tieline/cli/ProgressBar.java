@@ -2,6 +2,7 @@ package io.tieline.cli;
 
 import java.io.Console;
 import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A progress line on standard error. It appears only on a terminal, and only once the work has
@@ -16,11 +17,44 @@ public final class ProgressBar implements AutoCloseable {
   private final boolean enabled;
   private long lastDrawNs = System.nanoTime();
   private boolean visible;
+  private @Nullable Thread clock;
 
   public ProgressBar(PrintWriter output) {
     this.output = output;
     Console console = System.console();
     enabled = console != null && console.isTerminal();
+  }
+
+  /**
+   * Shows the elapsed seconds until {@link #close}, for work of unknown length. The cursor stays at
+   * the start of that short line, so other output overwrites it.
+   */
+  public void startClock() {
+    if (enabled) {
+      clock = Thread.ofPlatform().daemon().start(this::runClock);
+    }
+  }
+
+  private void runClock() {
+    try {
+      for (int seconds = 1; ; seconds++) {
+        Thread.sleep(1000);
+        synchronized (this) {
+          if (Thread.currentThread().isInterrupted()) {
+            return;
+          }
+          visible = true;
+          output.print(ERASE_LINE + seconds + " s...\r");
+          output.flush();
+        }
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  public boolean isEnabled() {
+    return enabled;
   }
 
   /** Shows {@code label}, with a bar unless {@code total} is 0. */
@@ -48,7 +82,10 @@ public final class ProgressBar implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (clock != null) {
+      clock.interrupt();
+    }
     if (visible) {
       visible = false;
       output.print(ERASE_LINE);

@@ -20,9 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Writes a file's events in windows, and waits for all results after a failure or when a result is two windows late, so memory is bounded and
- * a retry never falls far behind its successors. Once a window times out it stops waiting, so that
- * the reachable owners still get theirs.
+ * Writes a file's events in windows, and waits for all results after a failure or when a result is
+ * two windows late, so memory is bounded and a retry never falls far behind its successors. Once a
+ * window times out it stops waiting, so that the reachable owners still get theirs.
  */
 final class Upload {
   private static final int WINDOW_EVENT_COUNT = 100_000;

@@ -3,6 +3,7 @@ package io.tieline.cli.local;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.ProgressBar;
 import io.tieline.testkit.emulator.NetworkState;
 import io.tieline.testkit.emulator.NetworkState.Block;
 import io.tieline.testkit.emulator.NetworkState.Conditions;
@@ -19,8 +20,10 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Controls a cluster on loopback. Every subcommand prints the resulting status. */
 @Command(
@@ -51,12 +54,16 @@ public final class LocalCommand {
     Path directory;
 
     @Mixin OutputOptions output;
+    @Spec CommandSpec command;
 
     abstract void execute() throws IOException, InterruptedException;
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
-      execute();
+      try (ProgressBar progress = new ProgressBar(command.commandLine().getErr())) {
+        progress.startClock();
+        execute();
+      }
       LocalCluster cluster = LocalCluster.open(directory);
       NetworkState network = cluster.getNetwork().getState();
       List<NodeStatus> nodes = new ArrayList<>();

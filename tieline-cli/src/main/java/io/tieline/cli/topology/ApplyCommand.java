@@ -4,6 +4,7 @@ import io.tieline.api.Application;
 import io.tieline.api.Graph;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.ProgressBar;
 import io.tieline.core.partition.change.ChangeStatus;
 import io.tieline.core.topology.TopologyDiff;
 import io.tieline.core.topology.TopologyEditor;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -71,6 +73,7 @@ final class ApplyCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
   @Spec private CommandSpec command;
+  private @Nullable ProgressBar clock;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -79,7 +82,10 @@ final class ApplyCommand implements Callable<Integer> {
           "--timeout-seconds must be at least 1, got " + timeoutSeconds);
     }
     try (AdminSession session =
-        new AdminSession(connection.getCredentials(), Duration.ofSeconds(timeoutSeconds))) {
+            new AdminSession(connection.getCredentials(), Duration.ofSeconds(timeoutSeconds));
+        ProgressBar progress = new ProgressBar(command.commandLine().getErr())) {
+      clock = progress;
+      progress.startClock();
       AdminSession.Contact contact = session.fetchContact(connection.getUrls());
       ClusterMap map = contact.map();
       Graph target =
@@ -206,6 +212,10 @@ final class ApplyCommand implements Callable<Integer> {
             + " of "
             + diff.getSourceCount()
             + " sources with their state, which is more than 5%";
+    if (clock != null) {
+      // The clock would erase the prompt.
+      clock.close();
+    }
     Console console = System.console();
     if (console == null
         || !console.isTerminal()

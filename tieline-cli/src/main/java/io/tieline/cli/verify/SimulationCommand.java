@@ -1,6 +1,7 @@
 package io.tieline.cli.verify;
 
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.ProgressBar;
 import io.tieline.testkit.simulation.SeedResult;
 import io.tieline.testkit.simulation.SimulationBatch;
 import io.tieline.testkit.simulation.oracle.Violation;
@@ -57,21 +58,23 @@ final class SimulationCommand implements Callable<Integer> {
     }
     PrintWriter errors = command.commandLine().getErr();
     Consumer<String> log = verbose ? errors::println : line -> {};
+    ProgressBar progress = new ProgressBar(errors);
     SimulationBatch.Summary summary =
         SimulationBatch.runSeeds(
             firstSeed,
             seedCount,
             verbose ? 1 : (int) Math.min(threadCount, seedCount),
             log,
-            result -> reportResult(result, errors));
+            result -> reportResult(result, errors, progress));
+    progress.close();
     output.printResult(summary);
     return summary.violationCount() == 0 ? 0 : 1;
   }
 
-  private void reportResult(SeedResult result, PrintWriter errors) {
+  private void reportResult(SeedResult result, PrintWriter errors, ProgressBar progress) {
     Throwable failure = result.failure();
     if (failure != null) {
-      errors.println(
+      progress.printLine(
           "seed "
               + result.seed()
               + " failed at "
@@ -84,9 +87,12 @@ final class SimulationCommand implements Callable<Integer> {
       }
     }
     finishedCount++;
-    if (System.nanoTime() - lastProgressNs > PROGRESS_INTERVAL_NS) {
+    String label = finishedCount + " of " + seedCount + " seeds";
+    if (progress.isEnabled() && !verbose) {
+      progress.showProgress(finishedCount, seedCount, label);
+    } else if (System.nanoTime() - lastProgressNs > PROGRESS_INTERVAL_NS) {
       lastProgressNs = System.nanoTime();
-      errors.println(finishedCount + " of " + seedCount + " seeds");
+      errors.println(label);
     }
     errors.flush();
   }

@@ -5,6 +5,7 @@ import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyGenerator;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Harness;
@@ -17,15 +18,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.HdrHistogram.ConcurrentHistogram;
-import io.tieline.protocol.cluster.NodeInfo;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -48,7 +48,8 @@ record HttpScenario(EventFormat format) implements Scenario {
           nodes.stream().map(node -> createReads(harness, node, random)).toList();
       for (int round = 0; round < WARM_UP_ROUND_COUNT * READ_COUNT_PER_NODE; round++) {
         for (List<HttpRequest> nodeReads : reads) {
-          http.send(nodeReads.get(round % nodeReads.size()), HttpResponse.BodyHandlers.discarding());
+          http.send(
+              nodeReads.get(round % nodeReads.size()), HttpResponse.BodyHandlers.discarding());
         }
       }
       options.progress().accept("measuring for " + options.duration().toSeconds() + " s");
@@ -99,7 +100,8 @@ record HttpScenario(EventFormat format) implements Scenario {
   }
 
   /** Chooses regions and transformers of any site. */
-  private static List<HttpRequest> createReads(Harness harness, NodeInfo node, SplittableRandom random) {
+  private static List<HttpRequest> createReads(
+      Harness harness, NodeInfo node, SplittableRandom random) {
     Credentials credentials = harness.getAccess().credentials();
     List<Transformer> transformers = harness.getTopology().transformers();
     List<HttpRequest> reads = new ArrayList<>();
