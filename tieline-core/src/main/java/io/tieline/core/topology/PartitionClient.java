@@ -14,6 +14,7 @@ import io.tieline.protocol.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -23,7 +24,9 @@ import java.util.function.Supplier;
 final class PartitionClient {
   private final AdminClient admin;
   private final Supplier<ClusterMap> maps;
-  private final Map<Integer, NodeInfo> owners = new HashMap<>();
+
+  /** Concurrent calls share one search. A failed call removes its entry. */
+  private final Map<Integer, CompletableFuture<NodeInfo>> owners = new HashMap<>();
 
   PartitionClient(AdminClient admin, Supplier<ClusterMap> maps) {
     this.admin = admin;
@@ -80,18 +83,24 @@ final class PartitionClient {
         new WireWriter(arguments.getLength() + 16)
             .writeVarLong(partitionId)
             .writeRaw(arguments.getArray(), 0, arguments.getLength());
-    return findOwner(partitionId)
+    CompletableFuture<NodeInfo> search = owners.computeIfAbsent(partitionId, this::findOwner);
+    AtomicBoolean answered = new AtomicBoolean();
+    return search
         .thenCompose(owner ->
             admin.call(
                 owner.endpoint(),
                 method,
                 body,
                 reply -> {
-                  owners.put(partitionId, owner);
+                  answered.set(true);
                   return decoder.apply(reply);
                 }))
-        .exceptionallyCompose(
-            failure -> CompletableFuture.failedFuture(convertFailure(partitionId, failure)));
+        .exceptionallyCompose(failure -> {
+          if (!answered.get()) {
+            owners.remove(partitionId, search);
+          }
+          return CompletableFuture.failedFuture(convertFailure(partitionId, failure));
+        });
   }
 
   private String describeStep(int partitionId) {
@@ -112,12 +121,7 @@ final class PartitionClient {
         : failure;
   }
 
-  /** Takes the owner out of the cache, to which only a reply returns it. */
   private CompletableFuture<NodeInfo> findOwner(int partitionId) {
-    NodeInfo owner = owners.remove(partitionId);
-    if (owner != null) {
-      return CompletableFuture.completedFuture(owner);
-    }
     ClusterMap map = maps.get();
     PartitionInfo partition = map.findPartition(partitionId);
     return partition == null

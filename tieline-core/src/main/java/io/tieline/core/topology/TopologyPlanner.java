@@ -44,24 +44,18 @@ public final class TopologyPlanner {
   /** The views that depend on an unreachable site. */
   private final Set<ActorAddress> cutViews = new HashSet<>();
 
-  /** By type and id: the present view of each source that the target has not yet listed. */
-  private final Map<String, Map<String, ActorAddress>> unlistedSources = new HashMap<>();
-
+  private final UnlistedSources sources;
   private @Nullable ActorAddress addedActor;
 
-  private TopologyPlanner(ClusterTopology current, Map<ActorAddress, Integer> partitionIds) {
+  private TopologyPlanner(
+      ClusterTopology current, Map<ActorAddress, Integer> partitionIds, Graph target) {
     this.current = current;
     this.partitionIds = partitionIds;
     version = current.getNextVersion();
     oldPartitionIds = current.locateViews();
     cutChecker = new CutChecker(current, oldPartitionIds);
     assembler = new PlanAssembler(current, version);
-    for (ClusterTopology.Part part : current.partitions().values()) {
-      for (ViewEntry view : part.topology().views()) {
-        Map<String, ActorAddress> views = getUnlistedSources(view.sourceType());
-        view.sourceIds().forEach(id -> views.put(id, view.address()));
-      }
-    }
+    sources = new UnlistedSources(current, target, partitionIds);
   }
 
   /**
@@ -76,7 +70,8 @@ public final class TopologyPlanner {
         current.map().getSettings(),
         current.map().getSites().stream().map(SiteMap::name).toList());
     ViewPlacer placer = new ViewPlacer(current, target);
-    return new TopologyPlanner(current, placer.getPartitionIds()).planTarget(target, placer);
+    return new TopologyPlanner(current, placer.getPartitionIds(), target)
+        .planTarget(target, placer);
   }
 
   /**
@@ -95,14 +90,15 @@ public final class TopologyPlanner {
             "no reachable site has both the view " + address + " and the partition " + partitionId);
       }
     });
-    TopologyPlanner planner = new TopologyPlanner(current, partitionIds);
-    planner.planViews(current.toGraph().views(), planner.cutChecker.listCutLinks());
+    Graph target = current.toGraph();
+    TopologyPlanner planner = new TopologyPlanner(current, partitionIds, target);
+    planner.planViews(target.views(), planner.cutChecker.listCutLinks());
     return planner.assembler.createPlan(
         index -> current.map().getSites().get(index).summary(), planner.diff);
   }
 
   private TopologyPlan planTarget(Graph target, ViewPlacer placer) {
-    long sourceCount = countUnlistedSources();
+    long sourceCount = sources.getTotalCount();
     List<SiteLink> cutLinks = new ArrayList<>();
     for (ViewDefinition view : target.views()) {
       if (!partitionIds.containsKey(view.address())) {
@@ -122,7 +118,7 @@ public final class TopologyPlanner {
         .forEach(parent ->
             diff.addActor(parent, TopologyDiff.Kind.CHANGED, "gets other inputs after the heal"));
     planViews(views, cutLinks);
-    diff.setSourceCounts(sourceCount, countUnlistedSources());
+    diff.setSourceCounts(sourceCount, sources.countUnlisted());
     SiteDigests digests =
         new SiteDigests(target, current.map().getSites().size(), placer::getSiteIndex);
     if (addedActor != null) {
@@ -133,7 +129,7 @@ public final class TopologyPlanner {
 
   /** Throws if a view of an unreachable site takes a source from a reachable one. */
   private void checkSourcesStay(ViewDefinition view, int siteIndex) {
-    Map<String, ActorAddress> oldViews = getUnlistedSources(view.sourceType());
+    Map<String, ActorAddress> oldViews = sources.getViews(view.sourceType());
     for (String id : view.sourceIds()) {
       ActorAddress oldView = oldViews.get(id);
       if (oldView != null) {
@@ -158,7 +154,8 @@ public final class TopologyPlanner {
     Integer oldPartitionId = oldPartitionIds.get(address);
     EditBuilder oldBuilder = getBuilder(oldPartitionId == null ? partitionId : oldPartitionId);
     ViewEntry old = oldPartitionId == null ? null : oldBuilder.findOldEntry(address);
-    List<String> gainedIds = planSources(view, partitionId);
+    List<String> gainedIds =
+        sources.isUnchanged(address) ? List.of() : planSources(view, partitionId);
     List<Long> parameters = ViewEntry.trimParameters(view.parameters());
     boolean relinked = true;
     if (oldPartitionId == null || old == null) {
@@ -238,7 +235,7 @@ public final class TopologyPlanner {
 
   /** Returns the ids of the sources that {@code view} gains in {@code partitionId}. */
   private List<String> planSources(ViewDefinition view, int partitionId) {
-    Map<String, ActorAddress> oldViews = getUnlistedSources(view.sourceType());
+    Map<String, ActorAddress> oldViews = sources.getViews(view.sourceType());
     List<String> gainedIds = new ArrayList<>();
     for (String id : view.sourceIds()) {
       ActorAddress source = new ActorAddress(view.sourceType(), id);
@@ -281,21 +278,16 @@ public final class TopologyPlanner {
         diff.addActor(view.address(), TopologyDiff.Kind.REMOVED, "in " + getSiteName(partitionId));
         getBuilder(partitionId).addDeparture(view.address(), Move.REMOVED);
       }
+      if (sources.isUnchanged(view.address())) {
+        continue;
+      }
       for (ActorAddress source : view.listSources()) {
-        if (getUnlistedSources(source.type()).containsKey(source.id())) {
+        if (sources.getViews(source.type()).containsKey(source.id())) {
           diff.addActor(source, TopologyDiff.Kind.REMOVED, "under " + view.address());
           getBuilder(partitionId).addDeparture(source, Move.REMOVED);
         }
       }
     }
-  }
-
-  private Map<String, ActorAddress> getUnlistedSources(String type) {
-    return unlistedSources.computeIfAbsent(type, key -> new HashMap<>());
-  }
-
-  private long countUnlistedSources() {
-    return unlistedSources.values().stream().mapToLong(Map::size).sum();
   }
 
   private EditBuilder getBuilder(int partitionId) {

@@ -49,6 +49,12 @@ public final class TopologyService {
 
   private static final long RETRY_DELAY_NS = 100_000_000;
 
+  /**
+   * An activation rebuilds a partition on the event loop. This is longer than its commit, so that a
+   * node's other partitions are served between two of them.
+   */
+  private static final long ACTIVATION_INTERVAL_NS = 30_000_000;
+
   private interface OwnerHandler {
     void writeReply(PartitionState state, WireReader request, WireWriter reply);
   }
@@ -64,6 +70,7 @@ public final class TopologyService {
   private final Set<Long> coordinatedChangeIds = new HashSet<>();
   private final Set<Long> delegatedChangeIds = new HashSet<>();
 
+  private long nextActivationNs = Long.MIN_VALUE;
   private boolean splitting;
 
   public TopologyService(
@@ -215,8 +222,17 @@ public final class TopologyService {
             steps -> new SiteCoordinator(steps, schedule, site.getIndex()).completeSite());
       }
       if (status.phase() == Phase.SEALED && site.topologyVersion() >= status.version()) {
-        host.activateChange(partitionId);
+        activateChange(partitionId);
       }
+    }
+  }
+
+  private void activateChange(int partitionId) {
+    if (loop.getNowNs() >= nextActivationNs) {
+      nextActivationNs = loop.getNowNs() + ACTIVATION_INTERVAL_NS;
+      host.activateChange(partitionId);
+    } else {
+      checkTimer.scheduleBy(nextActivationNs);
     }
   }
 
