@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  */
 final class LogWriter {
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
+  private static final long LARGE_BUFFER_RETENTION_NS = 10_000_000_000L;
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
   /** A reusable commit. The disk's thread owns it from its submission to its callback. */
@@ -47,6 +48,7 @@ final class LogWriter {
   private long salt;
   private long position;
   private long rollPosition;
+  private long lastLargeCommitNs;
 
   /** {@code checkpointWriter} writes the records with which each segment starts. */
   LogWriter(EventLoop loop, Disk disk, SegmentPool pool, Consumer<WireWriter> checkpointWriter) {
@@ -151,10 +153,13 @@ final class LogWriter {
   private void finishCommit() {
     Batch batch = submittedBatch;
     committing = false;
-    batch.bytes =
+    if (batch.bytes.getLength() > MAX_RETAINED_BUFFER_BYTES / 2) {
+      lastLargeCommitNs = loop.getNowNs();
+    }
+    boolean oversized =
         batch.bytes.getArray().length > MAX_RETAINED_BUFFER_BYTES
-            ? new WireWriter()
-            : batch.bytes.reset();
+            && loop.getNowNs() - lastLargeCommitNs > LARGE_BUFFER_RETENTION_NS;
+    batch.bytes = oversized ? new WireWriter() : batch.bytes.reset();
     if (!openBatch.callbacks.isEmpty() || openBatch.bytes.getLength() > MAX_UNSYNCED_BYTES) {
       scheduleCommit();
     }

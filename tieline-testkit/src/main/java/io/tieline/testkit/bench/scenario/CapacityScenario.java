@@ -18,14 +18,14 @@ import java.util.Locale;
 final class CapacityScenario implements Scenario {
   private static final double MAX_LAG_P99_MS = 1_000;
   private static final double MIN_SAVED_SHARE = 0.97;
-  private static final double SEARCH_PRECISION = 1.2;
+  private static final double SEARCH_PRECISION = 1.08;
 
   /** Far above capacity, the client refuses readings, and the next steps measure the recovery. */
   private static final double GROWTH_FACTOR = 1.4;
 
-  private static final double BACKOFF_FACTOR = 0.85;
+  private static final double BACKOFF_FACTOR = 0.93;
   private static final int MAX_STEP_COUNT = 24;
-  private static final int MAX_WINDOW_COUNT = 6;
+  private static final int MAX_WINDOW_COUNT = 10;
   private static final int GATEWAY_COUNT = 6;
   private static final Duration STEP_DURATION = Duration.ofSeconds(3);
   private static final Duration SETTLE_DURATION = Duration.ofSeconds(1);
