@@ -33,6 +33,7 @@ Seeds refer to the commit before each fix.
 | Seeds 9305715 and 10008491 | A moved meter's copies stayed stale for ever | A forced recovery raised the former partition's versions to 2^51 after the change was planned, so readers ignored the new owner's rows | An import carries the former partition's version. A recovery between the export and the activation jumps by only 2^29, and the activation makes up the rest |
 | Seed 10600707 | A repeated `cluster init` left two cluster ids | The first run's map was in flight from a site that had lost power, while the second found no node with a map | The command asks all nodes twice |
 | Seed 11515104 | A view that a topology change did not touch was stale with `feed_behind` | The edit restarted its partition's owner, which voided the tokens that an HTTP feed in another site held | The restarted owner keeps its feeds' tokens and proofs |
+| Seeds 9517573 and 10204367, and 3 of 3,300 seeds with only topology changes, transfers and HTTP feeds | One planned change of owner made HTTP-fed views stale for a moment | The gateway's next request carried the former owner's token, so the age reached four intervals of 200 ms, plus the crossings. The two fixes above had only made it rarer | The new owner reads its predecessor's token clock with one request, and dates the old tokens from the time at which it sent that request |
 
 ### Limits of the design that it showed
 

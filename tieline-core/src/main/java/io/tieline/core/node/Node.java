@@ -4,6 +4,7 @@ import io.tieline.api.Application;
 import io.tieline.core.catalog.CatalogService;
 import io.tieline.core.catalog.NodeDirectory;
 import io.tieline.core.ingest.IngestService;
+import io.tieline.core.partition.FeedTokenExchange;
 import io.tieline.core.partition.PartitionHost;
 import io.tieline.core.relay.LinkService;
 import io.tieline.core.replication.Replica;
@@ -53,6 +54,8 @@ public final class Node {
     directory.addMapListener(this::startReplication);
     partitionHost = new PartitionHost(loop, application);
     partitionHost.registerControlMethods(controlServer);
+    partitionHost.setFeedTokenExchange(
+        new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
     logStore = new WriteAheadLog(loop, disk);
     replicationHost =
         new ReplicationHost(

@@ -223,6 +223,8 @@ final class Partition implements StateMachine {
       if (closedOwner != null) {
         owner.continueFeedsFrom(closedOwner);
         closedOwner = null;
+      } else if (host.tokenExchange != null && !graph.getFeeds().isEmpty()) {
+        host.tokenExchange.fetchFormerRanges(replica, owner);
       }
     }
     owner.onProgress();
@@ -267,6 +269,9 @@ final class Partition implements StateMachine {
       host.notifyOwnershipListeners(replica.getGroupId());
     }
     if (formerOwner != null) {
+      if (host.tokenExchange != null) {
+        host.tokenExchange.recordFormerOwner(replica.getGroupId(), formerOwner);
+      }
       formerOwner.close();
     }
   }

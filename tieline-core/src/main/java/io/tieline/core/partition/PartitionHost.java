@@ -37,6 +37,8 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** The control method for {@link #submitCommand}: a varint partition id, then the command. */
   public static final String SUBMIT_METHOD = "partition.submit";
 
+  @Nullable FeedTokenExchange tokenExchange;
+
   private final EventLoop loop;
   private final Application application;
   private final EventColumns scratch = new EventColumns();
@@ -57,6 +59,10 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Sets where owners read their remote inputs. Call it before replication starts. */
   public void setRowTables(RowTables rowTables) {
     this.rowTables = rowTables;
+  }
+
+  public void setFeedTokenExchange(FeedTokenExchange tokenExchange) {
+    this.tokenExchange = tokenExchange;
   }
 
   /** Sets how armed rules send their commands. Call it before replication starts. */

@@ -34,7 +34,7 @@ public interface IngestTarget {
 
   /**
    * Records that every current event which {@code feed} had when it received {@code token} is
-   * acknowledged. Ignores another owner's token.
+   * acknowledged. Ignores a token whose time it does not know.
    */
   void confirmFeed(String feed, long token);
 }

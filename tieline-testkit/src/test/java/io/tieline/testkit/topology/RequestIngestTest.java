@@ -17,6 +17,7 @@ import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -106,6 +107,30 @@ final class RequestIngestTest {
     assertThat(getStaleReason(view)).isNull();
     cluster.getWorld().runFor(1_200 * MS);
     assertThat(getStaleReason(view)).isEqualTo(StaleReason.FEED_BEHIND);
+  }
+
+  @Test
+  void aNewOwnerAcceptsTheTokenOfItsPredecessor() {
+    ActorAddress address = ActorAddress.parse("transformer/T0");
+    ViewSubscription view = client.getLinkClient().subscribe(address, updated -> {});
+    token = postEvents(createEvents(List.of("M0"), 1), "gateway", false).feedToken();
+    runIdleFeed(1_000);
+    int partitionId = cluster.locatePartition(address);
+    SimulatedNode owner = Objects.requireNonNull(cluster.findOwner(partitionId));
+    SimulatedNode successor =
+        cluster.listNodes("a").stream().filter(node -> node != owner).findFirst().orElseThrow();
+    Objects.requireNonNull(owner.getNode().getReplicationHost().findReplica(partitionId))
+        .transferLeadership(successor.getName());
+    cluster.getWorld().runFor(100 * MS);
+    assertThat(cluster.findOwner(partitionId)).isSameAs(successor);
+
+    // The token is 300 ms old, and the one before it 500 ms.
+    runIdleFeed(200);
+    assertThat(
+            Objects.requireNonNull(view.getSnapshot())
+                .getFreshness(client.getLoop().getNowNs(), client.getLoop().getWallClockMs())
+                .ageMs())
+        .isBetween(500L, 650L);
   }
 
   private static long countResults(IngestReply reply, EventResult result) {

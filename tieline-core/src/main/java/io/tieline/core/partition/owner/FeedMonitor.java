@@ -6,16 +6,19 @@ import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * The proofs of a partition's feeds.
  *
  * <p>A token is this owner's time plus a random offset, so the token of another owner falls outside
- * this owner's term. A new owner has no proof for any feed until the feed confirms again, and so
- * never shows its sources as fresh by mistake. It waits for one staleness timeout before it logs
- * such a feed as lost, so that an ordinary failover changes no value.
+ * this owner's term, and counts only through a {@link TokenRange}. A new owner has no proof for any
+ * feed until the feed confirms again, and so never shows its sources as fresh by mistake. It waits
+ * for one staleness timeout before it logs such a feed as lost, so that an ordinary failover
+ * changes no value.
  */
 final class FeedMonitor {
   private static final class FeedProof {
@@ -34,6 +37,7 @@ final class FeedMonitor {
   private final FeedTable feeds;
   private final long inheritedProofWallClockMs;
   private final Map<String, FeedProof> proofs = new HashMap<>();
+  private final List<TokenRange> formerRanges = new ArrayList<>();
   private long tokenOffset;
   private long firstTokenNs;
 
@@ -69,11 +73,34 @@ final class FeedMonitor {
   void continueFrom(FeedMonitor predecessor) {
     tokenOffset = predecessor.tokenOffset;
     firstTokenNs = predecessor.firstTokenNs;
+    formerRanges.addAll(predecessor.formerRanges);
     predecessor.proofs.forEach((name, proof) -> {
       if (feeds.findFeed(name) != null) {
         getFeedProof(name).confirmedNs = proof.confirmedNs;
       }
     });
+  }
+
+  TokenRange getTokenRange() {
+    return new TokenRange(firstTokenNs + tokenOffset, createToken(), createToken(), log.getNowNs());
+  }
+
+  void addFormerRange(TokenRange range) {
+    formerRanges.add(range);
+  }
+
+  private long findIssueTimeNs(long token) {
+    long timeNs = token - tokenOffset;
+    if (timeNs >= firstTokenNs && timeNs <= log.getNowNs()) {
+      return timeNs;
+    }
+    for (TokenRange range : formerRanges) {
+      timeNs = range.findIssueTimeNs(token);
+      if (timeNs != Proof.NO_TIME && !log.isExpired(timeNs)) {
+        return timeNs;
+      }
+    }
+    return Proof.NO_TIME;
   }
 
   long createToken() {
@@ -82,11 +109,9 @@ final class FeedMonitor {
 
   /** Records a confirmation, and returns whether it restores a feed that is logged as lost. */
   boolean confirmFeed(String name, long token) {
-    long timeNs = token - tokenOffset;
+    long timeNs = findIssueTimeNs(token);
     Feed feed = feeds.findFeed(name);
-    if (timeNs < firstTokenNs
-        || timeNs > log.getNowNs()
-        || (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT)) {
+    if (timeNs == Proof.NO_TIME || (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT)) {
       return false;
     }
     FeedProof proof = getFeedProof(name);

@@ -113,6 +113,16 @@ public final class PartitionOwner implements IngestTarget {
     checkTimer.scheduleBy(loop.getNowNs());
   }
 
+  /** Returns the feed tokens that this owner has issued until now. */
+  public TokenRange getFeedTokenRange() {
+    return feeds.getTokenRange();
+  }
+
+  /** Accepts the feed tokens of a former owner. */
+  public void addFeedTokenRange(TokenRange range) {
+    feeds.addFormerRange(range);
+  }
+
   /** Keeps the feeds' proofs of the owner that this leader closed for a topology edit. */
   public void continueFeedsFrom(PartitionOwner predecessor) {
     feeds.continueFrom(predecessor.feeds);

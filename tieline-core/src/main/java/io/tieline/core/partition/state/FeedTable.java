@@ -68,6 +68,10 @@ public final class FeedTable {
     return id < feedsById.size() ? feedsById.get(id) : null;
   }
 
+  public boolean isEmpty() {
+    return feedsByName.isEmpty();
+  }
+
   /** Returns a bound above every id in use. */
   public int getIdBound() {
     return feedsById.size();
