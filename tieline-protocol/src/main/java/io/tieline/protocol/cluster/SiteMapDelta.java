@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseVersion the version that it applies to; 0 if {@code changes} is a whole map
  * @param changes the new map, with only the added and changed nodes, partitions and pinned views
+ * @param keepsSummary whether the summary is that of the base, and {@code changes} has an empty one
  */
 public record SiteMapDelta(
     long baseVersion,
     SiteMap changes,
+    boolean keepsSummary,
     List<String> removedNodes,
     List<Integer> removedPartitions,
     List<ActorAddress> removedViews) {
@@ -26,10 +28,12 @@ public record SiteMapDelta(
   /** Returns the delta from {@code base} to {@code target}; the whole map if there is no base. */
   public static SiteMapDelta create(@Nullable SiteMap base, SiteMap target) {
     if (base == null) {
-      return new SiteMapDelta(0, target, List.of(), List.of(), List.of());
+      return new SiteMapDelta(0, target, false, List.of(), List.of(), List.of());
     }
+    boolean keepsSummary = base.summary().equals(target.summary());
     SiteMap changes =
         target
+            .withSummary(keepsSummary ? SiteSummary.EMPTY : target.summary())
             .withNodes(
                 listChanged(base.nodes(), target.nodes(), NodeInfo::name), target.drainingNodes())
             .withPartitions(
@@ -38,6 +42,7 @@ public record SiteMapDelta(
     return new SiteMapDelta(
         base.version(),
         changes,
+        keepsSummary,
         listRemoved(base.nodes(), target.nodes(), NodeInfo::name),
         listRemoved(base.partitions(), target.partitions(), PartitionInfo::id),
         listRemoved(base.pinnedViews(), target.pinnedViews(), PinnedView::address));
@@ -47,6 +52,7 @@ public record SiteMapDelta(
     return new SiteMapDelta(
         input.readVarLong(),
         MapCodec.readSite(input),
+        input.readBoolean(),
         input.readList(WireReader::readString),
         input.readList(WireReader::readVarInt),
         input.readList(MapCodec::readAddress));
@@ -54,6 +60,7 @@ public record SiteMapDelta(
 
   public WireWriter write(WireWriter output) {
     return MapCodec.writeSite(output.writeVarLong(baseVersion), changes)
+        .writeBoolean(keepsSummary)
         .writeList(removedNodes, WireWriter::writeString)
         .writeList(removedPartitions, (writer, id) -> writer.writeVarLong(id))
         .writeList(removedViews, MapCodec::writeAddress);
@@ -71,6 +78,7 @@ public record SiteMapDelta(
       return null;
     }
     return changes
+        .withSummary(keepsSummary ? base.summary() : changes.summary())
         .withNodes(
             merge(base.nodes(), changes.nodes(), removedNodes, NodeInfo::name),
             changes.drainingNodes())

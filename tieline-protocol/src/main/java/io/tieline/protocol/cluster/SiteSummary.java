@@ -24,16 +24,21 @@ public record SiteSummary(
   }
 
   public WireWriter write(WireWriter output) {
+    if (equals(EMPTY)) {
+      return output.writeBoolean(false);
+    }
     return requiredVersions
-        .write(output.writeLong(actorDigest).writeLong(linkDigest))
+        .write(output.writeBoolean(true).writeLong(actorDigest).writeLong(linkDigest))
         .writeList(skippedSites, (writer, index) -> writer.writeVarLong(index));
   }
 
   public static SiteSummary read(WireReader input) {
-    return new SiteSummary(
-        input.readLong(),
-        input.readLong(),
-        SiteVersions.read(input),
-        input.readList(WireReader::readVarInt));
+    return !input.readBoolean()
+        ? EMPTY
+        : new SiteSummary(
+            input.readLong(),
+            input.readLong(),
+            SiteVersions.read(input),
+            input.readList(WireReader::readVarInt));
   }
 }
