@@ -110,4 +110,5 @@ themselves, use up the rest.
 ## The demo on two cores
 
 Six guided partitions in two runs on two cores were all fresh again at the first or second report after the heal,
-within 3 s. The earlier run that stayed stale for 10 s had the optimizing compilers on, and shared its cores.
+within 3 s. The earlier run that stayed stale for 10 s had the optimizing compilers on, and shared its cores. With those
+compilers on again, now at nice 10, three heals took at most 4.4, 2.8 and 3.0 s, so that failure did not recur.
