@@ -164,7 +164,8 @@ the engine and link changes of the same day, so the gain is not the parser's alo
 
 We had expected rarer collections to fix the GET p99, and they did not. The live data is always above G1's marking threshold, so
 every fourth collection starts a marking cycle, and the pauses take 12 to 40 ms on the loaded machine. The benchmark also read all
-nodes from one blocking loop, which charged each node's pause to the reads of the other two; it now has one reader per node.
+nodes from one blocking loop, which charged each node's pause to the reads of the other two; it now has one reader per node, so
+later GET figures are not comparable with these.
 
 At 7211495 the loops take 50% of the CPU, the C2 compiler 13%, the parser 10%, the HTTP threads 10% and marking 5%. Looking ids up
 is about 5%, so a table with two cache misses in place of four was not built.

@@ -7,7 +7,7 @@ connectors, which the first had passed. The floods ran for at most 5 s each agai
 | Subject | Opened |
 |---|---|
 | Files | Linux `fsync(2)` |
-| Netty 4.2.21 | `WriteBufferWaterMark`. The sources of `netty-handler` and `netty-codec-base` were not available, so `SslHandler` and `ByteToMessageDecoder` remain unread |
+| Netty 4.2.21 | `WriteBufferWaterMark`, and `ByteToMessageDecoder` from Netty's repository. The source of this version's `SslHandler` was not available |
 | Vert.x 5.2.3 | `WebSocketImplBase`, `Http1ServerConnection`, `BufferImpl` |
 | kafka-clients 4.4.0 | The Javadoc of `KafkaConsumer` and `LogTruncationException`; `ConsumerConfig`, `FetchCollector`, `CompletedFetch` |
 | hivemq-mqtt-client 1.4.2 | `MqttIncomingQosHandler`, `MqttIncomingPublishService`, `MqttSession`, `MqttSubscriptionHandler`, `MqttBlockingClient`, `MqttAsyncClient`, `MqttSslInitializer` |
@@ -53,7 +53,7 @@ password, authority, host name and file. `mqtts` had accepted only the JDK's aut
 | Subject | Checked |
 |---|---|
 | Files | A replacement is write, fdatasync, atomic rename, directory sync. A spare segment's name is synced before its use. A failed sync stops the node, and recovery rewrites the last batch, so pages that a failed fsync left clean are not trusted. Linux reports a write-back error only to descriptors that were open at the time, and each job writes and syncs through one |
-| Netty | Each output buffer is written or released once. Frames are handled inside the read, so a flood waits in the kernel. The water marks only change `isWritable`, so the limits are ours |
+| Netty | Each output buffer is written or released once. Frames are handled inside the read, so a flood waits in the kernel. The water marks only change `isWritable`, so the limits are ours. A decoder is called again while it consumes input, and passes its unread bytes on when it is replaced |
 | Vert.x | A request's chunks are unpooled copies, so they may be kept. A ping or pong calls `fetch(1)` |
 | TLS | Diallers verify the host name, a node's stated name must match its certificate, and a token is never sent in plain text |
 | Kafka | Offsets are committed only below the first unanswered record. Partitions are assigned, so no rebalance or poll timeout applies |

@@ -180,3 +180,11 @@ test("search and drill-down reach a meter, and show its id as text", async () =>
   await page.locator(".power").getByText("-79 W").waitFor();
   assert.equal(await page.locator("img").count(), 0);
 });
+
+test("the console shows a region that a topology change adds", async () => {
+  await page.getByRole("link", { name: "Tieline" }).click();
+  const topology = join(directory, "topology.csv");
+  writeFileSync(topology, `${readFileSync(topology, "utf8")}M-new,T-new,S-new,R-new,site-b,100\n`);
+  await runTieline("topology", "apply", topology, "--url", nodes[0].http_url);
+  await page.locator('article[data-view="region/R-new"]').waitFor();
+});

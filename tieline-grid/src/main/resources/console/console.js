@@ -8,6 +8,7 @@ import { createCard, createFieldTable, createTable, createText, createWidget, se
 
 const REDRAW_INTERVAL_MS = 200;
 const ALARM_GRACE_MS = 2000;
+const TOPOLOGY_INTERVAL_MS = 10_000;
 const MAX_INPUT_COUNT = 1000;
 
 // The path is not a literal, so the type checker uses the client's source and not its compiled copy.
@@ -47,15 +48,30 @@ async function loadJson(path) {
 }
 
 /** @param {string} type */
-async function listViews(type) {
+async function listViews(type, load = loadJson) {
   /** @type {{ view: string, local_views?: string[] }[]} */
   const views = [];
   for (let cursor = ""; cursor !== null;) {
-    const page = await loadJson(`/v1/views/${type}?limit=1000&cursor=${encodeURIComponent(cursor)}`);
+    const page = await load(`/v1/views/${type}?limit=1000&cursor=${encodeURIComponent(cursor)}`);
     views.push(...page.views);
     cursor = page.next_cursor;
   }
   return views;
+}
+
+/** @param {{ view: string, local_views?: string[] }[]} views */
+function collectNames(views) {
+  return new Set(views.flatMap(({ view, local_views }) => [view, ...(local_views ?? [])]));
+}
+
+/** The page is built for one set of pinned views, and a topology change can replace it. */
+async function reloadAfterTopologyChange() {
+  const lists = await Promise.all(
+    ["region", "substation"].map((type) => listViews(type, (path) => client.request(path))),
+  ).catch(() => null);
+  const names = lists && collectNames(lists.flat());
+  if (names && (names.size !== pinnedNames.size || [...names].some((name) => !pinnedNames.has(name))))
+    location.reload();
 }
 
 /** @param {string} resource @param {string} name */
@@ -76,11 +92,7 @@ const [regions, substations] = await Promise.all([listViews("region"), listViews
 /** @type {{ node: { name: string, site: string }, nodes: { site: string }[], sites: string[], types: { name: string, fields: string[] }[] }} */
 const cluster = await loadJson("/v1/cluster");
 const partNames = new Map(regions.map((region) => [region.view, region.local_views ?? []]));
-const pinnedNames = new Set([
-  ...partNames.keys(),
-  ...[...partNames.values()].flat(),
-  ...substations.map(({ view }) => view),
-]);
+const pinnedNames = collectNames([...regions, ...substations]);
 const liveViews = new Map([...pinnedNames].map((name) => [name, new LiveView(client, name)]));
 
 /** @param {string} name */
@@ -227,4 +239,5 @@ addEventListener("hashchange", () => {
 // Browsers slow the timers of a hidden tab, so its picture may be old when it is shown again.
 document.addEventListener("visibilitychange", redraw);
 setInterval(redraw, REDRAW_INTERVAL_MS);
+setInterval(reloadAfterTopologyChange, TOPOLOGY_INTERVAL_MS);
 await pollSiteLinks(client, sites);
