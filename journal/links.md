@@ -122,7 +122,7 @@ At 1M readings/s in random order, nearly every reading changes a transformer, an
 The second change did not show in the cluster's total (8.5 and 8.7 cores), which is within that machine's noise. Before
 both, `perf` put about 0.8 of 8.9 cores in link code. The frames' system calls come on top. The roofline is about 0.2 cores:
 2.3M row transfers a second, of nine cache lines each, at 10 ns per overlapped miss. What remains is the size of a copy. Keeping
-the encoded delta in place of the base row would cut it to five lines; that was not tried.
+the encoded delta in place of the base row would cut it to five lines; [Row path](row-path.md) does that.
 
 ## 10,000 WebSocket subscribers
 

@@ -22,6 +22,28 @@ period once, in rotated order. All runs were correct.
 A region's lag has two commits, so it grows by about twice the period. 20 ms misses the 30 ms acknowledgement
 target; 10 ms is the longest period inside it.
 
+## One sync per period
+
+A node synced its own round, and the entries of the two leaders that it follows then waited for a second sync. `SyncGate`
+holds syncs for up to 2 ms, until the leaders that came early in the previous period have come again. That needs rounds in
+phase, so a node's clock takes the phase of the wall clock at its start. It was measured only with all nodes on one machine.
+
+| Cores | Without | With |
+|---|---|---|
+| One site, 100,000 readings/s, first compiler tier only; three pairs of runs at the same time, on a busy machine | 0.79, 0.78, 0.71 | 0.75, 0.73, 0.67 |
+| `bench steady` without the compiler; alternating, two clusters at once on an idle machine | 3.02, 3.29, 3.46 | 3.08, 3.44, 3.03 |
+
+The second line shows no gain beyond its noise. In single profiles, the log threads slept 5,000 times a second instead of
+8,900, and used 0.33 cores instead of 0.40 to 0.55.
+
+The same benchmark runs tried two more variants, each beside one of the above:
+
+| Variant | Cores | Ack p99 ms | Largest RSS MiB | |
+|---|---|---|---|---|
+| The default | 3.08, 3.44, 3.03 | 24, 27, 25 | 414, 448, 420 | |
+| 13.3 ms rounds, with rows paced at 26.7 ms | 2.80, 2.94, 3.13 | 27, 29, 32 | 449, 440, 420 | Not kept: misses the acknowledgement target |
+| Transparent huge pages | 3.02, 3.29, 2.86 | 25, 27, 23 | 471, 453, 452 | 2 to 6% less than the default beside it |
+
 ## Collector
 
 The same benchmark and machines, before pacing, 20 s windows.

@@ -41,3 +41,4 @@ have seen. Versions between log indexes also take 12 of the 53 bits, which force
 
 The work per row is constant, but the time is not: 7,000 rows take 1.2 MB and fit in the second-level cache, and 70,000 do
 not. Ten times the links cost 27 times as much, so in this benchmark the cost grows faster than linearly.
+[Row path](row-path.md) has the later figures.
