@@ -67,6 +67,38 @@ Twice a test of changes during a cut reported a meter that had lost its readings
 the newest map of any node, so one side knew that the other had removed the meter, and added it again legally. The
 operator now gets the map of a node on their own side.
 
+Seed 287 of 200 further ones found edits left after the repair. The test had waited on a copy of the map that did not yet
+list the skipped sites. It now waits on each site's own map, with the same deadline.
+
+| Run | Result |
+|---|---|
+| 2,500 seeds of `verify simulation` whose faults include changes on both sides, at eb75811. In 828 a side changed its sites alone, and in 154 both did | No violation |
+| 400 such seeds with the quorum for additions removed | 37 find a meter that is owned twice |
+
+## Speed at 2M meters
+
+A trace on four busy nodes showed where the time goes. An activation rebuilds the whole partition in code that runs too
+seldom to be compiled: 10-170 ms each, with a flat profile, and a node ran all of its activations back to back. Each of
+about 400 concurrent transfers searched for its owners again. The planner put all 2M ids in a hash map even for a dry run.
+
+Three changes followed (2897ef3): the planner skips views whose list of sources is unchanged, concurrent calls share one
+search for an owner, and a node starts its activations 30 ms apart. They were measured only together. Both builds ran
+at once on 16 cores each of a machine without other work, three times. The CPU was close to saturated.
+
+| `bench topology`, seconds | Before (9610a6d) | After (282e5dd) |
+|---|---|---|
+| Dry run | 4.1, 4.0, 4.2 | 2.9, 3.2, 3.3 |
+| 10 meters: apply | 4.4, 4.4, 4.8 | 4.8, 3.5, 4.1 |
+| 10 meters: longest stale region | 1.3, 1.3, 1.9 | 1.6, 1.1, 1.5 |
+| 5%: apply | 12.1, 8.5, 6.2 | 9.4, 7.1, 8.1 |
+| 5%: longest stale region | 7.9, 5.0, 2.8 | 5.4, 4.5, 4.6 |
+| 5%: slowest acknowledgement | 9.9, 6.5, 4.7 | 8.1, 5.7, 6.3 |
+
+Only the dry run gained. The other differences are within the noise, so the worst gap, the 5% change, is not fixed. With
+one node per site and 400,000 readings/s, the least disturbed local run of the older build had regions stale for 0.9 s
+and a slowest acknowledgement of 2.2 s in that change; that suggests CPU rather than round trips. The next step is to
+edit a partition in place, so that its owner and links survive and the cost follows the size of the edit.
+
 ## Automatic splits
 
 Balancing moves whole partitions, so the catalog splits one whose load alone is twice the mean of the site's nodes.

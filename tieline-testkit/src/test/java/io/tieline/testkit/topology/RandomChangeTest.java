@@ -95,7 +95,8 @@ final class RandomChangeTest {
             fixture, random, (SimulatedLoop) fixture.cluster.createAdminClient("a").getLoop());
       }
       fixture.healAndWaitForRepair();
-      assertThat(fixture.planDraft(fixture.createEditor("a")).edits()).isEmpty();
+      TopologyPlan plan = fixture.planDraft(fixture.createEditor("a"));
+      assertThat(plan.edits().keySet()).as("edits for %s", plan.diff().listGroups()).isEmpty();
     }
     assertThat(appliedCount).isPositive();
     fixture.checkConvergence();

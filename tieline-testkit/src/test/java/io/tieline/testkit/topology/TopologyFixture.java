@@ -191,7 +191,8 @@ final class TopologyFixture {
         "no site has skipped another, and every view is fresh",
         10_000 * MS,
         () ->
-            cluster.getNewestMap("a").getSites().stream()
+            GridDraft.SITES.stream()
+                    .map(site -> Objects.requireNonNull(cluster.getNewestMap(site).findSite(site)))
                     .allMatch(site -> site.summary().skippedSites().isEmpty())
                 && history.getLast().keySet().stream().allMatch(view -> isProven(view, healNs)));
   }
