@@ -82,7 +82,7 @@ check nor the product. Eight of the thirteen were weaker than the promise, and w
 |---|---|---|---|
 | Simulator: age | A client never both slept and had its wall clock step back | Weaker: it hid a product bug (seed 3445174) | Only both faults between two clock readings, on a client without a boot clock, as the guarantees assume |
 | Simulator: stale flag, P6, feeds, pinned views | Off for the rest of a run after any topology change, even a split, which moves no meter to another site | Weaker | Each view has the sites of its current topology. The checks resume 3 s after the change |
-| Simulator: freshness during a change | Every site was excused | Weaker: the docs promise that other views stay fresh | Only views above a moved or edited actor |
+| Simulator: freshness during a change | Every site was excused | Weaker: the docs promise that other views stay fresh | Only views above a moved or edited actor. The first version also excused every view of an HTTP feed with a moving meter; 4,500 seeds passed without that, so it was removed |
 | Simulator: silence after a clock step | Any step on a node excused its site for ever, and also turned off the checks of feeds and pinned views | Weaker | Only above 55 s of skew, around a later fault, and not for pinned views |
 | Simulator: silence after delaying faults | A site that once had such a fault kept the allowance | Weaker | It ends when the site has settled |
 | Simulator: pinned views | Off for ever after two faults overlapped in a site | Weaker | Resumes once no fault is in effect |

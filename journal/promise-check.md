@@ -89,6 +89,21 @@ brings a JIT compiler. No run below lost or doubled a reading, forked a value, s
 | 259a3bd | a shared machine at load 25, TLS, 64 s and 102 s | 401, 402 | 24 | 3.2M operations and no violation. Flag 978 ms, replies 1,303 ms, commands p99 134 and 206 ms, stale under 0.03% with 1% loss |
 | 570ce2a | local, TLS, 12 runs, 1514 s in all | 744-755 | 159 | 32.4M operations, flag at most 984 ms; the partial sums did not recur. Only speed checks failed, in 10 runs. Two of the three with 16 nodes were not fresh for 18% and 45% of the healthy time |
 
+From here on the checks include those of the second listing. "16 machines" are two-core virtual machines with TLS, 80,000
+readings a second, and 1% real packet loss between sites for the whole run. That loss is not declared as a fault, so it
+excuses nothing.
+
+| Commit | Where | Seed | Faults | Operations | Result |
+|---|---|---|---|---|---|
+| c1a3482 | 16 machines, 520 s | 902 | 15 | 48.6M | No violation. Flag 808 ms, failover 1.4 s, heal 2.0 s. Stale 0.14% of the first 68 s, three quarters of it in the first 20 s, and 0.12% of all healthy time. The verifier's own collections took 150 ms on average |
+| before fed10a0 | 8 nodes on 8 cores, 215 s | 903 | 26 | 8.1M | 4,701 `SLOW_WRITE`, 43 `FALSE_STALE`, 8 `SLOW_REPLY`. The earliest of each, and all late replies, fell in two periods when the same machine was reading a 450 MB history |
+| fed10a0 | 16 machines, 170 s | 904 | 0 | 16.1M | 98 `FALSE_STALE`, from two stalls of the verifier ([below](#faults-of-the-checker)); never stale outside them |
+| fed10a0, verifier on G1 | 16 machines, 125 s | 905 | 0 | 12.0M | No violation, and no stale read |
+| c59f56d | 16 nodes on 8 shared cores, 365 s | 910 | 53 | 15.5M | 137 `FALSE_STALE`; the earliest were views of HTTP feeds while a move took 5 s, at a load average of 60. The guess that moving meters delay the feed's tokens did not hold in the simulator. 2 `SLOW_REPLY` of up to 1,558 ms while a site restarted |
+| 943fe72 | 6 nodes on 8 shared cores, 62 s | 911 | 10 | 2.3M | Only moves and splits between sites. No violation |
+| 943fe72 | 16 nodes on 8 shared cores, 424 s | 912 | 68 | 18.5M | No violation. Flag 965 ms, failover 2.2 s, heal 3.6 s |
+| 7f84345 | 16 nodes on 8 shared cores, 551 s | 913 | 89 | 32.4M | No violation. Flag 976 ms, failover 1.8 s, heal 4.7 s |
+
 ## Findings
 
 **A TLS redial storm that never ended.** The protocols abandon a slow attempt and dial again several times a second, as P5
@@ -124,3 +139,7 @@ Each was replaced by a check that is as strict about what the cluster did.
 - One thread per node read all views, and waited a second for each view across a cut. After a restart during a partition
   it reached the node's own views 10 s late. There is now one thread for each set of input sites.
 - A fault whose recovery failed was neither recorded nor undone, so one cause gave thousands of violations.
+- The verifier's garbage collector is part of the measurement, since its process holds the feeds. The parallel collector
+  paused for 150 ms on average. ZGC was the wrong guess: all clients stalled for 2 to 3 s at 58 s and at 117 s, while a
+  server's log and a UDP probe between the servers showed nothing. Those times fit ZGC's first cycles, at 10% and 20% of the
+  heap, but that was not logged. G1 with a young generation of 256 MiB paused for at most 26 ms, and the stalls were gone.

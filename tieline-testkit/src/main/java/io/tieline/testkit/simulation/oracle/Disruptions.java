@@ -118,8 +118,7 @@ public final class Disruptions {
         return true;
       }
       for (MeterHistory peer : meter.getFeedDependencies()) {
-        if (nowNs - RELOCATION_NS <= peer.getMoveEndNs()
-            || isPathExcused(peer.getSites(), readerSite, nowNs)) {
+        if (isPathExcused(peer.getSites(), readerSite, nowNs)) {
           return true;
         }
       }
