@@ -4,6 +4,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,13 @@ final class PendingRequest {
   /** While unanswered events delay the reply, its tokens are renewed at this interval. */
   private static final long TOKEN_RENEWAL_NS = 100_000_000L;
 
+  /**
+   * How long a feed's reply, and so its next token, waits for the events of sources that are
+   * moving.
+   */
+  private static final long MOVE_TIMEOUT_NS = 100_000_000L;
+
+  private final BitSet movingIndexes = new BitSet();
   private final EventLoop loop;
   private final IngestRequest request;
   private final Consumer<IngestReply> callback;
@@ -36,6 +44,7 @@ final class PendingRequest {
   private int acknowledgedCount;
   private int offeredCount;
   private int resultCount;
+  private int movingCount;
   private long tokenRequestNs;
   private long nextRenewalNs;
 
@@ -56,13 +65,27 @@ final class PendingRequest {
         request.feed().isEmpty() || request.backfill()
             ? null
             : new RequestFeed(stream, request, map, this::scheduleStep);
+    if (feed != null) {
+      stream.locator.setRelocationListener(this::onRelocation);
+    }
   }
 
   void scheduleStep() {
     timer.scheduleBy(loop.getNowNs());
   }
 
+  private void onRelocation(long index) {
+    if (!movingIndexes.get((int) index)) {
+      movingIndexes.set((int) index);
+      movingCount++;
+      scheduleStep();
+    }
+  }
+
   private void onResult(long index, EventResult result) {
+    if (movingCount > 0 && movingIndexes.get((int) index)) {
+      movingCount--;
+    }
     results[(int) index] = (byte) result.ordinal();
     acknowledgedCount += result.isAcknowledged() ? 1 : 0;
     if (++resultCount == results.length) {
@@ -86,7 +109,8 @@ final class PendingRequest {
         timer.scheduleBy(offeredCount < toIndex ? nowNs + BUSY_DELAY_NS : nowNs);
       }
     }
-    boolean complete = resultCount == results.length;
+    int abandonedCount = nowNs - startNs >= MOVE_TIMEOUT_NS ? movingCount : 0;
+    boolean complete = resultCount + abandonedCount == results.length;
     if (feed != null) {
       if (offeredCount == results.length) {
         feed.confirmTokens();

@@ -71,12 +71,18 @@ final class SourceLocator {
   private @Nullable UnknownSources unknownSources;
   private @Nullable List<Long> confirmedVersions;
   private long validationDeadlineNs;
+  private LongConsumer relocationListener = tag -> {};
 
   SourceLocator(IngestStream stream) {
     this.stream = stream;
     router = stream.router;
     rowLength = EventBuffer.FIRST_FIELD + stream.fieldCount;
     timer = router.loop.createTimer(this::startLookups);
+  }
+
+  /** {@code listener} gets the tag of each event that {@link #relocateEvent} takes back. */
+  void setRelocationListener(LongConsumer listener) {
+    relocationListener = listener;
   }
 
   /** Only for a stream whose events were all received before its first look-up. */
@@ -152,6 +158,7 @@ final class SourceLocator {
     lookup.absentSites = ALL_SITES;
     countLookup(lookup, 1);
     addEvent(lookup, row, 0, row[EventBuffer.TAG], acceptedNs);
+    relocationListener.accept(row[EventBuffer.TAG]);
   }
 
   /** Returns when the oldest event was accepted whose source may be in the site. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
+import io.tieline.core.partition.change.ChangeStatus.Phase;
+import io.tieline.core.partition.state.PartitionState;
 import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlanner;
 import io.tieline.protocol.ingest.EventBuffer;
@@ -131,6 +133,29 @@ final class RequestIngestTest {
                 .getFreshness(client.getLoop().getNowNs(), client.getLoop().getWallClockMs())
                 .ageMs())
         .isBetween(500L, 650L);
+  }
+
+  @Test
+  void aFrozenMeterDoesNotDelayItsFeedsReply() {
+    token = postEvents(createEvents(List.of("M0", "M3"), 1), "gateway", false).feedToken();
+    int partitionId = cluster.locatePartition(ActorAddress.parse("meter/M0"));
+    PartitionState state =
+        Objects.requireNonNull(
+            Objects.requireNonNull(cluster.findOwner(partitionId))
+                .getNode()
+                .getPartitionHost()
+                .findOwnedState(partitionId));
+    draft.transformers[0] = 6;
+    startChange();
+    cluster.waitUntil(
+        "the freeze", 10_000 * MS, () -> state.getChange().getStatus().phase() == Phase.FROZEN);
+    cluster.getNetwork().isolate("c");
+
+    long startNs = cluster.getWorld().getTimeNs();
+    IngestReply reply = postEvents(createEvents(List.of("M0", "M3"), 2), "gateway", false);
+    assertThat(cluster.getWorld().getTimeNs() - startNs).isLessThan(300 * MS);
+    assertThat(reply.getResult(0).isRetryable()).isTrue();
+    assertThat(reply.getResult(1)).isEqualTo(EventResult.SAVED);
   }
 
   private static long countResults(IngestReply reply, EventResult result) {
