@@ -169,3 +169,20 @@ later GET figures are not comparable with these.
 
 At 7211495 the loops take 50% of the CPU, the C2 compiler 13%, the parser 10%, the HTTP threads 10% and marking 5%. Looking ids up
 is about 5%, so a table with two cache misses in place of four was not built.
+
+## Timing every interface
+
+A small and a large grid with UUIDs as ids showed three gaps. All figures are from the loaded machine.
+
+| Gap | Change | Result |
+|---|---|---|
+| An MQTT backlog did not drain | See [Library audit](library-audit.md) | The worst gap; fixed |
+| `get` used over 3 s of CPU | Only the named subcommand's parser is built, and short commands run without C2 | Three alternating runs: 3.4-3.7 to 1.4-1.5 s of CPU, and 1.6-2.7 to 0.9-1.4 s. Leaving out C2 alone halves the CPU, and saves no time when cores are free |
+| | A class-data archive; an AOT cache | 1.6 s and 0.9-1.3 s against 1.9 s in another trial. Not kept: each needs a writable cache of 19 or 37 MB, and a first run of 4 or 7 s |
+| `ingest` of 1,200,000 new ids takes 6 to 13 s | Several windows in flight (7b10da4) | No gain: 13.0-13.5 against 12.6-13.4 s, and later 6.1-8.0 against 5.9-8.3 s. Reverted |
+
+We had guessed that `ingest` waits for round trips, but it took as long with none. Its time is CPU for look-ups: about 4 µs per id
+on the client's loop, and 2 µs on one node of every site, because each site is asked for every id.
+
+Before the receiver changed, one source with 100,000 meters on one site read 345,000 readings/s from Kafka, and from mosquitto
+15,000 with one reading per message and 458,000 with 100.
