@@ -59,6 +59,7 @@ public final class PartitionOwner implements IngestTarget {
   private final EventLoop loop;
   private final Replica replica;
   private final ActorGraph graph;
+  private final ChangeState change;
   private final OwnerLog log;
   private final FeedMonitor feeds;
   private final RemoteInputs inputs;
@@ -94,6 +95,7 @@ public final class PartitionOwner implements IngestTarget {
     this.loop = loop;
     this.replica = replica;
     this.graph = graph;
+    this.change = change;
     long staleAfterMs = graph.getSettings().staleAfterMs();
     // What the previous owner had not logged as stale was proven at most staleAfterMs before.
     long inheritedMs = Math.max(0, graph.getWallClockMs() - staleAfterMs);
@@ -196,7 +198,8 @@ public final class PartitionOwner implements IngestTarget {
 
   @Override
   public boolean hasFeed(String feed) {
-    return graph.getFeeds().findFeed(feed) != null;
+    // A feed asks when the map has the new topology version, which can be before the activation.
+    return graph.getFeeds().findFeed(feed) != null || change.importsFeed(feed);
   }
 
   /** Call this right after an entry with an owner time was applied to the graph. */

@@ -24,7 +24,7 @@ final class ActorState {
   private byte[] sequences = new byte[0];
   private long activityMs;
   private boolean silent;
-  private String feedName = "";
+  String feedName = "";
   private boolean feedLost;
   private long feedProofWallClockMs;
 

@@ -13,6 +13,7 @@ import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeState {
   private final Map<ActorAddress, ActorState> imports = new LinkedHashMap<>();
+  private final Set<String> importedFeeds = new HashSet<>();
   private ChangeStatus status = ChangeStatus.INITIAL;
   private byte[] editBytes = new byte[0];
 
@@ -129,7 +131,17 @@ public final class ChangeState {
       state.validate(graph);
       states.add(state);
     }
-    states.forEach(state -> imports.putIfAbsent(state.address, state));
+    states.forEach(this::addImport);
+  }
+
+  private void addImport(ActorState state) {
+    imports.putIfAbsent(state.address, state);
+    importedFeeds.add(state.feedName);
+  }
+
+  /** Returns whether a source of {@code feed} arrives at the activation. */
+  public boolean importsFeed(String feed) {
+    return importedFeeds.contains(feed);
   }
 
   private void enterPhase(Phase phase, ActorGraph graph, RuleBook rules) {
@@ -195,6 +207,7 @@ public final class ChangeState {
     }
     ActorGraph edited = new GraphEditor(graph, getEdit()).applyEdit(imports, index);
     imports.clear();
+    importedFeeds.clear();
     siteLinks = getEdit().siteLinks();
     status = status.withPhase(Phase.ACTIVATED);
     return edited;
@@ -249,6 +262,7 @@ public final class ChangeState {
     editBytes = new byte[0];
     edit = null;
     imports.clear();
+    importedFeeds.clear();
   }
 
   void writeSnapshot(WireWriter output) {
@@ -262,9 +276,7 @@ public final class ChangeState {
     status = ChangeStatus.read(input);
     editBytes = input.readBytes();
     edit = input.readBoolean() ? PartitionEdit.read(new WireReader(editBytes)) : null;
-    input
-        .readList(reader -> ActorState.read(reader, 0))
-        .forEach(state -> imports.put(state.address, state));
+    input.readList(reader -> ActorState.read(reader, 0)).forEach(this::addImport);
     readSiteLinks(input);
   }
 }
