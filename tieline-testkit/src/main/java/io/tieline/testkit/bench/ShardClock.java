@@ -45,6 +45,9 @@ final class ShardClock implements AutoCloseable {
   private static final Duration START_DELAY = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
+  /** At the last barrier, this much silence means that shard 0 has passed it and has exited. */
+  private static final Duration EXIT_SILENCE = Duration.ofSeconds(30);
+
   private final Shard shard;
   private final @Nullable InetSocketAddress coordinator;
   private final @Nullable DatagramSocket server;
@@ -118,6 +121,7 @@ final class ShardClock implements AutoCloseable {
     long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
     long minRoundTripNs = Long.MAX_VALUE;
     long offsetNs = 0;
+    long lastReplyNs = System.nanoTime();
     ByteBuffer bytes = ByteBuffer.allocate(PACKET_BYTES);
     try (DatagramSocket socket = new DatagramSocket()) {
       socket.setSoTimeout(REPLY_TIMEOUT_MS);
@@ -133,8 +137,13 @@ final class ShardClock implements AutoCloseable {
         try {
           socket.receive(new DatagramPacket(bytes.array(), PACKET_BYTES));
         } catch (SocketTimeoutException exception) {
+          if (barrier == Barrier.LOAD_END
+              && System.nanoTime() - lastReplyNs > EXIT_SILENCE.toNanos()) {
+            return new Start(System.nanoTime(), EXIT_SILENCE.toNanos());
+          }
           continue;
         }
+        lastReplyNs = System.nanoTime();
         long roundTripNs = System.nanoTime() - bytes.getLong(SEND_TIME_OFFSET);
         if (roundTripNs < minRoundTripNs) {
           minRoundTripNs = roundTripNs;
