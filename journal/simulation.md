@@ -40,6 +40,24 @@ rarely up for long enough to commit anything that a bug could lose.
 | 33b996b | 100,000 | 98 | The first large run with live topology changes: 16 machines of 8 cores, about 2.5 minutes, 1.3 million faults, 950 million checked operations. Recovery after the last repair: p50 0.4 s, p99 1.9 s, at most 3.8 s |
 | e7bb083 | about 77,000 | 5 | Besides 170 splits that were rightly refused while nodes were down, which the simulator now accepts |
 | 570ce2a | 100,710 | 4 | One bug, fixed afterwards; one case outside the fault model; two of one open bug that only makes views stale |
+| 75f10e4 | 105,000 | 2 | The first run in which the checks stay on after a topology change |
+| Before 4bf4142 | 98,900 | 1 | With topology changes during partitions |
+| 4bf4142 | 176,400 | 2 | With followers that apply in runs |
+| ac1de29 | 156,500 | 8 | With `force-recover` and an interrupted `cluster init`. Five failures were one bug that lost data. 73,500 more seeds added the bug in `cluster init` |
+| 100d9b8 | 73,000 | 2 | |
+
+These five ran on 7 machines of 8 cores, at about 450 seeds a second.
+
+## Focused runs
+
+The last failures needed an HTTP feed, several sites and a change of owner, and showed once in 100,000
+seeds. A temporary copy of `Scenario` with only transfers, drains and topology changes, at least two
+sites and an HTTP feed in each made them about a hundred times as frequent, so 4 cores sufficed.
+
+| Commit | Seeds | Failed | |
+|---|---|---|---|
+| 943fe72 | 3,700 | 3 | |
+| ae9503c | 14,400 | 3 | A new owner accepts its predecessor's tokens. One failure was a regression, fixed next |
 
 Most bugs needed thousands of seeds, so the 40 in the test suite only guard against gross mistakes.
 [checker-findings.md](checker-findings.md) has each cause.
