@@ -19,7 +19,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Remote inputs](view-inputs.md) | View inputs in the log or beside it, and fan-in |
 | | [Region inputs](region-inputs.md) | A region that links transformers against one that links substations |
 | | [Links](links.md) | Conflation, resume, proofs, credit and routes |
-| [Row path](row-path.md) | Pacing at the first hop, rows in columns, deltas passed on as bytes |
+| | [Row path](row-path.md) | Pacing at the first hop, rows in columns, deltas passed on as bytes |
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
 | | [Timing](timing.md) | What made real processes late: TLS, the JIT compiler, redials, overload and failover |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |
@@ -28,6 +28,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Promise check](promise-check.md) | The independent check on real processes, and each of its runs |
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
+| | [Code review](code-review.md) | The speed changes read independently, and simulated with small limits |
 | | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
 | | [Baseline](baseline.md) | The first complete version, against which later ones are measured |
 | | [Scale runs](scale-runs.md) | 12 and 120 machines, and the long run |

@@ -220,13 +220,13 @@ final class RaftGroup implements Replica {
     }
   }
 
-  /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */
   /** Ignores the other members until the recovered log is durable. */
   void beginForcedRecovery(long term) {
     recovering = true;
     enterTerm(term, incarnation);
   }
 
+  /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */
   void finishForcedRecovery(List<String> formerVoters) {
     recovering = false;
     votersBeforeRecovery = formerVoters;

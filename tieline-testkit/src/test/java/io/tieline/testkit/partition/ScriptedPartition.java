@@ -112,8 +112,13 @@ final class ScriptedPartition {
   }
 
   void commitProposals() {
-    List<byte[]> commands = List.copyOf(leader.replica().proposals);
-    leader.replica().proposals.clear();
+    commitProposals(leader.replica().proposals.size());
+  }
+
+  /** Commits the oldest {@code count} proposals. */
+  void commitProposals(int count) {
+    List<byte[]> commands = List.copyOf(leader.replica().proposals.subList(0, count));
+    leader.replica().proposals.subList(0, count).clear();
     leader.replica().committedIndex += commands.size();
     for (byte[] command : commands) {
       log.add(command);

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.link.StaleReason;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SilenceAndFeedTest {
@@ -37,6 +38,39 @@ class SilenceAndFeedTest {
         .containsEntry("power_w", 100L)
         .containsEntry("silent_power_w", 100L)
         .containsEntry("min_voltage_mv", NULL);
+  }
+
+  @Test
+  void feedProofWaitsForDeferredPublishing() {
+    cluster.save("gateway", List.of(createReading("M1", 1, 100)));
+    cluster.confirmFeed(0, "gateway");
+    cluster.runForMs(200);
+    // The gateway has the second reading when this token arrives.
+    long tokenNs = cluster.loop.getNowNs();
+    long token = cluster.getTarget(0).createFeedToken();
+    cluster.runForMs(200);
+
+    partition.stalled = true;
+    cluster.submit(0, "gateway", false, List.of(createReading("M1", 2, 200)));
+    int proposalCount = partition.getReplica().proposals.size();
+    cluster.submit(
+        0,
+        "",
+        false,
+        LongStream.range(0, 20_000)
+            .mapToObj(index -> createReading("M2", index << 20, 1))
+            .toList());
+    partition.commitProposals(proposalCount);
+    cluster.getTarget(0).confirmFeed("gateway", token);
+    cluster.runForMs(1);
+    ScriptedCluster.Read deferred = cluster.read("transformer/T1");
+    assertThat(deferred.value()).containsEntry("power_w", 100L);
+    assertThat(deferred.proof().timeNs()).isLessThan(tokenNs);
+
+    cluster.runForMs(150);
+    ScriptedCluster.Read published = cluster.read("transformer/T1");
+    assertThat(published.value()).containsEntry("power_w", 200L);
+    assertThat(published.proof().timeNs()).isEqualTo(tokenNs);
   }
 
   @Test

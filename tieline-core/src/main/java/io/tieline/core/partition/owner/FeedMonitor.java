@@ -28,6 +28,11 @@ final class FeedMonitor {
     /** Stays behind {@link #confirmedNs} until the rows show that the feed is restored. */
     private long provenNs = Proof.NO_TIME;
 
+    /** {@link #confirmedNs} as of the publication with {@link #publicationNumber}. */
+    private long publishedNs = Proof.NO_TIME;
+
+    private long publicationNumber = -1;
+
     FeedProof(long firstSeenNs) {
       this.firstSeenNs = firstSeenNs;
     }
@@ -40,6 +45,7 @@ final class FeedMonitor {
   private final List<TokenRange> formerRanges = new ArrayList<>();
   private long tokenOffset;
   private long firstTokenNs;
+  private long publicationNumber;
 
   /**
    * Creates the monitor.
@@ -115,8 +121,22 @@ final class FeedMonitor {
       return false;
     }
     FeedProof proof = getFeedProof(name);
+    proof.publishedNs = getPublishedNs(proof);
+    proof.publicationNumber = publicationNumber;
     proof.confirmedNs = Math.max(proof.confirmedNs, timeNs);
     return feed != null && feed.isLost() && !log.isExpired(proof.confirmedNs);
+  }
+
+  /**
+   * Lets the confirmations until now count. A confirmation vouches for applied events, which the
+   * views' rows may lack until they are published.
+   */
+  void onViewsPublished() {
+    publicationNumber++;
+  }
+
+  private long getPublishedNs(FeedProof proof) {
+    return proof.publicationNumber == publicationNumber ? proof.publishedNs : proof.confirmedNs;
   }
 
   Proof getProof(int feedId) {
@@ -125,9 +145,9 @@ final class FeedMonitor {
       return new Proof(Proof.NO_TIME, 0, StaleReason.FEED_BEHIND);
     }
     FeedProof proof = getFeedProof(feed.getName());
-    if (proof.confirmedNs != Proof.NO_TIME
-        && (!feed.isLost() || log.isExpired(proof.confirmedNs))) {
-      proof.provenNs = proof.confirmedNs;
+    long publishedNs = getPublishedNs(proof);
+    if (publishedNs != Proof.NO_TIME && (!feed.isLost() || log.isExpired(publishedNs))) {
+      proof.provenNs = publishedNs;
     }
     if (proof.provenNs != Proof.NO_TIME) {
       return new Proof(proof.provenNs, 0, StaleReason.FEED_BEHIND);

@@ -232,6 +232,7 @@ public final class PartitionOwner implements IngestTarget {
     publishDeadlineNs = Long.MAX_VALUE;
     graph.publishViews();
     groups.regroupViews(table::onViewPublished);
+    feeds.onViewsPublished();
     inputs.onProgress();
     groups.renewProofs(createOwnerProof());
     newLinks.proposeProvenViews();
