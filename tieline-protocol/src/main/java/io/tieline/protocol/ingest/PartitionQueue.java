@@ -179,7 +179,7 @@ final class PartitionQueue {
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
     }
-    if (!SendWindow.allowsRound(sentCount - sentBackfillCount)) {
+    if (!window.allowsRound(sentCount - sentBackfillCount, router.loop.getNowNs())) {
       return;
     }
     long nowNs = router.loop.getNowNs();
