@@ -179,7 +179,7 @@ final class PartitionQueue {
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
     }
-    if (!window.allowsRound(sentCount - sentBackfillCount, router.loop.getNowNs())) {
+    if (!SendWindow.allowsRound(sentCount - sentBackfillCount)) {
       return;
     }
     long nowNs = router.loop.getNowNs();

@@ -17,25 +17,13 @@ final class SendWindow {
 
   private int batchEventLimit = 4 * Batch.SMALL_EVENT_COUNT;
   private long lastSendNs;
-  private boolean waiting;
-  private long resumeNs = Long.MIN_VALUE;
 
   int getBatchEventLimit(boolean backfill) {
     return backfill ? Math.min(batchEventLimit, MAX_BACKFILL_BATCH_EVENTS) : batchEventLimit;
   }
 
-  /** After a round that had to wait, waits for twice the owner's queueing delay as well. */
-  boolean allowsRound(int unansweredCurrentCount, long nowNs) {
-    if (unansweredCurrentCount >= MAX_UNANSWERED_EVENTS_BEFORE_ROUND) {
-      waiting = true;
-      return false;
-    }
-    if (waiting) {
-      waiting = false;
-      long queueingNs = nowNs - lastSendNs - 40_000_000L;
-      resumeNs = Math.min(lastSendNs + PROMPT_ANSWER_NS, nowNs + 2 * queueingNs);
-    }
-    return nowNs >= resumeNs;
+  static boolean allowsRound(int unansweredCurrentCount) {
+    return unansweredCurrentCount < MAX_UNANSWERED_EVENTS_BEFORE_ROUND;
   }
 
   /** {@code unansweredCount} counts the events of the kind that {@code backfill} selects. */
