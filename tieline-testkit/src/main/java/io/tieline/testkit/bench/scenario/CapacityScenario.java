@@ -18,10 +18,10 @@ import java.util.Locale;
 final class CapacityScenario implements Scenario {
   private static final double MAX_LAG_P99_MS = 1_000;
   private static final double MIN_SAVED_SHARE = 0.97;
-  private static final double SEARCH_PRECISION = 1.08;
+  private static final double SEARCH_PRECISION = 1.07;
 
   /** Far above capacity, the client refuses readings, and the next steps measure the recovery. */
-  private static final double GROWTH_FACTOR = 1.4;
+  private static final double GROWTH_FACTOR = 1.25;
 
   private static final double BACKOFF_FACTOR = 0.93;
   private static final int MAX_STEP_COUNT = 24;
@@ -73,7 +73,7 @@ final class CapacityScenario implements Scenario {
     for (int step = 0;
         step < MAX_STEP_COUNT && failedRate > passedRate * SEARCH_PRECISION;
         step++) {
-      if (isSustained(measureRate(harness, options, rate, STEP_DURATION), rate)) {
+      if (tryRate(harness, options, rate)) {
         passedRate = rate;
       } else {
         failedRate = rate;
@@ -85,6 +85,17 @@ final class CapacityScenario implements Scenario {
               1e9);
     }
     return passedRate > 0 ? passedRate : rate;
+  }
+
+  /** A new rate can run code that the servers have not compiled yet, so it gets a second step. */
+  private static boolean tryRate(Harness harness, BenchOptions options, double rate)
+      throws IOException, InterruptedException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      if (isSustained(measureRate(harness, options, rate, STEP_DURATION), rate)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Lets the previous step's backlog drain at a low rate, and then measures {@code rate}. */
