@@ -31,4 +31,4 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Code review](code-review.md) | The speed changes read independently, and simulated with small limits |
 | | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
 | | [Baseline](baseline.md) | The first complete version, against which later ones are measured |
-| | [Scale runs](scale-runs.md) | 12 and 120 machines, and the long run |
+| | [Scale runs](scale-runs.md) | 12, 120 and 1,000 machines, frame budgets, and the long run |

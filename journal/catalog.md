@@ -80,6 +80,8 @@ Load is events a second plus 2,000 for each partition. Without the constant, an 
 It does not count the rows that a wide view receives over links; the initial placement estimates those at 16 sources per
 link, which is a guess and gives a 7,000-link region a partition of its own.
 
+A 10 s moving average followed every burst; [Scale runs](scale-runs.md#balancing) has what replaced it.
+
 ## Splitting
 
 A split is an ordinary topology change into empty partitions, so it has no move protocol of its own. Creating the group is

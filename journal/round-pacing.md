@@ -20,7 +20,7 @@ period once, in rotated order. All runs were correct.
 | 20 ms | 1.28 0.97 1.00 1.00 0.99 | 1.00 | 55 | 31 |
 
 A region's lag has two commits, so it grows by about twice the period. 20 ms misses the 30 ms acknowledgement
-target; 10 ms is the longest period inside it.
+target; 10 ms is the longest period inside it. On slow machines the period grows to 25 ms ([Scale runs](scale-runs.md)).
 
 ## One sync per period
 
