@@ -36,11 +36,11 @@ A temporary build changed the budgets while the nodes ran. Generators have one c
 | The same, lowered when timers are late (new) | adaptive | 1,620 and 1,790 | 194 / 658 and 187 / 358 |
 
 The last two rows also have [paced rows](links.md) and a cheaper generator. A p99 above 1 s is that of a few saturated
-generators. The JIT compiler takes 15% of the core in a node's first minute and 5% in its third, which is the difference within
+generators. The JIT compiler takes 15% of the core in a node's first minute and 5% after two, which is the difference within
 the last row. So the gain of the client budget is clear, and that of the two adaptive rules is not shown: the round period
 gave 1,998 against 1,891 ms, with saturated generators in both.
 
-They stayed because no constant suits both kinds of machine: the budgets that one core needs would cost a larger one about
+They stayed because no constant suits both kinds of machine: the budgets that one core needs would cost a larger one an estimated
 50 ms. The signal separates the machines well. Timers were 0.4 ms late on the median node, and 3 to 5 ms on the busiest.
 
 With two cores the same build has a p99 of 185 and 193 ms. The old budgets were not run there.
@@ -53,8 +53,8 @@ window, so the window does not shrink and the frames queue. It reads as stale, c
 The first partition run had the machines at 95% CPU, and redialling was the suspect. With redials throttled, the relays still
 had 324 connections and the generators four times their packets: while an owner is unreachable, every client and node probes all
 of its routes, and each had the same three relays among them. At 2,500 subscribers per site that would have stopped nodes which
-also own partitions. In a large site, all routes are now intermediates. In the cut on 1,000 machines no node had more than 163
-connections when sampled at the end, and the median node sent 2,070 packets a second over the run, against 1,700.
+also own partitions. In a large site, all routes are now intermediates. During the cut on 1,000 machines, the 338 servers of one side had a
+median of 92 connections and at most 209, and the median one sent 2,150 packets a second, against 1,700 when healthy.
 
 Applying a fault takes up to 0.5 s on 140 machines and 12 s on 1,000. Each machine therefore sends ten UDP packets a second to
 another site, and times count from the gaps in those streams.
@@ -86,7 +86,7 @@ links cost its owner about 0.17 cores, so 63,000 cannot fit one core, and the re
 
 ### Look-ups collapsed
 
-All generators started at once. Each server then had 360 peers, sent 1.9 MB/s and was saturated, and after 75 s about a third of
+All generators started at once. Each server then had 360 peers, sent 1.9 MB/s and was saturated, and after 75 s 61 of
 the generators had given up. The cluster recovered within 25 s of stopping them. Started 300 ms apart, all 320 located their
 meters in 106 s, and `bench` now does that.
 
