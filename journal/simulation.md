@@ -58,6 +58,7 @@ sites and an HTTP feed in each made them about a hundred times as frequent, so 4
 |---|---|---|---|
 | 943fe72 | 3,700 | 3 | |
 | ae9503c | 14,400 | 3 | A new owner accepts its predecessor's tokens. One failure was a regression, fixed next |
+| f841cb5 | 9,200 | 0 | |
 
 Most bugs needed thousands of seeds, so the 40 in the test suite only guard against gross mistakes.
 [checker-findings.md](checker-findings.md) has each cause.
