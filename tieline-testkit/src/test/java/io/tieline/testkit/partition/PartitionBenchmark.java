@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the engine alone, without sockets or disks. Not a test; see docs/actors.md.
+ * Measures the engine alone, without sockets or disks. Not a test; see docs/development.md.
  *
  * <p>Arguments: {@code readings random|ordered READINGS_PER_ROUND}, or {@code inputs INPUT_COUNT
  * CHANGED_PERCENT}. Each figure is thread CPU time, over the cycles after the warm-up: the median
