@@ -186,7 +186,7 @@ public final class IngestRouter {
   void onChannelOpened() {
     for (PartitionQueue queue : queues) {
       if (queue.isActive()) {
-        queue.route.hastenSearch();
+        queue.route.resetQueryDelay();
         scheduleFlush(queue);
       }
     }

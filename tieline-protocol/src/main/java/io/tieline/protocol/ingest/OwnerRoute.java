@@ -83,7 +83,7 @@ final class OwnerRoute {
     // A node that names itself has won the election, and serves after its first commits.
     boolean takeoverPending = hint.equals(source.node.name()) && isSearching() && !isStalled();
     if (takeoverPending) {
-      hastenSearch();
+      resetQueryDelay();
     }
     return takeoverPending || source == channel;
   }
@@ -132,7 +132,7 @@ final class OwnerRoute {
   }
 
   /** Lets the next {@link #searchOwner} query at once. */
-  void hastenSearch() {
+  void resetQueryDelay() {
     nextQueryNs = 0;
   }
 }

@@ -13,7 +13,7 @@ final class SendWindow {
   static final int MAX_BACKFILL_BATCH_EVENTS = 4096;
 
   private static final int MAX_UNANSWERED_EVENTS_BEFORE_ROUND = 8192;
-  private static final long PROMPT_ANSWER_NS = 400_000_000L;
+  private static final long MAX_GROWTH_LATENCY_NS = 400_000_000L;
 
   private int batchEventLimit = 4 * Batch.SMALL_EVENT_COUNT;
   private long lastSendNs;
@@ -37,7 +37,7 @@ final class SendWindow {
 
   /** {@code bufferedCount} counts the queue's events without a result, the batch's included. */
   void onApplied(int eventCount, int bufferedCount, long nowNs) {
-    if (nowNs - lastSendNs < PROMPT_ANSWER_NS && 2 * bufferedCount >= batchEventLimit) {
+    if (nowNs - lastSendNs < MAX_GROWTH_LATENCY_NS && 2 * bufferedCount >= batchEventLimit) {
       batchEventLimit = Math.min(EventBatchCodec.MAX_EVENT_COUNT, batchEventLimit + eventCount);
     }
   }

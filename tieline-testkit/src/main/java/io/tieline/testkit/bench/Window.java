@@ -59,7 +59,9 @@ public final class Window {
     TimeUnit.NANOSECONDS.sleep(start.timeNs() + elapsed.toNanos() - System.nanoTime());
   }
 
-  /** Returns the servers' usage so far. Call it before a kill, so that the victim's CPU counts. */
+  /**
+   * Returns the servers' usage so far. Call it before a kill, so that the killed node's CPU counts.
+   */
   public ServerUsage readUsage() throws IOException {
     long nowNs = System.nanoTime();
     lastSamples.putAll(probe.readSamples());

@@ -41,12 +41,12 @@ final class ClusterInitializerTest {
       new ClusterInitializer(interrupted, grid.createDefinition(), message -> {}).start();
       grid.world.runFor(200 * MS + seed * 50 * MS);
       ((SimulatedLoop) interrupted.getLoop()).crash(true);
-      SimulatedNode victim = grid.cluster.listNodes().get(seed % 6);
-      victim.losePower();
+      SimulatedNode faultyNode = grid.cluster.listNodes().get(seed % 6);
+      faultyNode.losePower();
       if (seed % 4 < 2) {
-        victim.getDisk().erase();
+        faultyNode.getDisk().erase();
       }
-      victim.start();
+      faultyNode.start();
 
       grid.cluster.waitForResult(startInitializer(grid, grid.createDefinition()));
       checkLoaded(grid);

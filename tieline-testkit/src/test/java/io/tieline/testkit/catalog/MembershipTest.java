@@ -90,8 +90,8 @@ final class MembershipTest {
   void replacesTheReplicasOfADeadNodeAfterTheTimeout(int nodeIndex) {
     GridFixture grid = new GridFixture(4, 1, 4, 60).initialize();
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
-    SimulatedNode victim = grid.cluster.listNodes().get(nodeIndex);
-    victim.losePower();
+    SimulatedNode faultyNode = grid.cluster.listNodes().get(nodeIndex);
+    faultyNode.losePower();
     grid.world.runFor(4 * SECOND);
     assertThat(grid.getHomeSite().version()).isEqualTo(2);
 
@@ -99,14 +99,14 @@ final class MembershipTest {
     assertThat(grid.collectStatus().sites().getFirst().groups())
         .allSatisfy(group -> {
           assertThat(group.problems()).isEmpty();
-          assertThat(group.voters()).hasSize(3).doesNotContain(victim.getName());
+          assertThat(group.voters()).hasSize(3).doesNotContain(faultyNode.getName());
         });
     grid.cluster.listNodes().get(1).losePower();
     grid.world.runFor(2 * SECOND);
     traffic.stopAndCheckCounts();
 
-    victim.start();
-    grid.cluster.waitUntil("the old node is ready", 15 * SECOND, victim::isReady);
+    faultyNode.start();
+    grid.cluster.waitUntil("the old node is ready", 15 * SECOND, faultyNode::isReady);
   }
 
   @ParameterizedTest
@@ -116,8 +116,8 @@ final class MembershipTest {
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME).subList(0, 20));
     CompletableFuture<SiteMap> removal = grid.createEditor().removeNode("site-a-1");
     grid.world.runFor(500 * MS + seed * 450 * MS);
-    SimulatedNode victim = grid.cluster.listNodes().get(seed % 5);
-    victim.losePower();
+    SimulatedNode faultyNode = grid.cluster.listNodes().get(seed % 5);
+    faultyNode.losePower();
 
     assertThat(grid.cluster.waitForResult(removal).findNodeIndex("site-a-1")).isNegative();
     traffic.stopAndCheckCounts();

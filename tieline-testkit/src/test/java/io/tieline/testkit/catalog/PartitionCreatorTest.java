@@ -46,12 +46,12 @@ final class PartitionCreatorTest {
           "ids are reserved", SECOND, () -> !grid.getHomeSite().reservedPartitions().isEmpty());
       grid.world.runFor(seed * 5 * MS);
       ((SimulatedLoop) interrupted.getLoop()).crash(true);
-      SimulatedNode victim = grid.cluster.getNode("site-a-1");
-      victim.losePower();
+      SimulatedNode faultyNode = grid.cluster.getNode("site-a-1");
+      faultyNode.losePower();
       if (seed % 2 == 0) {
-        victim.getDisk().erase();
-        victim.start();
-        grid.cluster.waitUntil("the node is ready", 5 * SECOND, victim::isReady);
+        faultyNode.getDisk().erase();
+        faultyNode.start();
+        grid.cluster.waitUntil("the node is ready", 5 * SECOND, faultyNode::isReady);
       }
 
       for (int partitionId : createPartitions(grid).partitionIds()) {

@@ -110,10 +110,10 @@ final class PartitionSplitterTest {
       new PartitionSplitter(interrupted, grid.getMap(), message -> {}).splitSite(HOME);
       grid.world.runFor(2 * SECOND + seed * 120 * MS);
       ((SimulatedLoop) interrupted.getLoop()).crash(true);
-      SimulatedNode victim = grid.cluster.listNodes().get(seed % 5);
-      victim.losePower();
-      victim.start();
-      grid.cluster.waitUntil("the node is ready", 5 * SECOND, victim::isReady);
+      SimulatedNode faultyNode = grid.cluster.listNodes().get(seed % 5);
+      faultyNode.losePower();
+      faultyNode.start();
+      grid.cluster.waitUntil("the node is ready", 5 * SECOND, faultyNode::isReady);
 
       assertThat(splitHomeSite(grid).partitions()).hasSize(5);
       traffic.stopAndCheckCounts();

@@ -64,8 +64,10 @@ class LinkScaleTest {
                 .findFirst()
                 .orElseThrow();
         List<String> path = entry.links.getPath(region.partitionId);
-        List<String> victims = path.stream().filter(name -> name.startsWith("b")).toList();
-        (victims.isEmpty() ? entry : cluster.getNode(victims.get(seed % victims.size())))
+        List<String> candidateNames = path.stream().filter(name -> name.startsWith("b")).toList();
+        (candidateNames.isEmpty()
+                ? entry
+                : cluster.getNode(candidateNames.get(seed % candidateNames.size())))
             .loop.crash(seed % 2 == 0);
         cluster.addEvent(region);
         cluster.runFor(100 * MS);

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
-/** What all faults share: their timing, their log, and the rules for what they excuse. */
+/** What all faults share: their timing, their log, and the rules for what they exempt. */
 final class FaultContext {
   /** The time in which a site that has lost a single node must be fully available again. */
   private static final long FAILOVER_NS = 3_000_000_000L;
@@ -64,19 +64,19 @@ final class FaultContext {
     }
     kind = newKind;
     durationNs = newDurationNs;
-    excuseClockSkew(site);
+    exemptClockSkew(site);
   }
 
   void recordNodeClockStep(String site, long stepMs) {
     clockSkewsMs.merge(site, Math.abs(stepMs), Long::sum);
-    excuseClockSkew(site);
+    exemptClockSkew(site);
   }
 
   /**
    * A recently started leader takes a logged wall-clock time that is over a minute old for an
    * outage. With such a skew, any fault or operation that changes a leader can lose the owner time.
    */
-  private void excuseClockSkew(String site) {
+  private void exemptClockSkew(String site) {
     if (clockSkewsMs.getOrDefault(site, 0L) > MAX_HARMLESS_SKEW_MS) {
       long endNs = Math.max(getEndNs(), faultEndTimesNs.getOrDefault(site, 0L));
       disruptions.recordOwnerTimeLoss(site, endNs + Disruptions.RECOVERY_NS);
@@ -164,22 +164,22 @@ final class FaultContext {
   }
 
   /**
-   * For a fault that takes one node out cleanly: alone in its site, it excuses only the failover.
+   * For a fault that takes one node out cleanly: alone in its site, it exempts only the failover.
    */
-  void excuseNodeOutage(SimulatedNode node) {
+  void exemptNodeOutage(SimulatedNode node) {
     if (isSettled(node.getSite())) {
-      disruptions.excuseSite(node.getSite(), world.getTimeNs() + FAILOVER_NS);
+      disruptions.exemptSite(node.getSite(), world.getTimeNs() + FAILOVER_NS);
       faultEndTimesNs.merge(node.getSite(), getEndNs(), Math::max);
     } else {
-      excuseSite(node.getSite());
+      exemptSite(node.getSite());
     }
-    excuseHost(node);
+    exemptHost(node);
   }
 
-  /** Excuses the site until it must have recovered from this fault and from those it overlaps. */
-  void excuseSite(String site) {
+  /** Exempts the site until it must have recovered from this fault and from those it overlaps. */
+  void exemptSite(String site) {
     long endNs = faultEndTimesNs.merge(site, getEndNs(), Math::max);
-    disruptions.excuseSite(site, endNs + Disruptions.RECOVERY_NS);
+    disruptions.exemptSite(site, endNs + Disruptions.RECOVERY_NS);
     disruptions.recordOwnerTimeLoss(site, endNs + Disruptions.RECOVERY_NS);
     disruptions.recordRelayLoss(site);
     if (sitesWithLateFrames.contains(site)) {
@@ -187,11 +187,11 @@ final class FaultContext {
     }
   }
 
-  void excuseHost(SimulatedHost host) {
-    disruptions.excuseHost(host.getName(), getEndNs() + Disruptions.RECOVERY_NS);
+  void exemptHost(SimulatedHost host) {
+    disruptions.exemptHost(host.getName(), getEndNs() + Disruptions.RECOVERY_NS);
   }
 
-  void excuseCrossSiteLinks() {
-    disruptions.excuseCrossSiteLinks(getEndNs() + Disruptions.RECOVERY_NS);
+  void exemptCrossSiteLinks() {
+    disruptions.exemptCrossSiteLinks(getEndNs() + Disruptions.RECOVERY_NS);
   }
 }

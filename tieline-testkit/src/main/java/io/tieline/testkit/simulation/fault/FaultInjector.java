@@ -105,29 +105,29 @@ public final class FaultInjector {
           topologyChanges.changeBothSides(site, networkFaults.splitSites(false));
       case SITE_PAIR_CUT -> networkFaults.cutSitePair();
       case FLAPPING_SITE -> {
-        context.excuseCrossSiteLinks();
+        context.exemptCrossSiteLinks();
         networkFaults.flapBoundary(site);
       }
       case DEGRADED_SITE_LINK -> {
-        context.excuseCrossSiteLinks();
+        context.exemptCrossSiteLinks();
         networkFaults.degradeBoundary(site);
       }
       case NODE_ISOLATION -> {
-        context.excuseNodeOutage(node);
+        context.exemptNodeOutage(node);
         networkFaults.isolateHost(node);
       }
       case ONE_WAY_NODE_ISOLATION -> networkFaults.isolateOneWay(node);
       case NODE_PAIR_CUT -> networkFaults.cutNodePair(node);
       case FLAPPING_NODE -> {
-        context.excuseSite(site);
+        context.exemptSite(site);
         networkFaults.flapBoundary(node.getName());
       }
       case DEGRADED_NODE_LINK -> {
-        context.excuseSite(site);
+        context.exemptSite(site);
         networkFaults.degradeBoundary(node.getName());
       }
       case CONNECTION_RESET -> {
-        context.excuseNodeOutage(node);
+        context.exemptNodeOutage(node);
         context.beginFault(node, () -> {});
         node.getLoop().resetConnections();
       }
@@ -143,11 +143,11 @@ public final class FaultInjector {
       case READER_PAUSE, READER_SLEEP, READER_RESTART, SLOW_READER -> {
         long recoveryNs =
             kind == FaultKind.SLOW_READER ? Disruptions.RECOVERY_NS : Disruptions.CLIENT_START_NS;
-        context.disruptions.excuseHost(reader.getName(), context.getEndNs() + recoveryNs);
+        context.disruptions.exemptHost(reader.getName(), context.getEndNs() + recoveryNs);
         injectClientFault(kind, reader);
       }
       case GATEWAY_PAUSE, GATEWAY_RESTART, GATEWAY_CUT -> {
-        context.disruptions.excuseSite(site, context.getEndNs() + Disruptions.RECOVERY_NS);
+        context.disruptions.exemptSite(site, context.getEndNs() + Disruptions.RECOVERY_NS);
         injectClientFault(kind, gateway);
       }
     }

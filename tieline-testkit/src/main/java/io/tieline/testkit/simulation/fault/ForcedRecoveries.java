@@ -41,9 +41,9 @@ final class ForcedRecoveries {
             .toList();
     // A recovered group has a single voter at first, and then survives the loss of no disk.
     nodeFaults.protectDisks(site);
-    context.excuseSite(site);
+    context.exemptSite(site);
     nodeFaults.crashNode(deadNode, SimulatedNode::losePower);
-    context.excuseHost(restartedNode);
+    context.exemptHost(restartedNode);
     restartedNode.kill();
     restartedNode.start();
     new Operator(

@@ -33,7 +33,7 @@ final class NetworkFaults {
     int sideSize = context.random.nextBoolean() ? sites.size() / 2 : 1;
     Set<String> first = Set.copyOf(sites.subList(0, sideSize));
     Set<String> second = Set.copyOf(sites.subList(sideSize, sites.size()));
-    context.excuseCrossSiteLinks();
+    context.exemptCrossSiteLinks();
     context.disruptions.recordCut(first, second, context.world.getTimeNs(), context.getEndNs());
     if (!oneWay) {
       context.disruptions.recordCut(second, first, context.world.getTimeNs(), context.getEndNs());
@@ -45,14 +45,14 @@ final class NetworkFaults {
   }
 
   void cutSitePair() {
-    context.excuseCrossSiteLinks();
+    context.exemptCrossSiteLinks();
     cutPair(shuffleSites().subList(0, 2));
   }
 
   void cutNodePair(SimulatedNode node) {
     List<SimulatedNode> peers = new ArrayList<>(context.cluster.listNodes(node.getSite()));
     peers.remove(node);
-    context.excuseSite(node.getSite());
+    context.exemptSite(node.getSite());
     cutPair(List.of(node.getName(), context.pickElement(peers).getName()));
   }
 
@@ -61,7 +61,7 @@ final class NetworkFaults {
   }
 
   void isolateOneWay(SimulatedNode node) {
-    context.excuseNodeOutage(node);
+    context.exemptNodeOutage(node);
     boolean outbound = context.random.nextBoolean();
     block(
         node + (outbound ? " outbound" : " inbound"),

@@ -36,16 +36,16 @@ final class NodeFaults {
   }
 
   void crashNode(SimulatedNode node, Consumer<SimulatedNode> crash) {
-    context.excuseNodeOutage(node);
+    context.exemptNodeOutage(node);
     crash.accept(node);
     context.beginFault(node, node::start);
   }
 
   void cutSitePower(String site) {
-    context.excuseSite(site);
+    context.exemptSite(site);
     List<SimulatedNode> nodes = context.cluster.listNodes(site);
     for (SimulatedNode node : nodes) {
-      context.excuseHost(node);
+      context.exemptHost(node);
       node.losePower();
       context.world.schedule(
           context.random.nextLong(context.getDurationNs() / 2, context.getDurationNs() + 1),
@@ -55,7 +55,7 @@ final class NodeFaults {
   }
 
   void pauseNode(SimulatedNode node) {
-    context.excuseNodeOutage(node);
+    context.exemptNodeOutage(node);
     context.pauseHost(node);
   }
 
@@ -81,10 +81,10 @@ final class NodeFaults {
             context.pickElement(diskImagesByNode.getOrDefault(node.getName(), List.of(Map.of()))));
   }
 
-  /** The node stops at its next write, whenever that is, so the whole duration is excused. */
+  /** The node stops at its next write, whenever that is, so the whole duration is exempt. */
   void failWrites(SimulatedNode node, Consumer<Boolean> failureSwitch) {
-    context.excuseSite(node.getSite());
-    context.excuseHost(node);
+    context.exemptSite(node.getSite());
+    context.exemptHost(node);
     failureSwitch.accept(true);
     context.beginFault(
         node,
@@ -95,7 +95,7 @@ final class NodeFaults {
   }
 
   void stallSyncs(SimulatedNode node) {
-    context.excuseNodeOutage(node);
+    context.exemptNodeOutage(node);
     SimulatedDisk disk = node.getDisk();
     disk.stallSyncs(context.getDurationNs());
     context.beginFault(node, () -> {});
@@ -107,7 +107,7 @@ final class NodeFaults {
         context.random.nextLong(-MAX_CLOCK_STEP_MS, MAX_CLOCK_STEP_MS)
             >> context.random.nextInt(12);
     if (stepMs >= 0 || !host.getLoop().wouldStepBackHideSleep()) {
-      context.excuseHost(host);
+      context.exemptHost(host);
       host.getLoop().stepWallClock(stepMs);
       if (host instanceof SimulatedNode) {
         context.recordNodeClockStep(host.getSite(), stepMs);

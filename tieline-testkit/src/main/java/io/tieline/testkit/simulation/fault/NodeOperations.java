@@ -53,7 +53,7 @@ final class NodeOperations {
         node.getSite(),
         node,
         editors -> {
-          context.disruptions.excuseHost(node.getName(), Long.MAX_VALUE);
+          context.disruptions.exemptHost(node.getName(), Long.MAX_VALUE);
           return ensureSpareNode(editors, node.getSite())
               .thenCompose(ignored -> editors.get().removeNode(node.getName()))
               .thenRun(node::markRemoved);
@@ -64,7 +64,7 @@ final class NodeOperations {
   void restartGracefully(SimulatedNode node) {
     SimulatedLoop loop = node.getLoop();
     long endNs = context.getEndNs();
-    context.excuseNodeOutage(node);
+    context.exemptNodeOutage(node);
     context.beginFault(
         node,
         () -> {
@@ -89,7 +89,7 @@ final class NodeOperations {
     long nowNs = context.world.getTimeNs();
     Long previousNs = transferTimesNs.put(node.getSite(), nowNs);
     if (previousNs != null && nowNs - previousNs < Disruptions.CLIENT_START_NS) {
-      context.disruptions.excuseSite(node.getSite(), nowNs + Disruptions.CLIENT_START_NS);
+      context.disruptions.exemptSite(node.getSite(), nowNs + Disruptions.CLIENT_START_NS);
     }
     context.beginFault(node, () -> {});
     node.getLoop()

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What the injected faults excuse, and until when. Safety checks ignore this class; it only tells
+ * What the injected faults exempt, and until when. Safety checks ignore this class; it only tells
  * the checks of availability and freshness when they apply.
  */
 public final class Disruptions {
@@ -28,28 +28,28 @@ public final class Disruptions {
   private record Cut(
       Set<String> sendingSites, Set<String> receivingSites, long startNs, long endNs) {}
 
-  private final Map<String, Long> hostExcusesNs = new HashMap<>();
-  private final Map<String, Long> siteExcusesNs = new HashMap<>();
+  private final Map<String, Long> hostExemptionsNs = new HashMap<>();
+  private final Map<String, Long> siteExemptionsNs = new HashMap<>();
   private final Map<String, Long> ownerTimeLossesNs = new HashMap<>();
   private final Map<String, Long> ownerTimeDelaysNs = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
-  private long crossSiteExcuseNs;
+  private long crossSiteExemptionNs;
 
-  /** Excuses a reader on {@code host} from having fresh copies. */
-  public void excuseHost(String host, long untilNs) {
-    hostExcusesNs.merge(host, untilNs, Math::max);
+  /** Exempts a reader on {@code host} from having fresh copies. */
+  public void exemptHost(String host, long untilNs) {
+    hostExemptionsNs.merge(host, untilNs, Math::max);
   }
 
-  /** Excuses {@code site} from saving readings and from keeping its views fresh. */
-  public void excuseSite(String site, long untilNs) {
-    siteExcusesNs.merge(site, untilNs, Math::max);
-    excuseCrossSiteLinks(untilNs);
+  /** Exempts {@code site} from saving readings and from keeping its views fresh. */
+  public void exemptSite(String site, long untilNs) {
+    siteExemptionsNs.merge(site, untilNs, Math::max);
+    exemptCrossSiteLinks(untilNs);
   }
 
-  /** Excuses everything that crosses between sites, and nothing within a site. */
-  public void excuseCrossSiteLinks(long untilNs) {
-    crossSiteExcuseNs = Math.max(crossSiteExcuseNs, untilNs);
+  /** Exempts everything that crosses between sites, and nothing within a site. */
+  public void exemptCrossSiteLinks(long untilNs) {
+    crossSiteExemptionNs = Math.max(crossSiteExemptionNs, untilNs);
   }
 
   /**
@@ -85,7 +85,7 @@ public final class Disruptions {
    * Call this regularly. Once no fault is in effect, every site must hold the pinned views again.
    */
   public void advanceTime(long nowNs) {
-    if (nowNs > crossSiteExcuseNs) {
+    if (nowNs > crossSiteExemptionNs) {
       sitesWithoutPinnedViews.clear();
     }
   }
@@ -95,30 +95,30 @@ public final class Disruptions {
     sitesWithoutPinnedViews.add(site);
   }
 
-  public boolean isHostExcused(String host, long nowNs) {
-    return nowNs <= hostExcusesNs.getOrDefault(host, 0L);
+  public boolean isHostExempt(String host, long nowNs) {
+    return nowNs <= hostExemptionsNs.getOrDefault(host, 0L);
   }
 
-  public boolean isSiteExcused(String site, long nowNs) {
-    return nowNs <= siteExcusesNs.getOrDefault(site, 0L);
+  public boolean isSiteExempt(String site, long nowNs) {
+    return nowNs <= siteExemptionsNs.getOrDefault(site, 0L);
   }
 
   /** Returns whether the readings that {@code meter} sends in its site may be acknowledged late. */
   public boolean mayDelayWrites(MeterHistory meter, long nowNs) {
     return nowNs - RELOCATION_NS <= meter.getMoveEndNs()
-        || isPathExcused(meter.getSites(), meter.getSite(), nowNs);
+        || isPathExempt(meter.getSites(), meter.getSite(), nowNs);
   }
 
   boolean mayBeStale(ViewHistory view, String readerSite, long nowNs) {
-    if (isChanging(view, nowNs) || isPathExcused(view.getSites(), readerSite, nowNs)) {
+    if (isChanging(view, nowNs) || isPathExempt(view.getSites(), readerSite, nowNs)) {
       return true;
     }
     for (MeterHistory meter : view.getMeters()) {
-      if (view.isMeter() && isPathExcused(meter.getSites(), readerSite, nowNs)) {
+      if (view.isMeter() && isPathExempt(meter.getSites(), readerSite, nowNs)) {
         return true;
       }
       for (MeterHistory peer : meter.getFeedDependencies()) {
-        if (isPathExcused(peer.getSites(), readerSite, nowNs)) {
+        if (isPathExempt(peer.getSites(), readerSite, nowNs)) {
           return true;
         }
       }
@@ -130,10 +130,10 @@ public final class Disruptions {
     return nowNs - RELOCATION_NS <= view.getChangeEndNs();
   }
 
-  private boolean isPathExcused(Collection<String> sites, String localSite, long nowNs) {
+  private boolean isPathExempt(Collection<String> sites, String localSite, long nowNs) {
     return sites.size() == 1 && sites.contains(localSite)
-        ? isSiteExcused(localSite, nowNs)
-        : nowNs <= crossSiteExcuseNs;
+        ? isSiteExempt(localSite, nowNs)
+        : nowNs <= crossSiteExemptionNs;
   }
 
   boolean mustBeStale(ViewHistory view, String readerSite, long nowNs) {
@@ -151,9 +151,7 @@ public final class Disruptions {
 
   /** Returns whether {@code site} must be able to give a new reader a version of {@code view}. */
   boolean mustHoldCopy(ViewHistory view, String site, long nowNs) {
-    return view.isPinned()
-        && !isSiteExcused(site, nowNs)
-        && !sitesWithoutPinnedViews.contains(site);
+    return view.isPinned() && !isSiteExempt(site, nowNs) && !sitesWithoutPinnedViews.contains(site);
   }
 
   boolean mayHaveLostOwnerTime(String site, long sinceNs) {

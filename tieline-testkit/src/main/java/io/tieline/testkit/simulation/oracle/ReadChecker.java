@@ -57,8 +57,8 @@ public final class ReadChecker {
       throw createViolation(
           "P4", notFound ? "the actor is reported as not found" : "the copy disappeared");
     }
-    checkStaleIsExcused("there is no copy", nowNs);
-    if (!disruptions.isHostExcused(host, nowNs) && disruptions.mustHoldCopy(view, site, nowNs)) {
+    checkStaleIsExempt("there is no copy", nowNs);
+    if (!disruptions.isHostExempt(host, nowNs) && disruptions.mustHoldCopy(view, site, nowNs)) {
       throw createViolation(
           "P4", "the site has no last version of a view that it must always hold");
     }
@@ -73,7 +73,7 @@ public final class ReadChecker {
       checkAge(current, claimedNs, freshness);
     }
     if (freshness.status() == ViewStatus.STALE) {
-      checkStaleIsExcused("the copy is stale: " + freshness, nowNs);
+      checkStaleIsExempt("the copy is stale: " + freshness, nowNs);
       provenTimeNs = Long.MIN_VALUE;
       return;
     }
@@ -193,10 +193,10 @@ public final class ReadChecker {
         || disruptions.mayHaveLostOwnerTime(meter, meter.getSendTimeNs(number));
   }
 
-  private void checkStaleIsExcused(String observation, long nowNs) {
-    if (!disruptions.isHostExcused(host, nowNs) && !disruptions.mayBeStale(view, site, nowNs)) {
+  private void checkStaleIsExempt(String observation, long nowNs) {
+    if (!disruptions.isHostExempt(host, nowNs) && !disruptions.mayBeStale(view, site, nowNs)) {
       boolean isLocal = view.getSites().size() == 1 && view.getSites().contains(site);
-      throw createViolation(isLocal ? "P6" : "P4", "no fault excuses that " + observation);
+      throw createViolation(isLocal ? "P6" : "P4", "no fault explains that " + observation);
     }
   }
 

@@ -56,7 +56,7 @@ final class RequestWriter implements ReadingWriter {
         nodes.stream()
             .filter(node ->
                 feed.isEmpty()
-                    || (node.isReady() && !disruptions.isHostExcused(node.getName(), nowNs)))
+                    || (node.isReady() && !disruptions.isHostExempt(node.getName(), nowNs)))
             .toList();
     candidates = candidates.isEmpty() ? nodes : candidates;
     SimulatedNode node = candidates.get(world.getRandom().nextInt(candidates.size()));

@@ -49,7 +49,7 @@ public final class Workload {
     world = cluster.getWorld();
     random = world.getRandom().split();
     for (String site : cluster.listSites()) {
-      disruptions.excuseSite(site, world.getTimeNs() + Disruptions.CLIENT_START_NS);
+      disruptions.exemptSite(site, world.getTimeNs() + Disruptions.CLIENT_START_NS);
       addWriters(site, minReadingIntervalMs);
       SimulatedClient client = cluster.addClient(site, random.nextInt(3) == 0);
       readingClients.add(client);
@@ -157,7 +157,7 @@ public final class Workload {
           && !disruptions.mayDelayWrites(meter, nowNs)) {
         throw new Violation(
             "P6",
-            "no fault in " + meter.getSite() + " excuses that " + describePendingReading(meter));
+            "no fault in " + meter.getSite() + " explains that " + describePendingReading(meter));
       }
     }
     world.schedule(random.nextLong(2 * MEAN_READ_INTERVAL_NS), this::checkReads);
