@@ -131,6 +131,16 @@ final class OwnerRoute {
     return true;
   }
 
+  /** Keeps a connection to every replica, so that finding an owner in another site takes no dial. */
+  void connectReplicas(ClusterMap map, PartitionInfo partition) {
+    for (String name : partition.replicas()) {
+      NodeInfo node = map.findNode(name);
+      if (node != null) {
+        router.getChannel(node).prepareSend();
+      }
+    }
+  }
+
   /** Lets the next {@link #searchOwner} query at once. */
   void resetQueryDelay() {
     nextQueryNs = 0;

@@ -1,6 +1,7 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,7 +46,8 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   }
 
   private void addPreviousToken(ClusterMap map, int partitionId, long token) {
-    if (map.findPartition(partitionId) == null) {
+    PartitionInfo partition = map.findPartition(partitionId);
+    if (partition == null) {
       // This node's map may be the older one. A later request asks all partitions again.
       topologySum = 0;
       return;
@@ -55,6 +57,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     if (token != FeedToken.NO_TOKEN) {
       unconfirmedTokens.put(queue, token);
       knownQueues.add(queue);
+      queue.route.connectReplicas(map, partition);
     }
   }
 
