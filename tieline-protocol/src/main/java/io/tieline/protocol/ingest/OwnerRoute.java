@@ -131,7 +131,9 @@ final class OwnerRoute {
     return true;
   }
 
-  /** Keeps a connection to every replica, so that finding an owner in another site takes no dial. */
+  /**
+   * Keeps a connection to every replica, so that finding an owner in another site takes no dial.
+   */
   void connectReplicas(ClusterMap map, PartitionInfo partition) {
     for (String name : partition.replicas()) {
       NodeInfo node = map.findNode(name);
