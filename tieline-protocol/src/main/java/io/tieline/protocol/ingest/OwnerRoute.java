@@ -102,12 +102,16 @@ final class OwnerRoute {
     return moved;
   }
 
-  private boolean isSearching() {
+  boolean isSearching() {
     return !usable || channel == null || hasWaited(SEARCH_DELAY_NS);
   }
 
-  /** Queries the replicas if a search needs it. Returns false if the map lacks the partition. */
-  boolean searchOwner() {
+  /**
+   * Queries the replicas if a search needs it. Returns false if the map lacks the partition.
+   *
+   * @param feed a feed that waits for a token, which the owner's claim then carries; or empty
+   */
+  boolean searchOwner(String feed) {
     long nowNs = router.loop.getNowNs();
     if (!isSearching() || nowNs < nextQueryNs) {
       return true;
@@ -125,7 +129,7 @@ final class OwnerRoute {
       NodeInfo node = map.findNode(name);
       NodeChannel candidate = node == null ? null : router.getChannel(node);
       if (candidate != null && candidate.prepareSend()) {
-        candidate.startMessage(IngestMessage.QUERY, partitionId).writeString("");
+        candidate.startMessage(IngestMessage.QUERY, partitionId).writeString(feed);
       }
     }
     return true;

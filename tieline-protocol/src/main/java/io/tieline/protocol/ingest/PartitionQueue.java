@@ -3,6 +3,7 @@ package io.tieline.protocol.ingest;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -145,7 +146,8 @@ final class PartitionQueue {
 
   /** Sends what the route and the limits allow. */
   void sendMessages() {
-    if (!route.searchOwner() && route.isStalled()) {
+    String waitingFeed = tokenListeners.isEmpty() ? "" : Collections.min(tokenListeners.keySet());
+    if (!route.searchOwner(waitingFeed) && route.isStalled()) {
       sealBatches();
       while (!waitingBatches.isEmpty()) {
         Batch batch = waitingBatches.remove();
@@ -302,6 +304,7 @@ final class PartitionQueue {
   }
 
   private void onOwner(NodeChannel source, String feed, boolean hasFeed, long token) {
+    boolean wasSearching = route.isSearching();
     if (route.onOwner(source)) {
       // A small first round gets the oldest events acknowledged while the new owner is still slow.
       window.onTimeout();
@@ -315,11 +318,11 @@ final class PartitionQueue {
     if (bufferedCount == 0) {
       route.recordProgress(false);
     }
-    if (feed.isEmpty()) {
+    Set<TokenListener> listeners = tokenListeners.remove(feed);
+    if (feed.isEmpty() || wasSearching) {
       unsentQueries.addAll(tokenListeners.keySet().stream().sorted().toList());
       router.scheduleFlush(this);
     }
-    Set<TokenListener> listeners = tokenListeners.remove(feed);
     if (listeners != null) {
       listeners.forEach(listener -> listener.onToken(this, hasFeed, token));
     }
