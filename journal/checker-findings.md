@@ -49,10 +49,10 @@ Seeds refer to the commit before each fix.
 - **A moving meter is outside its feed's proof** (5 of 1,000 seeds). Its unacknowledged readings do not
   hold back the feed, on purpose: a move can wait for a cut site. Acknowledged readings are unaffected.
   Its silence is also flagged late by the time that its state took to travel (1 of 100,000 seeds).
-- **An HTTP feed that writes across sites has little margin** (2 of 14,400 focused seeds). After a
-  change of owner, each node that takes a request must first connect to the new owner in the other
-  site. With 80 ms round trips and a view that crosses again, the age reached 1,011 ms for a moment. It
-  is flagged correctly. Keeping connections to all replicas would remove it, but triples the peers.
+- **An HTTP feed that writes across sites has little margin** (seed 900007526, and 2 of 14,400 focused
+  seeds). With 80 ms round trips, a view that crosses again and a planned change of owner, the age
+  reached 1,016 ms for a moment, and was flagged correctly. Connections to all replicas and a token
+  that comes with the owner's claim [about halved the tail](simulation.md#focused-runs); they do not remove it.
 - **Without a boot clock, a sleep and a backward step of the wall clock between the same two
   readings** offset each other. The two clocks give only their difference, so the fault model
   excludes exactly that. Voiding all proofs at every jump of the wall clock would cover all but an

@@ -60,5 +60,23 @@ sites and an HTTP feed in each made them about a hundred times as frequent, so 4
 | ae9503c | 14,400 | 3 | A new owner accepts its predecessor's tokens. One failure was a regression, fixed next |
 | f841cb5 | 9,200 | 0 | |
 
+Seed 900007526 of the run on b513346 was of the same class: the age of a region reached 1,016 ms. It
+is the tail of a latency, not one defect, and too rare to compare two versions by. The focused runs
+therefore failed a seed at 900 ms instead:
+
+| Router | Seeds | Above 900 ms without a fault | Per 10,000 |
+|---|---|---|---|
+| b513346 | 20,700 | 12 | 5.8 |
+| A node keeps connections to all replicas of an HTTP feed's partitions | 55,400 | 19 | 3.4 |
+| And the search for an owner fetches the token (2452350) | 33,300 | 9 | 2.7 |
+
+The counts are small, and the last step is within their noise. At 780 ms the first change made no
+difference (14 of 4,200 against 15 of 4,900). What remains is the gateway's two intervals of 200 ms,
+three crossings, and the links' own search for a new owner, which took up to 0.5 s in the traces.
+
+A review found a proof that ran ahead of a deferred publication. No seed could: the simulated backlog
+never reaches the 128 KiB at which an owner defers. With that threshold at 1 byte in a temporary
+copy, 2,950 seeds passed after the fix. The threshold should become a limit that the seed picks.
+
 Most bugs needed thousands of seeds, so the 40 in the test suite only guard against gross mistakes.
 [checker-findings.md](checker-findings.md) has each cause.
