@@ -36,6 +36,7 @@ Seeds refer to the commit before each fix.
 | Seeds 9517573 and 10204367, and 3 of 3,300 seeds with only topology changes, transfers and HTTP feeds | One planned change of owner made HTTP-fed views stale for a moment | The gateway's next request carried the former owner's token, so the age reached four intervals of 200 ms, plus the crossings. The two fixes above had only made it rarer | The new owner reads its predecessor's token clock with one request, and dates the old tokens from the time at which it sent that request |
 | Review of the simulator's allowances | A move that waits for a cut site would make all views of an HTTP feed stale | A request with a frozen meter waited for its whole timeout, and so did its token. `RequestIngestTest` covers it; no seed did, because the cut excuses those views | A feed's request waits 100 ms for moving meters |
 | 1 of 14,000 seeds with only topology changes, transfers and HTTP feeds | After a split, a view was stale until a dark meter turned silent | A regression from the fix of seed 8004798: the feed asked the new partition once, between the new map and the activation | A partition also reports the feeds of its staged imports |
+| Seed 910013395, on 2452350 | A dark meter was flagged silent 1.4 s late | A transfer waited 1.4 s for a restarting node, and the leader logged no tick meanwhile. The target, with only a snapshot, counted owner time from the transfer request | The request carries the age of the leader's last command |
 
 ### Limits of the design that it showed
 

@@ -24,7 +24,9 @@ final class Leader {
 
   final LeadershipTransfer transfer;
   final MembershipChange membership;
-  boolean wroteCommand;
+
+  /** When this leader last proposed a command, or {@link Replica#NO_TIME}. */
+  long lastCommandNs = Replica.NO_TIME;
 
   private final RaftGroup group;
   private final HostContext context;

@@ -72,7 +72,11 @@ final class LeadershipTransfer {
         && target.matchIndex == lastIndex
         && group.applier.getAppliedIndex() == lastIndex) {
       targetNotified = true;
-      group.send(target.peer, new Message.TimeoutNow(leader.wroteCommand));
+      long commandAgeNs =
+          leader.lastCommandNs == Replica.NO_TIME
+              ? -1
+              : group.context.loop.getNowNs() - leader.lastCommandNs;
+      group.send(target.peer, new Message.TimeoutNow(commandAgeNs));
     }
   }
 }

@@ -58,8 +58,12 @@ sealed interface Message {
   record SnapshotProgress(long requesterIncarnation, long attempt, int receivedBytes)
       implements Response {}
 
-  /** The leader tells an up-to-date voter to start an election without a pre-vote. */
-  record TimeoutNow(boolean leaderWroteCommand) implements Message {}
+  /**
+   * The leader tells an up-to-date voter to start an election without a pre-vote.
+   *
+   * @param commandAgeNs the time since the leader last proposed a command; -1 if it never did
+   */
+  record TimeoutNow(long commandAgeNs) implements Message {}
 
   /** The leader has stepped down, so its followers need not wait for a timeout. */
   record Resignation() implements Message {}

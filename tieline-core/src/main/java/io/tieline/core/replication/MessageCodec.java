@@ -69,7 +69,7 @@ final class MessageCodec {
               .writeVarLong(response.attempt())
               .writeVarLong(response.receivedBytes());
       case TimeoutNow request ->
-          output.writeByte(TIMEOUT_NOW).writeBoolean(request.leaderWroteCommand());
+          output.writeByte(TIMEOUT_NOW).writeSignedVarLong(request.commandAgeNs());
       case Resignation _ -> output.writeByte(RESIGNATION);
       case MembershipQuery _ -> output.writeByte(MEMBERSHIP_QUERY);
       case Superseded response ->
@@ -101,7 +101,7 @@ final class MessageCodec {
       case SNAPSHOT_CHUNK -> readSnapshotChunk(input);
       case SNAPSHOT_PROGRESS ->
           new SnapshotProgress(input.readLong(), input.readVarLong(), input.readVarInt());
-      case TIMEOUT_NOW -> new TimeoutNow(input.readBoolean());
+      case TIMEOUT_NOW -> new TimeoutNow(input.readSignedVarLong());
       case RESIGNATION -> new Resignation();
       case MEMBERSHIP_QUERY -> new MembershipQuery();
       case SUPERSEDED -> new Superseded(input.readLong(), Configuration.read(input));

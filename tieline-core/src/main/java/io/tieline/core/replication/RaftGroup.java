@@ -112,8 +112,8 @@ final class RaftGroup implements Replica {
       case Message.SnapshotChunk chunk -> follower.onSnapshotChunk(peer, header, chunk);
       case Message.TimeoutNow request -> {
         // A replica that has just installed a snapshot has seen none of the leader's commands.
-        if (request.leaderWroteCommand()) {
-          follower.setLeaderContactNs(context.loop.getNowNs());
+        if (request.commandAgeNs() >= 0) {
+          follower.setLeaderContactNs(context.loop.getNowNs() - request.commandAgeNs());
         }
         election.onTimeoutNow();
       }
@@ -327,7 +327,7 @@ final class RaftGroup implements Replica {
       return -1;
     }
     log.append(new LogEntry(log.getLastIndex() + 1, getTerm(), GroupLog.COMMAND, command));
-    leader.wroteCommand = true;
+    leader.lastCommandNs = context.loop.getNowNs();
     context.pacer.requestRound(leader, command.length);
     return log.getLastIndex();
   }

@@ -11,6 +11,17 @@ import org.junit.jupiter.api.Test;
 /** Times are virtual, so they test the protocol's timeouts and not the machine. */
 class FailoverTest extends ThreeVoterFixture {
   @Test
+  void transferTellsTheTargetWhenTheLastCommandWasWritten() {
+    cluster.commitCommands(GROUP, 1);
+    long commandNs = cluster.world.getTimeNs();
+    cluster.world.runFor(2 * TestCluster.SECOND);
+    a.getMachine(GROUP).replica.transferLeadership("b");
+    cluster.waitUntil("the transfer", () -> b.isLeader(GROUP));
+    assertThat(b.toTrueTimeNs(b.getMachine(GROUP).replica.getPreviousLeaderContactNs()))
+        .isBetween(commandNs - 50 * TestCluster.MS, commandNs);
+  }
+
+  @Test
   void closedConnectionStartsAnElectionWithoutATimeout() {
     a.kill();
     assertThat(measureNextCommitNs()).isLessThan(50 * MS);
