@@ -16,6 +16,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [HTTP](http-ingest.md) | Malformed rows, the reply deadline, overload and cost per reading |
 | Views | [Engine state](engine-state.md) | The view API, versions, silence and proof groups |
 | | [Engine speed](engine-speed.md) | The roofline per reading, and each change's gain |
+| | [Large batches](large-batches.md) | Batches that grow under load, sorting, call-free loops, and why followers still apply |
 | | [Remote inputs](view-inputs.md) | View inputs in the log or beside it, and fan-in |
 | | [Region inputs](region-inputs.md) | A region that links transformers against one that links substations |
 | | [Links](links.md) | Conflation, resume, proofs, credit and routes |

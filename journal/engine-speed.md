@@ -61,7 +61,7 @@ snapshot. Owner and follower then write equal snapshots, which the tests compare
   independent phases.
 - That huge pages would help the random updates by themselves: 21 ns with and without them in the roofline loop.
 
-## What is left
+## What the first round left
 
 One site of three nodes at 3.5M readings/s, on the busy machine and still warming up, took 950 ns per reading. The target
 of 213 ns is missed. The engine had about half of the samples:
@@ -114,3 +114,5 @@ A cluster profile at about 950 ns per reading is flat: loading rows 15%, the ker
 rebuilds at least 6%. Loading rows alone is about 140 ns over three replicas, against a roofline of 63 ns and a whole budget
 of 213 ns. Sorting a run of entries by handle was not tried: it changes the order in which `overload_count` sees readings,
 unless the sort is stable within each transformer.
+
+The second round is in [Large batches](large-batches.md).
