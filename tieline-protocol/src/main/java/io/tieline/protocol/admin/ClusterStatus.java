@@ -58,9 +58,9 @@ public record ClusterStatus(
       long sourceCount,
       List<String> problems) {}
 
-  /** Asks every node once. */
+  /** Asks every node. {@code map} may be outdated, as a node's copy is across a partition. */
   public static CompletableFuture<ClusterStatus> collect(AdminClient admin, ClusterMap map) {
-    return AdminClient.runForEach(map.getSites(), site -> collectSite(admin, site))
+    return AdminClient.runForEach(map.getSites(), site -> collectCurrentSite(admin, site))
         .thenApply(sites ->
             new ClusterStatus(
                 Long.toHexString(map.getSettings().clusterId()),
@@ -69,9 +69,38 @@ public record ClusterStatus(
                 sites));
   }
 
+  /** Asks a site's nodes, and once more with their own map if that is newer than {@code known}. */
+  private static CompletableFuture<Site> collectCurrentSite(AdminClient admin, SiteMap known) {
+    Map<String, NodeStatus> statuses = new LinkedHashMap<>();
+    return collectSite(admin, known, statuses)
+        .thenCompose(collected -> {
+          NodeInfo newest = null;
+          long newestVersion = known.version();
+          for (NodeInfo node : known.nodes()) {
+            NodeStatus status = statuses.get(node.name());
+            if (status != null
+                && status.mapVersions().getVersion(known.getIndex()) > newestVersion) {
+              newest = node;
+              newestVersion = status.mapVersions().getVersion(known.getIndex());
+            }
+          }
+          return newest == null
+              ? CompletableFuture.completedFuture(collected)
+              : admin
+                  .getMap(newest.endpoint())
+                  .thenCompose(map -> collectSite(admin, map.getSites().get(known.getIndex())))
+                  .exceptionally(unreachable -> collected);
+        });
+  }
+
   /** Asks every node of a site once. */
   public static CompletableFuture<Site> collectSite(AdminClient admin, SiteMap site) {
-    Map<String, NodeStatus> statuses = new LinkedHashMap<>();
+    return collectSite(admin, site, new LinkedHashMap<>());
+  }
+
+  /** Adds the answers to {@code statuses}, by node name. */
+  private static CompletableFuture<Site> collectSite(
+      AdminClient admin, SiteMap site, Map<String, NodeStatus> statuses) {
     return AdminClient.runForEach(
             site.nodes(),
             node ->

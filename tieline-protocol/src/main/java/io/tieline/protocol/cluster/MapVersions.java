@@ -37,7 +37,8 @@ public record MapVersions(long clusterId, List<Long> siteVersions) {
     return getVersion(site.getIndex()) < site.version();
   }
 
-  long getVersion(int siteIndex) {
+  /** Returns 0 if the holder lacks the site. */
+  public long getVersion(int siteIndex) {
     return siteIndex < siteVersions.size() ? siteVersions.get(siteIndex) : 0;
   }
 }
