@@ -112,4 +112,6 @@ Each feed's first question to every partition also leaves a server with 200 idle
 A planned hour was stopped after five minutes, when it showed [the collector's growth](round-pacing.md#collector).
 The second ran 30 minutes with G1, beside builds that kept the load average between 30 and 60. It was correct, and
 memory grew by 4%, but its lag (p99 1.8 s, 2% stale reads) measures that machine. No unflagged read lagged by more
-than 946 ms. The full hour has not been run.
+than 946 ms.
+
+The third ran the full hour on 8 cores. RSS stayed within 1%, the data directories within 8 MiB, and no read was stale.
