@@ -64,7 +64,10 @@ Seeds refer to the commit before each fix.
 - A bandwidth cap scheduled its whole backlog at once, so the backlog still drained at the capped rate
   after the heal, and a node seemed stuck for 12 s. A capped path now sends one segment at a time.
 - The simulated HTTP gateway sent requests to nodes that were not ready, and its feed went stale
-  (4 of 100,000 seeds). It now chooses as a load balancer with a readiness check does.
+  (4 of 100,000 seeds). It now chooses as a load balancer with a readiness check does. Seed 920059763
+  showed the rest of that fault: when every node had had a recent fault, it chose among all of them,
+  and posted to a dead one four times in a row. Its views were rightly stale. It now falls back to the
+  ready nodes first.
 - With 16 meters, every sweep fitted in one frame, so the order of rows and proofs could not matter.
   The simulator now lowers the frame limit to as little as 16 bytes.
 

@@ -58,6 +58,9 @@ final class RequestWriter implements ReadingWriter {
                 feed.isEmpty()
                     || (node.isReady() && !disruptions.isHostExempt(node.getName(), nowNs)))
             .toList();
+    if (candidates.isEmpty()) {
+      candidates = nodes.stream().filter(SimulatedNode::isReady).toList();
+    }
     candidates = candidates.isEmpty() ? nodes : candidates;
     SimulatedNode node = candidates.get(world.getRandom().nextInt(candidates.size()));
     if (node.isRunning() && node.getNode().getDirectory().getMap() != null) {
