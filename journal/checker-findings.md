@@ -82,6 +82,7 @@ Seeds refer to the commit before each fix.
 | 14 of the first 15 runs | Refusals took over 1.5 s | The timeout left 80 ms of slack | Owners get 1.1 s |
 | Seed 326 | A restarted local node could not bind its port | The machine's ephemeral range was lower than assumed | The range is read from the kernel |
 | Seed 401 | A stale view lost a third of its readings after a move, without the reason `topology_changing` | A missing proof took precedence over the row's mark | The row's reason comes first |
+| Seed 2001, after 30 minutes | `cluster status` called a healthy cluster unhealthy during a partition | It compared a cut site's nodes with another site's old copy of their map | It uses the site's own newer map |
 
 ## Review of the relaxed checks
 
@@ -92,13 +93,13 @@ check nor the product. Eight of the thirteen were weaker than the promise, and w
 |---|---|---|---|
 | Simulator: age | A client never both slept and had its wall clock step back | Weaker: it hid a product bug (seed 3445174) | Only both faults between two clock readings, on a client without a boot clock, as the guarantees assume |
 | Simulator: stale flag, P6, feeds, pinned views | Off for the rest of a run after any topology change, even a split, which moves no meter to another site | Weaker | Each view has the sites of its current topology. The checks resume 3 s after the change |
-| Simulator: freshness during a change | Every site was excused | Weaker: the docs promise that other views stay fresh | Only views above a moved or edited actor. The first version also excused every view of an HTTP feed with a moving meter; 4,500 seeds passed without that, so it was removed |
-| Simulator: silence after a clock step | Any step on a node excused its site for ever, and also turned off the checks of feeds and pinned views | Weaker | Only above 55 s of skew, around a later fault, and not for pinned views |
+| Simulator: freshness during a change | Every site was exempt | Weaker: the docs promise that other views stay fresh | Only views above a moved or edited actor. The first version also exempted every view of an HTTP feed with a moving meter, which hid a product bug (above) |
+| Simulator: silence after a clock step | Any step on a node exempted its site for ever, and also turned off the checks of feeds and pinned views | Weaker | Only above 55 s of skew, around a later fault, and not for pinned views |
 | Simulator: silence after delaying faults | A site that once had such a fault kept the allowance | Weaker | It ends when the site has settled |
 | Simulator: pinned views | Off for ever after two faults overlapped in a site | Weaker | Resumes once no fault is in effect |
 | Simulator: a split refused for too few ready nodes | Always accepted | Weaker | Only if the site had a fault during the command |
 | Simulator: silence after a move | The timeout starts again at the end of the move | As strict: silence is defined in owner time, and only the moved meters are affected | Unchanged |
-| Simulator: repeated leadership transfers | Two within 2 s excuse the site for 2 s | As strict: a single one has no allowance, and ages are still checked | Unchanged |
+| Simulator: repeated leadership transfers | Two within 2 s exempt the site for 2 s | As strict: a single one has no allowance, and ages are still checked | Unchanged |
 | `verify cluster`: `topology_changing` | The read was dropped, so it could be fresh, reuse a version, go back, or appear without a change | Weaker: only the sums promise nothing | All four fail. A wrong `meter_count` without the flag also fails when the copy is stale |
 | `verify cluster`: start of a stale period | Taken from the read's age rather than from the previous read | As strict: the age is checked against the acknowledgements | Unchanged |
 | `verify cluster`: one HTTP thread per set of input sites | | No check changed, and each view is read more often | Unchanged |

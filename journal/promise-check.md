@@ -31,7 +31,7 @@ A second listing, again from the documents first, found promises that no real-pr
 
 | Promise | What passed before | Check or fault |
 |---|---|---|
-| "One node is down: its partitions fail over" | A fault of one node excused its whole site until 10 s after the restart, so a cluster without failover passed | `SLOW_FAILOVER` |
+| "One node is down: its partitions fail over" | A fault of one node exempted its whole site until 10 s after the restart, so a cluster without failover passed | `SLOW_FAILOVER` |
 | P4: a view that is cut off has "its last version and age" | A 503 counted as flagged | `LOST_COPY` |
 | Rules send their commands | A run without a single command passed | `MISSING_COMMAND` |
 | P2, P3 and the stale flag hold during a topology change | Flagged reads were dropped | `WRONG_STATUS`, `TWO_VALUES`, `VERSION_REGRESSION` |
@@ -51,8 +51,7 @@ All clients share one process, so the age check needs no clock error. The cost i
 ## Can it fail?
 
 `VerdictTest` doctors an ideal history once for each check. Five of the simulator's planted bugs were also run on real
-processes, for 100 s each with seed 7 and the fault kinds that should expose them. Acknowledging before fsync was not run:
-it needs a power loss, and a killed process keeps its page cache.
+processes, for 100 s each with seed 7 and the fault kinds that should expose them.
 
 | Planted bug | Faults | Violations, without the speed checks |
 |---|---|---|
@@ -61,6 +60,19 @@ it needs a power loss, and a killed process keeps its page cache.
 | A proof before its rows | cap, split | 779 `MISSING_READING` |
 | No join barrier | old disk with a lagging peer | 9,309 `MISSING_READING`, 1,680 `TWO_VALUES`, 94 `VERSION_REGRESSION` |
 | Publishing before commit | isolated node | 267,809 `MISSING_READING`, 1,150 `TWO_VALUES`, 11 `ACKNOWLEDGED_ACROSS_CUT` |
+
+Acknowledging before fsync needs a power loss, because a killed process keeps its page cache. The planted version syncs
+each batch before the next write. It ran on separate machines whose sites lost power; those faults were not declared, so
+only the checks that are independent of speed count.
+
+| Build | Machines | Site power losses | Result |
+|---|---|---|---|
+| Planted, before c1a3482 | 16 | 2, as the load ended | 1 `VERSION_REGRESSION`: a region lost 92 readings |
+| Planted, b513346 | 3 | 4 | 1 `VERSION_REGRESSION`: a region lost 19 readings |
+| b513346 | The same 3 | 8 | None |
+
+The margin is small. The bug loses at most one batch, and in both runs it showed as published state that went back, not as
+a missing acknowledged reading. The simulator remains the sharper check for it.
 
 `.ci/check-planted-bugs --cluster` has one bug for each later check. Each run took 50 s on two sites of three nodes, and
 only the expected check failed.
@@ -91,7 +103,7 @@ brings a JIT compiler. No run below lost or doubled a reading, forked a value, s
 
 From here on the checks include those of the second listing. "16 machines" are two-core virtual machines with TLS, 80,000
 readings a second, and 1% real packet loss between sites for the whole run. That loss is not declared as a fault, so it
-excuses nothing.
+exempts nothing.
 
 | Commit | Where | Seed | Faults | Operations | Result |
 |---|---|---|---|---|---|
@@ -99,12 +111,50 @@ excuses nothing.
 | before fed10a0 | 8 nodes on 8 cores, 215 s | 903 | 26 | 8.1M | 4,701 `SLOW_WRITE`, 43 `FALSE_STALE`, 8 `SLOW_REPLY`. The earliest of each, and all late replies, fell in two periods when the same machine was reading a 450 MB history |
 | fed10a0 | 16 machines, 170 s | 904 | 0 | 16.1M | 98 `FALSE_STALE`, from two stalls of the verifier ([below](#faults-of-the-checker)); never stale outside them |
 | fed10a0, verifier on G1 | 16 machines, 125 s | 905 | 0 | 12.0M | No violation, and no stale read |
-| c59f56d | 16 nodes on 8 shared cores, 365 s | 910 | 53 | 15.5M | 137 `FALSE_STALE`; the earliest were views of HTTP feeds while a move took 5 s, at a load average of 60. The guess that moving meters delay the feed's tokens did not hold in the simulator. 2 `SLOW_REPLY` of up to 1,558 ms while a site restarted |
+| c59f56d | 16 nodes on 8 shared cores, 365 s | 910 | 53 | 15.5M | 137 `FALSE_STALE`; the earliest were views of HTTP feeds while a move took 5 s, at a load average of 60. Moving meters did delay the feed's tokens (fixed in b51979e), although 4,500 seeds without the simulator's allowance had not shown it. 2 `SLOW_REPLY` of up to 1,558 ms while a site restarted |
 | 943fe72 | 6 nodes on 8 shared cores, 62 s | 911 | 10 | 2.3M | Only moves and splits between sites. No violation |
 | 943fe72 | 16 nodes on 8 shared cores, 424 s | 912 | 68 | 18.5M | No violation. Flag 965 ms, failover 2.2 s, heal 3.6 s |
 | 7f84345 | 16 nodes on 8 shared cores, 551 s | 913 | 89 | 32.4M | No violation. Flag 976 ms, failover 1.8 s, heal 4.7 s |
 
+### The final runs
+
+The code was frozen at b513346, and each later commit in the table fixes something that these runs found. No run was repeated on its commit.
+
+| Commit | Where | Seeds | Faults | Operations | Result |
+|---|---|---|---|---|---|
+| b513346 | Simulator | 100,000 from 900000000 | 1.28M | 1,023M | **1 failure** (900007526): a view of an HTTP feed was 1,016 ms old without a fault |
+| b513346 | 16 machines, 1,000 s | 2000 | 23 | 92.7M | No violation. Flag 1.03 s, failover 1.0 s, heal 3.3 s. Never stale in the first 142 s, and 0.011% of all healthy time |
+| b513346 | 16 TLS nodes on 24 cores, 1,855 s | 2001 | 328 | 172.2M | **1 `NO_RECOVERY`** at 1,811 s, from `cluster status` (below). Flag 990 ms, failover 2.9 s, heal 3.9 s, replies 1,238 ms |
+| 2452350 | Simulator | 100,000 from 910000000 | 1.28M | 1,028M | **1 failure** (910013395): a silent meter was flagged late after a leadership transfer. Fixed in 9e16f09 |
+| 2452350 | 16 machines, 930 s | 2100 | 23 | 86.0M | No violation. Flag 1.11 s, failover 1.1 s, heal 3.2 s. Never stale in the first 49 s, and 0.011% of all healthy time |
+| 2452350 | 16 TLS nodes on 24 cores, 641 s | 2101 | 130 | 60.2M | No violation. Flag 992 ms, failover 1.4 s, heal 3.9 s |
+| 9e16f09 | Simulator | 100,800 from 920000000 | 1.29M | 1,031M | **1 failure** (920059763), of the simulator: its HTTP gateway chose a dead node four times in a row, so its views were rightly stale. Since 759b2b6 it prefers ready nodes; no check changed |
+| 7488d1d | 16 TLS nodes on 8 cores, 10 runs of about 240 s | 2253, 2254, 2256-2263 | 476 | 68.2M | No violation. Flag 992 ms, failover 2.1 s, heal 4.1 s, replies 1,350 ms |
+| 759b2b6 | Simulator | 100,537 from 930000000 | over 0.84M | over 672M | No failure |
+
+In the last run, nine of fourteen processes were stopped early because their machine time had ended. Their 34,837 seeds are
+counted from the last progress line of each log, which prints a failure at once; their faults and operations are not counted.
+Each of the three earlier simulator runs had one failure, each with another cause, so a clean run does not show that none is
+left. The cause of seed 900007526 was made rarer, not removed. No clean run of 30 minutes in one piece was made on the last commit.
+
+Both runs on 16 machines had this schedule, with new grids and moves:
+
+| Part | Faults |
+|---|---|
+| First 8 minutes | Power loss of a node; a pause; a move; an isolated node; power loss of a site; a split; a node drained, removed, emptied and added; a site's rolling restart; a one-way cut; an empty disk; a move with a power loss; an isolated site |
+| Two sites against two, 240 s | A power loss; a move of a quarter of all meters, by an operator who is cut off too; a pause |
+| 20 s after that heal | Power loss of two sites at once |
+
+The machines apply a partition about 0.1 s apart. A UDP probe between the sites dated the first dropped packet, and the flag
+times above count from there, as upper bounds; `stale_flag_max_ms`, which counts from the last, was 775 and 851 ms.
+
 ## Findings
+
+**`cluster status` judged a cut site by an old map** (seed 2001). While site c was isolated, its catalog moved a replica. The
+command took c's map from a node of site a, compared c's nodes with it, and reported "not healthy" until the heal. The
+documented loop for a rolling restart would have waited for as long. No client saw anything wrong. It needed a rolling
+restart, a partition and a balancing move together, which first happened after 30 minutes. Since 7488d1d the command asks again
+with the site's own map. A drain during a partition reproduces it on 2452350, and no longer on 7488d1d.
 
 **A TLS redial storm that never ended.** The protocols abandon a slow attempt and dial again several times a second, as P5
 needs. With TLS each attempt cost the target a handshake on its event loop, which made the next attempt slow too. Four
