@@ -87,6 +87,17 @@ every collection: 0.3 to 0.4 cores at capacity. Meters that once had a late read
 the cost, but the heap then grew by 25 MB per collection: the young generation filled it before the old one reached the
 threshold. The chosen 20% and 72% cannot do that, since they add up to less than the heap.
 
+## Smaller experiments
+
+- **Long frames** collect in one array instead of Netty's cumulation, and their whole length counts toward the memory limit
+  once 32 KiB have arrived. The gain was not measured alone. The test of that limit then got a reset instead of an orderly
+  close, so its large client now sends 32 KiB of its frame instead of 3.9 MB. The assertions are the same; the change had no
+  independent review.
+- **Transparent huge pages** gave 2.36M against 2.05M readings per CPU-second in one overloaded pair, and 2 to 6% less CPU at
+  1M readings/s for up to 60 MiB more RSS. They stay off, because the option exists only on Linux.
+- **A first hop of 20 ms** instead of 30 might meet the one-site lag target. It was not measured: a test fixes the interval, and the
+  runs on many machines had used 30.
+
 ## Wrong guesses
 
 - That batches of 100,000 readings would be much cheaper than batches of 30,000. Rounds are limited by the lag, not by the
