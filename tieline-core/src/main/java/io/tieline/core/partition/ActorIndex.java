@@ -5,8 +5,8 @@ import io.tieline.core.partition.explain.InputList;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.SourceTable;
 import io.tieline.core.partition.state.ViewNode;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,26 +29,21 @@ public final class ActorIndex {
 
   /** Returns the lowest {@code limit} ids above {@code afterId}, in order. Reads every id. */
   public List<String> listIds(int typeIndex, String afterId, int limit) {
-    TreeSet<String> lowestIds = new TreeSet<>();
-    forEachId(
-        typeIndex,
-        id -> {
-          boolean full = lowestIds.size() >= limit;
-          if (limit > 0
-              && id.compareTo(afterId) > 0
-              && (!full || id.compareTo(lowestIds.last()) < 0)) {
-            lowestIds.add(id);
-            if (full) {
-              lowestIds.pollLast();
-            }
-          }
-        });
-    return List.copyOf(lowestIds);
+    if (hasType(typeIndex) && graph.isSourceType(typeIndex)) {
+      return graph.getSources().listIds(typeIndex, afterId, limit);
+    }
+    List<String> ids = new ArrayList<>();
+    forEachId(typeIndex, ids::add);
+    return ids.stream().filter(id -> id.compareTo(afterId) > 0).sorted().limit(limit).toList();
+  }
+
+  private boolean hasType(int typeIndex) {
+    return typeIndex >= 0 && typeIndex < graph.getSettings().schemas().size();
   }
 
   /** Passes the id of each actor of one type that the partition owns, in the order of handles. */
   public void forEachId(int typeIndex, Consumer<String> consumer) {
-    if (typeIndex < 0 || typeIndex >= graph.getSettings().schemas().size()) {
+    if (!hasType(typeIndex)) {
       return;
     }
     if (graph.isSourceType(typeIndex)) {

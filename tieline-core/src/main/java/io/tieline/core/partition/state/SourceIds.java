@@ -4,6 +4,10 @@ import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
 
 /**
  * Maps (type, id) to a source handle and back, without an object per source.
@@ -71,6 +75,49 @@ final class SourceIds {
 
   int getTypeIndex(int handle) {
     return keys[keyOffsets[handle] + 1] & 0xFF;
+  }
+
+  /**
+   * Returns the lowest {@code limit} ids above {@code afterId} whose handles pass {@code filter},
+   * in the order of {@link String#compareTo}. It compares every key, but decodes only the results.
+   */
+  List<String> listIds(int typeIndex, String afterId, int limit, IntPredicate filter) {
+    byte[] after = afterId.getBytes(StandardCharsets.UTF_8);
+    Comparator<Integer> order = this::compareHandles;
+    PriorityQueue<Integer> lowest = new PriorityQueue<>(order.reversed());
+    for (int handle = 0; handle < count && limit > 0; handle++) {
+      if (getTypeIndex(handle) == typeIndex
+          && (lowest.size() < limit || compareHandles(handle, lowest.element()) < 0)
+          && compareId(handle, after, 0, after.length) > 0
+          && filter.test(handle)) {
+        lowest.add(handle);
+        if (lowest.size() > limit) {
+          lowest.remove();
+        }
+      }
+    }
+    return lowest.stream().sorted(order).map(this::getId).toList();
+  }
+
+  private int compareHandles(int first, int second) {
+    return compareId(first, keys, getIdOffset(second), getIdLength(second));
+  }
+
+  private int compareId(int handle, byte[] other, int otherOffset, int otherLength) {
+    int offset = getIdOffset(handle);
+    int length = getIdLength(handle);
+    int index =
+        Arrays.mismatch(
+            keys, offset, offset + length, other, otherOffset, otherOffset + otherLength);
+    return index < 0 || index == Math.min(length, otherLength)
+        ? length - otherLength
+        : rankByte(keys[offset + index]) - rankByte(other[otherOffset + index]);
+  }
+
+  /** In UTF-16, U+E000 to U+FFFF (lead bytes EE and EF) sort above the supplementary characters. */
+  private static int rankByte(byte value) {
+    int unsigned = value & 0xFF;
+    return unsigned == 0xEE || unsigned == 0xEF ? unsigned + 0x10 : unsigned;
   }
 
   void trimToSize() {

@@ -5,6 +5,7 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -86,6 +87,12 @@ public final class SourceTable {
   int findHandle(int typeIndex, String id) {
     int handle = ids.findHandle(typeIndex, id);
     return handle >= 0 && tombstoneCount > 0 && isRemoved(handle) ? -1 : handle;
+  }
+
+  /** Returns the lowest {@code limit} ids above {@code afterId}, in order, without removed ones. */
+  public List<String> listIds(int typeIndex, String afterId, int limit) {
+    return ids.listIds(
+        typeIndex, afterId, limit, handle -> tombstoneCount == 0 || !isRemoved(handle));
   }
 
   public long getVersion(int handle) {
