@@ -12,6 +12,8 @@ import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5DisconnectException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
 import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientConnectedContext;
+import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientDisconnectedContext;
+import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientReconnector;
 import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5ConnectRestrictions;
 import com.hivemq.client.mqtt.mqtt5.message.disconnect.Mqtt5DisconnectReasonCode;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
@@ -23,12 +25,8 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,10 +75,17 @@ public final class MqttSource implements Source {
     }
   }
 
+  /**
+   * One below the protocol's default, which the library would omit. Without it, mosquitto keeps 20
+   * messages in flight, so the source would read 20 per round trip to the owners.
+   */
+  static final int RECEIVE_MAXIMUM = Mqtt5ConnectRestrictions.DEFAULT_RECEIVE_MAXIMUM - 1;
+
+  static final long RECONNECT_DELAY_MS = 250;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MqttSource.class);
   private static final long SESSION_EXPIRY_SECONDS = TimeUnit.DAYS.toSeconds(7);
   private static final int KEEP_ALIVE_SECONDS = 3;
-  private static final long RECONNECT_DELAY_MS = 250;
   private static final long RECEIVE_TIMEOUT_MS = 20;
   private static final long MARK_INTERVAL_NS = 100_000_000L;
   private static final long LOST_MARK_INTERVAL_NS = 500_000_000L;
@@ -88,21 +93,14 @@ public final class MqttSource implements Source {
   private final Options options;
   private final MessageSink sink;
   private final String markTopic;
-
-  /** Holds at most one window of QoS 1 messages, and one of QoS 0. */
-  private final BlockingQueue<Mqtt5Publish> messages = new LinkedBlockingQueue<>();
-
-  private final AtomicInteger unacknowledgedCount = new AtomicInteger();
-
-  /** Completes when every received message is acknowledged. */
-  private volatile CompletableFuture<Boolean> drained = new CompletableFuture<>();
+  private final MqttInbox inbox = new MqttInbox();
 
   /** Tells this process's marks from those that an earlier one left in the session. */
   private final long processId = ThreadLocalRandom.current().nextLong();
 
   private long publishedMark;
   private long receivedMark;
-  private volatile boolean droppedMessage;
+  private volatile boolean connectedDrained;
   private volatile boolean markRefused;
   private volatile boolean started;
   private volatile boolean stopped;
@@ -117,20 +115,15 @@ public final class MqttSource implements Source {
   public void run() throws IOException, InterruptedException {
     Mqtt5BlockingClient client = createClient();
     // The session's queued messages arrive right after the connect, so the receiver comes first. It
-    // is never cancelled, because the library would then acknowledge what it has not delivered. It
-    // never blocks, because the library would then scan its whole window for each message.
-    client
-        .toAsync()
-        .publishes(MqttGlobalPublishFilter.ALL, this::queueMessage, Runnable::run, true);
+    // is never cancelled, because the library would then acknowledge what it has not delivered.
+    client.toAsync().publishes(MqttGlobalPublishFilter.ALL, inbox::addMessage, Runnable::run, true);
     try {
       openSession(client);
       while (!stopped) {
         if (sink.resendRefusedEvents()) {
-          Mqtt5Publish message = messages.poll(RECEIVE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+          Mqtt5Publish message = inbox.pollMessage(RECEIVE_TIMEOUT_MS);
           if (message != null) {
             handleMessage(message);
-          } else if (unacknowledgedCount.get() == 0) {
-            drained.complete(true);
           }
           publishMark(client);
         }
@@ -139,17 +132,6 @@ public final class MqttSource implements Source {
     } finally {
       stopped = true;
       client.toAsync().disconnect().exceptionally(failure -> null).join();
-    }
-  }
-
-  private void queueMessage(Mqtt5Publish message) {
-    if (message.getQos() != MqttQos.AT_MOST_ONCE
-        || messages.size() < Mqtt5ConnectRestrictions.DEFAULT_RECEIVE_MAXIMUM) {
-      unacknowledgedCount.incrementAndGet();
-      messages.add(message);
-    } else if (!droppedMessage) {
-      droppedMessage = true;
-      LOGGER.warn("dropping QoS 0 messages, because the cluster is behind; publish with QoS 1");
     }
   }
 
@@ -167,6 +149,7 @@ public final class MqttSource implements Source {
             .serverHost(options.broker().getHost())
             .serverPort(port >= 0 ? port : secure ? 8883 : 1883)
             .addConnectedListener(this::checkSession)
+            .addConnectedListener(context -> connectedDrained = inbox.isDrained())
             .addDisconnectedListener(this::reconnectClient);
     if (secure) {
       builder = builder.sslConfig(options.tls().loadConfiguration());
@@ -200,15 +183,31 @@ public final class MqttSource implements Source {
         LOGGER.warn("reconnecting to {}: {}", options.broker(), context.getCause().getMessage());
       }
       context.getReconnector().reconnect(true).delay(RECONNECT_DELAY_MS, TimeUnit.MILLISECONDS);
-      // The library counts an earlier connection's messages against the window, and disconnects
-      // when the broker sends them again. Reconnecting at once would repeat that without end.
       if (context.getCause() instanceof Mqtt5DisconnectException exception
           && exception.getMqttMessage().getReasonCode()
               == Mqtt5DisconnectReasonCode.RECEIVE_MAXIMUM_EXCEEDED) {
-        drained = new CompletableFuture<>();
-        context.getReconnector().reconnectWhen(drained, (result, failure) -> {});
+        handleExceededWindow(((Mqtt5ClientDisconnectedContext) context).getReconnector());
       }
     }
+  }
+
+  /**
+   * The library counts an earlier connection's messages against the window, and disconnects when
+   * the broker sends them again. Reconnecting at once would repeat that without end. If there were
+   * none, the broker has exceeded the window, as mosquitto 2.0.11 does at its first
+   * acknowledgement; its own smaller window then lets more messages through before the next
+   * disconnect.
+   */
+  private void handleExceededWindow(Mqtt5ClientReconnector reconnector) {
+    if (connectedDrained) {
+      reconnector.connect(
+          reconnector
+              .getConnect()
+              .extend()
+              .restrictions(Mqtt5ConnectRestrictions.builder().build())
+              .build());
+    }
+    reconnector.reconnectWhen(inbox.createDrainFuture(), (result, failure) -> {});
   }
 
   private void openSession(Mqtt5BlockingClient client) throws IOException {
@@ -218,6 +217,7 @@ public final class MqttSource implements Source {
           .cleanStart(false)
           .sessionExpiryInterval(SESSION_EXPIRY_SECONDS)
           .keepAlive(KEEP_ALIVE_SECONDS)
+          .restrictions(Mqtt5ConnectRestrictions.builder().receiveMaximum(RECEIVE_MAXIMUM).build())
           .send();
       started = true;
       for (String filter : options.topicFilters()) {
@@ -252,11 +252,7 @@ public final class MqttSource implements Source {
   }
 
   private void handleMessage(Mqtt5Publish message) throws IOException, InterruptedException {
-    Delivery delivery =
-        new Delivery(() -> {
-          message.acknowledge();
-          unacknowledgedCount.decrementAndGet();
-        });
+    Delivery delivery = new Delivery(() -> inbox.acknowledgeMessage(message));
     String topic = message.getTopic().toString();
     if (!topic.startsWith("tieline/marks/")) {
       sink.writeMessage(message.getPayloadAsBytes(), delivery, () -> "topic " + topic);

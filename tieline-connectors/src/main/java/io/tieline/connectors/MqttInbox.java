@@ -1,0 +1,64 @@
+package io.tieline.connectors;
+
+import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5ConnectRestrictions;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes messages from the MQTT library's thread to the source's, and counts the unacknowledged
+ * ones. It holds at most one window of QoS 1 messages, which the library enforces, and one of QoS
+ * 0.
+ */
+final class MqttInbox {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MqttInbox.class);
+
+  private final BlockingQueue<Mqtt5Publish> messages = new LinkedBlockingQueue<>();
+  private final AtomicInteger unacknowledgedCount = new AtomicInteger();
+  private volatile CompletableFuture<Boolean> drained = new CompletableFuture<>();
+  private volatile boolean droppedMessage;
+
+  /** Never blocks, because the library would then scan its whole window for each message. */
+  void addMessage(Mqtt5Publish message) {
+    if (message.getQos() != MqttQos.AT_MOST_ONCE
+        || messages.size() < Mqtt5ConnectRestrictions.DEFAULT_RECEIVE_MAXIMUM) {
+      unacknowledgedCount.incrementAndGet();
+      messages.add(message);
+    } else if (!droppedMessage) {
+      droppedMessage = true;
+      LOGGER.warn("dropping QoS 0 messages, because the cluster is behind; publish with QoS 1");
+    }
+  }
+
+  /** Returns the next message, or null after {@code timeoutMs}. */
+  @Nullable Mqtt5Publish pollMessage(long timeoutMs) throws InterruptedException {
+    Mqtt5Publish message = messages.poll(timeoutMs, TimeUnit.MILLISECONDS);
+    if (message == null && isDrained()) {
+      drained.complete(true);
+    }
+    return message;
+  }
+
+  void acknowledgeMessage(Mqtt5Publish message) {
+    message.acknowledge();
+    unacknowledgedCount.decrementAndGet();
+  }
+
+  /** Returns whether every received message is acknowledged. */
+  boolean isDrained() {
+    return unacknowledgedCount.get() == 0;
+  }
+
+  /** Returns a future that the first poll after {@link #isDrained} completes. */
+  CompletableFuture<Boolean> createDrainFuture() {
+    drained = new CompletableFuture<>();
+    return drained;
+  }
+}

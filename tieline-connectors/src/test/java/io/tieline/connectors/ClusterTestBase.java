@@ -1,0 +1,105 @@
+package io.tieline.connectors;
+
+import static org.awaitility.Awaitility.await;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.client.ClientOptions;
+import io.tieline.client.TielineClient;
+import io.tieline.client.View;
+import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.Transformer;
+import io.tieline.server.event.EventFormat;
+import io.tieline.testkit.local.LocalCluster;
+import io.tieline.testkit.local.LocalClusterOptions;
+import io.tieline.testkit.local.LocalNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a real cluster with one transformer, and runs sources against it. */
+abstract class ClusterTestBase {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final ActorAddress TRANSFORMER = ActorAddress.parse("transformer/T1");
+
+  @TempDir Path directory;
+
+  @SuppressWarnings("NullAway.Init")
+  private LocalCluster cluster;
+
+  @SuppressWarnings("NullAway.Init")
+  private TielineClient client;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    Topology topology =
+        new Topology(List.of(new Transformer("T1", "S1", "R1", "a", 400_000, List.of("M1", "M2"))));
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            LocalClusterOptions.create(GridApplication.NAME, List.of("a"))
+                .withEmulatedInSite(false),
+            GridGraph.build(topology));
+    client =
+        TielineClient.connect(
+            ClientOptions.forUrls(List.of(cluster.getNodes().getFirst().httpUrl())));
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    try (LocalCluster stoppedCluster = cluster) {
+      client.close();
+    }
+  }
+
+  View getTransformer() throws Exception {
+    return client.get(TRANSFORMER);
+  }
+
+  void restartNodes() throws Exception {
+    for (LocalNode node : cluster.getNodes()) {
+      node.toProcess().kill();
+      cluster.startNode(node.name());
+    }
+  }
+
+  void signalNodes(String signal) throws Exception {
+    for (LocalNode node : cluster.getNodes()) {
+      node.toProcess().sendSignal(signal);
+    }
+  }
+
+  static void waitUntil(ThrowingRunnable assertion) {
+    await().atMost(TIMEOUT).pollInSameThread().ignoreExceptions().untilAsserted(assertion);
+  }
+
+  final class RunningSource {
+    final MessageSink sink = new MessageSink(client, "", EventFormat.JSON, "broker");
+    private final Source source;
+    private final FutureTask<Boolean> task;
+
+    RunningSource(Function<MessageSink, Source> factory) throws InterruptedException {
+      source = factory.apply(sink);
+      task =
+          new FutureTask<>(() -> {
+            source.run();
+            return true;
+          });
+      Thread.ofPlatform().daemon().start(task);
+    }
+
+    void stop() throws Exception {
+      source.stop();
+      task.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      sink.close();
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.tieline.connectors;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An MQTT 5 broker with one session, whose backlog is the readings 1 to {@code messageCount} of
+ * meter M1. Like mosquitto, it uses its own small window unless the client announces one.
+ */
+final class ScriptedMqttBroker implements AutoCloseable {
+  static final int NOT_ANNOUNCED = 0;
+
+  private static final int OWN_WINDOW_SIZE = 20;
+  private static final int MAX_PACKET_ID = 65_535;
+  private static final int CONNECT = 0x10;
+  private static final int CONNACK = 0x20;
+  private static final int PUBLISH_QOS_1 = 0x32;
+  private static final int DUPLICATE_FLAG = 0x08;
+  private static final int PUBACK = 0x40;
+  private static final int SUBSCRIBE = 0x82;
+  private static final int SUBACK = 0x90;
+  private static final int PINGREQ = 0xC0;
+  private static final int PINGRESP = 0xD0;
+  private static final int DISCONNECT = 0xE0;
+  private static final int SESSION_EXPIRY_PROPERTY = 0x11;
+  private static final int RECEIVE_MAXIMUM_PROPERTY = 0x21;
+
+  /** The offset of CONNECT's property length. */
+  private static final int PROPERTIES_OFFSET = 10;
+
+  /** The receive maximum of each connection so far, or {@link #NOT_ANNOUNCED}. */
+  final List<Integer> announcedWindowSizes = new CopyOnWriteArrayList<>();
+
+  final AtomicInteger acknowledgedCount = new AtomicInteger();
+  final AtomicInteger closedConnectionCount = new AtomicInteger();
+
+  private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+  private final int messageCount;
+  private final int excessCount;
+  private volatile @Nullable Socket socket;
+  private int windowSize;
+  private int sentCount;
+  private int highestSentCount;
+
+  /** {@code excessCount} is the number of messages by which it exceeds an announced window. */
+  ScriptedMqttBroker(int messageCount, int excessCount) throws IOException {
+    this.messageCount = messageCount;
+    this.excessCount = excessCount;
+    Thread.ofPlatform().daemon().start(this::acceptConnections);
+  }
+
+  URI getUri() {
+    return URI.create("mqtt://127.0.0.1:" + server.getLocalPort());
+  }
+
+  void closeConnection() throws IOException {
+    Socket current = socket;
+    if (current != null) {
+      current.close();
+    }
+  }
+
+  private void acceptConnections() {
+    while (!server.isClosed()) {
+      try (Socket accepted = server.accept()) {
+        socket = accepted;
+        serveConnection(
+            new DataInputStream(new BufferedInputStream(accepted.getInputStream())),
+            new DataOutputStream(new BufferedOutputStream(accepted.getOutputStream())));
+      } catch (IOException exception) {
+        // Either side has closed the connection.
+      }
+      closedConnectionCount.incrementAndGet();
+    }
+  }
+
+  private void serveConnection(DataInputStream input, DataOutputStream output) throws IOException {
+    for (int type; (type = input.readUnsignedByte()) != DISCONNECT; output.flush()) {
+      // Every packet of these tests is under 128 bytes, so its length takes one byte.
+      byte[] body = input.readNBytes(input.readUnsignedByte());
+      switch (type) {
+        case CONNECT -> {
+          int announcedSize = findReceiveMaximum(ByteBuffer.wrap(body));
+          announcedWindowSizes.add(announcedSize);
+          windowSize =
+              announcedSize == NOT_ANNOUNCED ? OWN_WINDOW_SIZE : announcedSize + excessCount;
+          sentCount = acknowledgedCount.get();
+          output.write(new byte[] {CONNACK, 3, 1, 0, 0});
+          if (highestSentCount == 0) {
+            // The backlog follows the first subscription.
+            continue;
+          }
+        }
+        case SUBSCRIBE -> output.write(new byte[] {(byte) SUBACK, 4, body[0], body[1], 0, 1});
+        case PINGREQ -> output.write(new byte[] {(byte) PINGRESP, 0});
+        case PUBACK -> acknowledgedCount.incrementAndGet();
+        default -> throw new IllegalStateException("unexpected packet type " + type);
+      }
+      while (sentCount < Math.min(messageCount, acknowledgedCount.get() + windowSize)) {
+        writeMessage(output, sentCount++);
+      }
+    }
+  }
+
+  private static int findReceiveMaximum(ByteBuffer body) {
+    int endOffset = PROPERTIES_OFFSET + 1 + body.get(PROPERTIES_OFFSET);
+    body.position(PROPERTIES_OFFSET + 1);
+    while (body.position() < endOffset) {
+      int property = body.get();
+      if (property == RECEIVE_MAXIMUM_PROPERTY) {
+        return body.getChar();
+      }
+      if (property != SESSION_EXPIRY_PROPERTY) {
+        throw new IllegalStateException("unexpected CONNECT property " + property);
+      }
+      body.getInt();
+    }
+    return NOT_ANNOUNCED;
+  }
+
+  private void writeMessage(DataOutputStream output, int index) throws IOException {
+    String topic = "meters/1";
+    byte[] payload =
+        ("{\"meter_id\":\"M1\",\"power_w\":1,\"timestamp_ms\":" + (index + 1) + "}")
+            .getBytes(StandardCharsets.UTF_8);
+    output.writeByte(PUBLISH_QOS_1 | (index < highestSentCount ? DUPLICATE_FLAG : 0));
+    output.writeByte(2 * Short.BYTES + 1 + topic.length() + payload.length);
+    output.writeUTF(topic);
+    output.writeShort(index % MAX_PACKET_ID + 1);
+    output.writeByte(0);
+    output.write(payload);
+    highestSentCount = Math.max(highestSentCount, index + 1);
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    closeConnection();
+  }
+}
