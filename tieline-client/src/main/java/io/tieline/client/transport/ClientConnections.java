@@ -1,5 +1,6 @@
 package io.tieline.client.transport;
 
+import io.tieline.protocol.runtime.Timer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -7,57 +8,105 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The open connections from clients, and the memory that their incomplete frames and unread output
- * hold together. Above the limit, the connections that hold the most are closed. Pausing them
- * instead would let a few stalled clients keep the memory and block all others.
+ * Applies the {@link ClientAdmission} to the open connections from clients. A connection is closed
+ * once its token has lost its role.
+ *
+ * <p>If their incomplete frames and unread output together exceed the memory limit, the connections
+ * that hold the most are closed. Pausing them instead would let a few stalled clients keep the
+ * memory and block all others.
  */
 final class ClientConnections {
+  private static final long TOKEN_CHECK_INTERVAL_NS = 5_000_000_000L;
+
   private final NettyLoop loop;
-  private final Set<SocketConnection> connections = new HashSet<>();
-  private long bufferedBytes;
+  private final Set<Client> clients = new HashSet<>();
+  private volatile ClientAdmission admission = ClientAdmission.OPEN;
+  private long totalBufferedBytes;
   private boolean evictionPending;
 
   ClientConnections(NettyLoop loop) {
     this.loop = loop;
   }
 
+  ClientAdmission getAdmission() {
+    return admission;
+  }
+
+  /** Any thread may call this. */
+  void setAdmission(ClientAdmission admission) {
+    this.admission = admission;
+  }
+
   int getCount() {
-    return connections.size();
+    return clients.size();
   }
 
-  void addConnection(SocketConnection connection) {
-    connections.add(connection);
-  }
-
-  void removeConnection(SocketConnection connection) {
-    connections.remove(connection);
-  }
-
-  /** Calls no listener, so a sender may call it. */
-  void addBufferedBytes(long change) {
-    bufferedBytes += change;
-    if (!evictionPending && bufferedBytes > loop.getAdmission().maxBufferedBytes()) {
-      evictionPending = true;
-      loop.execute(this::evictConnections);
-    }
+  Client addClient(SocketConnection connection, String token) {
+    Client client = new Client(connection, token);
+    clients.add(client);
+    client.scheduleTokenCheck();
+    return client;
   }
 
   /** Frees a quarter of the limit, so that the connections are sorted rarely. */
   private void evictConnections() {
-    long limitBytes = loop.getAdmission().maxBufferedBytes();
-    if (bufferedBytes > limitBytes) {
-      List<SocketConnection> candidates = new ArrayList<>(connections);
-      candidates.sort(Comparator.comparingLong(SocketConnection::getBufferedBytes).reversed());
-      for (SocketConnection connection : candidates) {
-        if (bufferedBytes > limitBytes / 4 * 3 && !connection.isClosed()) {
-          connection.rejectInput(
+    long limitBytes = admission.maxBufferedBytes();
+    if (totalBufferedBytes > limitBytes) {
+      List<Client> candidates = new ArrayList<>(clients);
+      candidates.sort(Comparator.comparingLong(client -> -client.bufferedBytes));
+      for (Client client : candidates) {
+        if (totalBufferedBytes > limitBytes / 4 * 3 && !client.connection.isClosed()) {
+          client.connection.rejectInput(
               "it buffers "
-                  + connection.getBufferedBytes()
+                  + client.bufferedBytes
                   + " bytes, and all clients together exceeded the limit of "
                   + limitBytes);
         }
       }
     }
     evictionPending = false;
+  }
+
+  /** One admitted connection. */
+  final class Client {
+    private final SocketConnection connection;
+    private final String token;
+    private final Timer tokenTimer = loop.createTimer(this::checkToken);
+    private long bufferedBytes;
+
+    private Client(SocketConnection connection, String token) {
+      this.connection = connection;
+      this.token = token;
+    }
+
+    /** Calls no listener, so a sender may call it. */
+    void setBufferedBytes(long byteCount) {
+      totalBufferedBytes += byteCount - bufferedBytes;
+      bufferedBytes = byteCount;
+      if (!evictionPending && totalBufferedBytes > admission.maxBufferedBytes()) {
+        evictionPending = true;
+        loop.execute(ClientConnections.this::evictConnections);
+      }
+    }
+
+    void removeClient() {
+      tokenTimer.cancel();
+      clients.remove(this);
+      setBufferedBytes(0);
+    }
+
+    private void scheduleTokenCheck() {
+      if (!token.isEmpty()) {
+        tokenTimer.scheduleBy(loop.getNowNs() + TOKEN_CHECK_INTERVAL_NS);
+      }
+    }
+
+    private void checkToken() {
+      if (admission.authenticator().findRole(token) == connection.getPeer().role()) {
+        scheduleTokenCheck();
+      } else {
+        connection.rejectInput("the token was revoked");
+      }
+    }
   }
 }

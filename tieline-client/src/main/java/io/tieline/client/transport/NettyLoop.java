@@ -1,11 +1,5 @@
 package io.tieline.client.transport;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.tieline.protocol.runtime.Connection;
@@ -18,9 +12,7 @@ import io.tieline.protocol.runtime.Service;
 import io.tieline.protocol.runtime.SleepDetector;
 import io.tieline.protocol.runtime.Timer;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -45,10 +37,6 @@ import org.slf4j.LoggerFactory;
 public final class NettyLoop implements EventLoop, EventLog, Executor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyLoop.class);
 
-  /** A common multiple of the periods to which timers are aligned. */
-  private static final long PHASE_PERIOD_S = 3;
-
-  private static final long CLOCK_ORIGIN_NS = computeClockOriginNs();
   private static final long TIMER_RESOLUTION_NS = 500_000;
 
   /**
@@ -60,48 +48,33 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private final TransportOptions options;
   private final EventLoopGroup group;
   private final io.netty.channel.EventLoop thread;
-  private final TlsDialer tlsDialer = new TlsDialer(this);
-  private final HostResolver resolver = new HostResolver(this);
+  private final SocketFactory socketFactory;
+  private final HandshakePolicy handshakePolicy;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final TimerQueue timers = new TimerQueue(this::requestCycle);
-  private final DialThrottle dialThrottle = new DialThrottle(this::getNowNs, timers);
   private final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
   private final ArrayDeque<SocketConnection> unflushedConnections = new ArrayDeque<>();
   private final Runnable cycleTask = this::runCycle;
   private volatile @Nullable Endpoint ownEndpoint;
   private volatile boolean stopped;
-  private volatile ClientAdmission admission = ClientAdmission.OPEN;
   private final ClientConnections clientConnections = new ClientConnections(this);
   private @Nullable ScheduledFuture<?> wakeUp;
   private long wakeUpNs = Long.MAX_VALUE;
   private boolean cyclePending;
   private long nowNs = readClockNs();
-  private long clusterId;
   private final FrameBufferPool frameBuffers = new FrameBufferPool();
 
   public NettyLoop(TransportOptions options) {
     this.options = options;
     group = NettyTransport.createGroup("tieline-loop", 1);
     thread = group.next();
-  }
-
-  /**
-   * Makes the clock positive, and gives it the phase of the wall clock. Machines with synchronized
-   * wall clocks then start their rounds together, which saves syncs; nothing else depends on it.
-   */
-  private static long computeClockOriginNs() {
-    Instant wallTime = Instant.now();
-    long nowNs = System.nanoTime();
-    long originNs = Math.min(0, nowNs - 1);
-    long wallNs =
-        TimeUnit.SECONDS.toNanos(wallTime.getEpochSecond() % PHASE_PERIOD_S) + wallTime.getNano();
-    return originNs
-        - Math.floorMod(wallNs - (nowNs - originNs), TimeUnit.SECONDS.toNanos(PHASE_PERIOD_S));
+    socketFactory = new SocketFactory(this, group, timers);
+    handshakePolicy = new HandshakePolicy(options, clientConnections);
   }
 
   /** Reads the clock of {@link #getNowNs}, which all loops in a process share. */
   public static long readClockNs() {
-    return System.nanoTime() - CLOCK_ORIGIN_NS;
+    return SystemClocks.readAlignedNs();
   }
 
   /**
@@ -117,31 +90,14 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
    */
   public void bind(Endpoint address, Endpoint advertised, ClientAdmission clientAdmission)
       throws IOException {
-    admission = clientAdmission;
+    clientConnections.setAdmission(clientAdmission);
     ownEndpoint = advertised;
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(group)
-            .channel(NettyTransport.getServerChannelClass())
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(
-                new ChannelInitializer<Channel>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    SocketConnection.accept(NettyLoop.this, channel);
-                  }
-                })
-            .bind(address.host(), address.port())
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new IOException(
-          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
-    }
+    socketFactory.bindAddress(address);
   }
 
   /** From now on, refuses handshakes that name another cluster. */
   public void setClusterId(long clusterId) {
-    this.clusterId = clusterId;
+    handshakePolicy.setClusterId(clusterId);
   }
 
   /** Runs {@code task} on the loop, later. After a close or failure the task is dropped. */
@@ -183,7 +139,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   @Override
   public void close() {
     stopped = true;
-    resolver.close();
+    socketFactory.close();
     io.netty.util.concurrent.Future<?> termination =
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     if (!thread.inEventLoop()) {
@@ -241,48 +197,8 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
       return MemoryConnection.dial(this, service, listener);
     }
     SocketConnection connection = SocketConnection.createOutbound(this, target, service, listener);
-    dialThrottle.submitDial(
-        target,
-        service,
-        new DialThrottle.Dial() {
-          @Override
-          public boolean isAbandoned() {
-            return connection.isClosed();
-          }
-
-          @Override
-          public void openSocket() {
-            resolver.resolve(
-                options.dialAddresses().getOrDefault(target, target),
-                address -> dial(connection, address));
-          }
-        });
+    socketFactory.dialTarget(target, service, connection);
     return connection;
-  }
-
-  private void dial(SocketConnection connection, InetSocketAddress address) {
-    if (address.isUnresolved()) {
-      connection.failDial("unknown host " + address.getHostString());
-    } else if (!connection.isClosed()) {
-      ChannelFuture dialling =
-          new Bootstrap()
-              .group(group)
-              .channel(NettyTransport.getChannelClass())
-              .disableResolver()
-              .handler(
-                  new ChannelInitializer<Channel>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                      connection.attach(channel);
-                    }
-                  })
-              .connect(address);
-      dialling.addListener(result -> {
-        if (!result.isSuccess()) {
-          execute(() -> connection.failDial(String.valueOf(result.cause().getMessage())));
-        }
-      });
-    }
   }
 
   @Override
@@ -290,30 +206,16 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     acceptors.put(service, acceptor);
   }
 
-  DialThrottle getDialThrottle() {
-    return dialThrottle;
-  }
-
-  TlsDialer getTlsDialer() {
-    return tlsDialer;
+  SocketFactory getSocketFactory() {
+    return socketFactory;
   }
 
   @Nullable ConnectionAcceptor findAcceptor(Service service) {
     return acceptors.get(service);
   }
 
-  Handshake createHandshake(String refusal, Service service) {
-    return new Handshake(
-        refusal,
-        service,
-        clusterId,
-        options.nodeName(),
-        options.site(),
-        options.credentials().getToken());
-  }
-
-  boolean isOtherCluster(long peerClusterId) {
-    return clusterId != 0 && peerClusterId != 0 && clusterId != peerClusterId;
+  HandshakePolicy getHandshakePolicy() {
+    return handshakePolicy;
   }
 
   /** Returns the number of open connections from clients. */
@@ -323,10 +225,6 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
 
   ClientConnections getClientConnections() {
     return clientConnections;
-  }
-
-  ClientAdmission getAdmission() {
-    return admission;
   }
 
   TransportOptions getOptions() {

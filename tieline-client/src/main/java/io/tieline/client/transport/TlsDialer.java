@@ -1,6 +1,8 @@
 package io.tieline.client.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TlsDialer {
   /** Runs the key exchanges and signatures, which would delay a loop's heartbeats. */
-  static final Executor HANDSHAKE_EXECUTOR = createExecutor();
+  private static final Executor HANDSHAKE_EXECUTOR = createExecutor();
 
   /** Long, because a handshake that times out at a busy target adds to its load. */
   static final long HANDSHAKE_TIMEOUT_MS = 5_000;
@@ -41,12 +43,27 @@ final class TlsDialer {
   }
 
   private final NettyLoop loop;
+  private final DialThrottle dialThrottle;
 
   /** Has a key while a handshake runs. Attempts time out, which bounds each queue. */
   private final Map<Endpoint, Deque<Attempt>> waitingAttempts = new HashMap<>();
 
-  TlsDialer(NettyLoop loop) {
+  TlsDialer(NettyLoop loop, DialThrottle dialThrottle) {
     this.loop = loop;
+    this.dialThrottle = dialThrottle;
+  }
+
+  /**
+   * Creates the accepting end. Plain text passes it and gets as far as the {@link Handshake}, so
+   * that the refusal can name its cause.
+   */
+  static OptionalSslHandler createAcceptHandler(SslContext acceptContext) {
+    return new OptionalSslHandler(acceptContext) {
+      @Override
+      protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tls) {
+        return tls.newHandler(context.alloc(), HANDSHAKE_EXECUTOR);
+      }
+    };
   }
 
   /** The queue holds at most one task per open socket. */
@@ -94,7 +111,7 @@ final class TlsDialer {
     Deque<Attempt> waiting = Objects.requireNonNull(waitingAttempts.get(target));
     waiting.removeIf(Attempt::hasEnded);
     if (failure == null) {
-      loop.getDialThrottle().recordAnswer(target, true);
+      dialThrottle.recordAnswer(target, true);
     }
     if (failure != null || !attempt.socket().isActive()) {
       attempt.socket().close();

@@ -117,7 +117,7 @@ class NettyLoopTest {
     try (Socket small = openClientSocket();
         Socket large = openClientSocket()) {
       // Just enough to reserve the whole length: unread bytes would turn the close into a reset.
-      writeFrameStart(large, 4_000_000, SocketConnection.LONG_FRAME_BYTES - Integer.BYTES);
+      writeFrameStart(large, 4_000_000, FrameDecoder.LONG_FRAME_BYTES - Integer.BYTES);
       // Only the last byte exceeds the limit; a close with unread bytes would reset the socket.
       int smallCount = MAX_BUFFERED_BYTES + 1 - 3_900_000 - 2 * Integer.BYTES;
       writeFrameStart(small, smallCount + 100_000, smallCount);
