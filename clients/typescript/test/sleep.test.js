@@ -1,0 +1,98 @@
+// Ages on a machine that sleeps, with fake clocks and a fake socket.
+import assert from "node:assert/strict";
+import os from "node:os";
+import { afterEach, beforeEach, mock, test } from "node:test";
+import { Client } from "../dist/tieline.js";
+
+const hasBootClock = process.platform === "linux" && process.getBuiltinModule !== undefined;
+let clocks;
+let socket;
+let client;
+let subscription;
+
+class FakeSocket {
+  OPEN = 1;
+  readyState = 1;
+  sentMessages = [];
+
+  constructor() {
+    socket = this;
+  }
+
+  send(text) {
+    this.sentMessages.push(...JSON.parse(text));
+  }
+
+  close() {}
+
+  receiveFrame(...messages) {
+    this.onmessage({ data: JSON.stringify(messages) });
+  }
+}
+
+function advanceClocks(elapsedMsByClock) {
+  for (const [name, elapsedMs] of Object.entries(elapsedMsByClock)) clocks[name] += elapsedMs;
+}
+
+/** Returns a proof for the time of a new token. */
+function createProof() {
+  socket.receiveFrame({ type: "credit_request", id: 1 });
+  return { type: "proof", group: "g", time_ms: socket.sentMessages.at(-1).token_ms, reason: "owner_unreachable" };
+}
+
+function assertAge(expectedStatus, elapsedMs) {
+  const view = subscription.read();
+  assert.equal(view.status, expectedStatus);
+  assert.ok(view.age_ms >= elapsedMs && view.age_ms < elapsedMs + 50, `age_ms is ${view.age_ms} after ${elapsedMs} ms`);
+}
+
+beforeEach(() => {
+  clocks = { monotonicMs: 50_000, bootMs: 100_000, wallMs: 1_800_000_000_000 };
+  mock.method(performance, "now", () => clocks.monotonicMs);
+  mock.method(os, "uptime", () => clocks.bootMs / 1000);
+  mock.method(Date, "now", () => clocks.wallMs);
+  client = new Client("http://127.0.0.1", { WebSocket: FakeSocket });
+  subscription = client.subscribe("region/R1");
+  socket.receiveFrame(
+    { type: "link", id: 1, group: "g" },
+    { type: "row", id: 1, version: 1, degraded: false, topology_changing: false, value: { power_w: 5 } },
+    createProof(),
+  );
+});
+
+afterEach(() => {
+  client.close();
+  mock.restoreAll();
+});
+
+test("a sleep counts once, and the copy is fresh after the next proof", () => {
+  advanceClocks({ bootMs: 5000, wallMs: 5000 });
+  assertAge("stale", 5000);
+  socket.receiveFrame(createProof());
+  advanceClocks({ monotonicMs: 250, bootMs: 250, wallMs: 250 });
+  assertAge("fresh", 250);
+});
+
+test("a proof that was buffered during a sleep is stale on arrival", () => {
+  const proof = createProof();
+  advanceClocks({ bootMs: 5000, wallMs: 5000 });
+  socket.receiveFrame(proof);
+  assertAge("stale", 5000);
+});
+
+test("a sleep counts although the wall clock steps back", { skip: !hasBootClock }, () => {
+  advanceClocks({ bootMs: 5000, wallMs: -60_000 });
+  assertAge("stale", 5000);
+});
+
+test("a sleep counts although the wall clock steps back by exactly its length", { skip: !hasBootClock }, () => {
+  advanceClocks({ monotonicMs: 10, bootMs: 5010, wallMs: 10 });
+  assertAge("stale", 5010);
+});
+
+test("a suspension that only the wall clock shows counts, also after a later backward step", () => {
+  advanceClocks({ wallMs: 5000 });
+  assertAge("stale", 5000);
+  advanceClocks({ wallMs: -60_000 });
+  assertAge("stale", 5000);
+});
