@@ -118,12 +118,23 @@ class NettyLoopTest {
         Socket large = openClientSocket()) {
       // Just enough to reserve the whole length: unread bytes would turn the close into a reset.
       writeFrameStart(large, 4_000_000, FrameDecoder.LONG_FRAME_BYTES - Integer.BYTES);
-      // Only the last byte exceeds the limit; a close with unread bytes would reset the socket.
-      int smallCount = MAX_BUFFERED_BYTES + 1 - 3_900_000 - 2 * Integer.BYTES;
-      writeFrameStart(small, smallCount + 100_000, smallCount);
+      writeFrameStart(small, 1_500_000, 1_400_000);
       assertThat(large.getInputStream().read()).isEqualTo(-1);
       small.getOutputStream().write(new byte[100_000]);
       assertThat(small.getInputStream().readNBytes(5)).containsExactly(1, 0, 0, 0, 0);
+    }
+  }
+
+  @Test
+  void countsShortIncompleteFramesTowardTheTotalLimit() throws Exception {
+    try (Socket large = openClientSocket();
+        Socket medium = openClientSocket();
+        Socket small = openClientSocket()) {
+      int reservingCount = FrameDecoder.LONG_FRAME_BYTES - Integer.BYTES;
+      writeFrameStart(large, 4_000_000, reservingCount);
+      writeFrameStart(medium, MAX_BUFFERED_BYTES - 4_000_000, reservingCount);
+      writeFrameStart(small, 100, 1);
+      assertThat(large.getInputStream().read()).isEqualTo(-1);
     }
   }
 
