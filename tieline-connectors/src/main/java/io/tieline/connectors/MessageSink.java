@@ -8,6 +8,7 @@ import io.tieline.client.WriterOptions;
 import io.tieline.csv.CsvException;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.server.event.EventFormat;
+import io.tieline.server.event.EventLayout;
 import io.tieline.server.event.EventReader;
 import io.tieline.server.event.MalformedInputException;
 import java.io.ByteArrayInputStream;
@@ -44,6 +45,7 @@ public final class MessageSink implements AutoCloseable {
       Supplier<String> origin) {}
 
   private final EventSchema schema;
+  private final EventLayout layout;
   private final EventFormat format;
   private final boolean hasFeed;
   private final EventWriter writer;
@@ -81,6 +83,7 @@ public final class MessageSink implements AutoCloseable {
               + "'");
     }
     schema = Objects.requireNonNull(matches.getFirst().events());
+    layout = new EventLayout(schema);
     this.format = format;
     hasFeed = !feed.isEmpty();
 
@@ -100,7 +103,7 @@ public final class MessageSink implements AutoCloseable {
     messageCount.incrementAndGet();
     byte[] text = format == EventFormat.JSON ? wrapInArray(payload) : payload;
     try {
-      EventReader reader = format.openReader(new ByteArrayInputStream(text), schema);
+      EventReader reader = format.openReader(new ByteArrayInputStream(text), layout);
       while (reader.readEvent()) {
         String error = reader.getError();
         if (error == null) {

@@ -7,6 +7,7 @@ import io.tieline.cli.OutputOptions;
 import io.tieline.cli.ProgressBar;
 import io.tieline.client.TielineClient;
 import io.tieline.server.event.EventFormat;
+import io.tieline.server.event.EventLayout;
 import io.tieline.server.event.EventReader;
 import io.tieline.server.event.MalformedInputException;
 import java.io.BufferedInputStream;
@@ -86,7 +87,7 @@ public final class IngestCommand implements Callable<Integer> {
       InputStream input = new BufferedInputStream(source, 1 << 16);
       EventReader reader =
           (format == null ? chooseFormat(input) : format)
-              .openReader(input, Objects.requireNonNull(schema.events()));
+              .openReader(input, new EventLayout(Objects.requireNonNull(schema.events())));
       long size = !isStandardInput && Files.isRegularFile(file) ? Files.size(file) : 0;
       Upload upload =
           new Upload(

@@ -1,6 +1,5 @@
 package io.tieline.server.event;
 
-import io.tieline.api.EventSchema;
 import io.tieline.csv.CsvException;
 import io.tieline.csv.CsvTable;
 import java.io.IOException;
@@ -15,8 +14,8 @@ final class CsvEventReader extends EventReader {
   private final CsvTable table;
   private final int[] columnIndexes;
 
-  CsvEventReader(InputStream input, EventSchema schema) throws IOException {
-    super(schema);
+  CsvEventReader(InputStream input, EventLayout layout) throws IOException {
+    super(layout);
     List<String> required = new ArrayList<>(List.of(schema.idField()));
     List<String> optional = new ArrayList<>();
     for (int index = 0; index < valueNames.size(); index++) {

@@ -1,6 +1,5 @@
 package io.tieline.server.event;
 
-import io.tieline.api.EventSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
@@ -37,11 +36,11 @@ public enum EventFormat {
    *
    * @throws MalformedInputException if the input does not start as this format requires
    */
-  public EventReader openReader(InputStream input, EventSchema schema) throws IOException {
+  public EventReader openReader(InputStream input, EventLayout layout) throws IOException {
     return switch (this) {
-      case JSON -> new JsonArrayReader(input, schema);
-      case JSON_LINES -> new JsonLinesReader(input, schema);
-      case CSV -> new CsvEventReader(input, schema);
+      case JSON -> new JsonArrayReader(input, layout);
+      case JSON_LINES -> new JsonLinesReader(input, layout);
+      case CSV -> new CsvEventReader(input, layout);
     };
   }
 }

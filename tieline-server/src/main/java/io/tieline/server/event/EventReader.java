@@ -2,7 +2,6 @@ package io.tieline.server.event;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
-import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
 import io.tieline.csv.CsvException;
 import io.tieline.protocol.ingest.EventValidator;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,20 +36,12 @@ public abstract class EventReader {
   private final long[] fields;
   private @Nullable String error;
 
-  EventReader(EventSchema schema) {
-    this.schema = schema;
-    validator = new EventValidator(schema);
-    valueNames = listValueNames(schema);
+  EventReader(EventLayout layout) {
+    schema = layout.schema;
+    validator = layout.validator;
+    valueNames = layout.valueNames;
     values = new long[valueNames.size()];
     fields = new long[schema.fields().size()];
-  }
-
-  /** Returns the names of an event's values, in order. */
-  private static List<String> listValueNames(EventSchema schema) {
-    return Stream.concat(
-            Stream.of("generation", "sequence", "timestamp_ms"),
-            schema.fields().stream().map(EventField::name))
-        .toList();
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tieline.server.event;
 
-import io.tieline.api.EventSchema;
 import java.io.InputStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -14,8 +13,8 @@ import tools.jackson.core.ObjectReadContext;
 final class JsonArrayReader extends JsonEventReader {
   private final JsonParser parser;
 
-  JsonArrayReader(InputStream input, EventSchema schema) {
-    super(schema);
+  JsonArrayReader(InputStream input, EventLayout layout) {
+    super(layout);
     try {
       parser = FACTORY.createParser(ObjectReadContext.empty(), input);
       if (parser.nextToken() != JsonToken.START_ARRAY) {

@@ -1,9 +1,7 @@
 package io.tieline.server.event;
 
-import io.tieline.api.EventSchema;
 import io.tieline.csv.CsvException;
 import java.math.BigDecimal;
-import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -18,13 +16,11 @@ abstract class JsonEventReader extends EventReader {
   private static final BigDecimal MIN_VALUE = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_VALUE = BigDecimal.valueOf(Long.MAX_VALUE);
 
-  /** The index of each value; the id's is the value count. */
-  private final Map<String, Integer> keyIndexes = new HashMap<>();
+  private final Map<String, Integer> keyIndexes;
 
-  JsonEventReader(EventSchema schema) {
-    super(schema);
-    valueNames.forEach(name -> keyIndexes.put(name, keyIndexes.size()));
-    keyIndexes.put(schema.idField(), valueNames.size());
+  JsonEventReader(EventLayout layout) {
+    super(layout);
+    keyIndexes = layout.keyIndexes;
   }
 
   /** Consumes the JSON value that starts at the parser's current token. */

@@ -1,6 +1,5 @@
 package io.tieline.server.event;
 
-import io.tieline.api.EventSchema;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,8 +20,8 @@ final class JsonLinesReader extends JsonEventReader {
   private final BufferedReader reader;
   private int syntaxErrorCount;
 
-  JsonLinesReader(InputStream input, EventSchema schema) {
-    super(schema);
+  JsonLinesReader(InputStream input, EventLayout layout) {
+    super(layout);
     reader = new BufferedReader(new InputStreamReader(input, StandardCharsets.UTF_8));
   }
 

@@ -36,7 +36,7 @@ public final class ParsedEvents {
       EventFormat format, InputStream input, EventSchema schema, EventBuffer buffer, int maxCount)
       throws IOException {
     ParsedEvents events = new ParsedEvents(buffer);
-    EventReader reader = format.openReader(input, schema);
+    EventReader reader = format.openReader(input, new EventLayout(schema));
 
     while (events.getCount() <= maxCount && reader.readEvent()) {
       String error = reader.getError();

@@ -30,7 +30,8 @@ class EventReaderTest {
   private static final String VALID_EVENT = "a[-, -, 7, 1, -]";
 
   private static List<String> readEvents(EventFormat format, String text) throws IOException {
-    EventReader reader = format.openReader(new ByteArrayInputStream(text.getBytes(UTF_8)), SCHEMA);
+    EventReader reader =
+        format.openReader(new ByteArrayInputStream(text.getBytes(UTF_8)), new EventLayout(SCHEMA));
     List<String> events = new ArrayList<>();
     while (reader.readEvent()) {
       events.add(
