@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Consumers share the table, so a listener also hears of slots that others acquired.
  */
-final class CopyTable implements RowTable {
+final class CopyTable extends ObservableRowTable {
   /** A released copy stays this long, so that a subscriber that reconnects finds it. */
   private static final long LINGER_NS = 3_000_000_000L;
 
@@ -49,7 +49,6 @@ final class CopyTable implements RowTable {
   private @Nullable Copy[] copies = {};
   private int slotLimit;
   private boolean maintenanceDue;
-  private Listener[] listeners = {};
   private List<String> path = List.of();
   private boolean proofsChanged;
   private long nextMaintenanceNs;
@@ -185,9 +184,7 @@ final class CopyTable implements RowTable {
     for (PublishedLink link = firstLinks[slot]; link != null; link = link.nextOfCopy) {
       link.stream.markChanged(link);
     }
-    for (Listener listener : listeners) {
-      listener.onSlotChanged(slot);
-    }
+    notifySlotChanged(slot);
     snapshots.markSlotChanged(slot);
   }
 
@@ -212,9 +209,7 @@ final class CopyTable implements RowTable {
       channels.forEach(PublisherChannel::onProofsChanged);
     }
     snapshots.publishChanges(notifyOfProofs);
-    for (Listener listener : listeners) {
-      listener.onUpdate();
-    }
+    notifyUpdate();
   }
 
   /** Adds {@code durationNs}, which the monotonic clock missed, to the age of every copy. */
@@ -303,17 +298,5 @@ final class CopyTable implements RowTable {
   public Proof getProof(int proofGroup) {
     ProofGroup group = groups.findGroup(proofGroup);
     return group == null ? Proof.NONE : group.proof;
-  }
-
-  @Override
-  public void addListener(Listener listener) {
-    listeners = Arrays.copyOf(listeners, listeners.length + 1);
-    listeners[listeners.length - 1] = listener;
-  }
-
-  @Override
-  public void removeListener(Listener listener) {
-    listeners =
-        Arrays.stream(listeners).filter(other -> other != listener).toArray(Listener[]::new);
   }
 }

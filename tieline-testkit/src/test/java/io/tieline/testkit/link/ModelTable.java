@@ -1,9 +1,9 @@
 package io.tieline.testkit.link;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.protocol.link.ObservableRowTable;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
-import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.StaleReason;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** An owner's table. It changes only in {@link #commitRound}, so a deposed owner stays honest. */
-final class ModelTable implements RowTable {
+final class ModelTable extends ObservableRowTable {
   static final int GROUP_COUNT = 4;
 
   private static final class Slot {
@@ -35,7 +35,6 @@ final class ModelTable implements RowTable {
   private final int partitionId;
   private final List<Slot> slots = new ArrayList<>();
   private final Map<ActorAddress, Integer> slotsByAddress = new HashMap<>();
-  private final List<Listener> listeners = new ArrayList<>();
   private final Proof[] proofs = new Proof[GROUP_COUNT];
 
   ModelTable(LinkTestCluster cluster, int partitionId) {
@@ -54,7 +53,7 @@ final class ModelTable implements RowTable {
         proofs[group] = new Proof(proofNs, 0, StaleReason.INPUT_UNREACHABLE);
       }
     }
-    List.copyOf(listeners).forEach(Listener::onUpdate);
+    notifyUpdate();
   }
 
   private void refreshSlot(int index) {
@@ -74,7 +73,7 @@ final class ModelTable implements RowTable {
       slot.state = state;
       slot.group = group;
       slot.version = actor.committedVersion;
-      listeners.forEach(listener -> listener.onSlotChanged(index));
+      notifySlotChanged(index);
     }
   }
 
@@ -127,15 +126,5 @@ final class ModelTable implements RowTable {
   @Override
   public Proof getProof(int proofGroup) {
     return proofs[proofGroup];
-  }
-
-  @Override
-  public void addListener(Listener listener) {
-    listeners.add(listener);
-  }
-
-  @Override
-  public void removeListener(Listener listener) {
-    listeners.remove(listener);
   }
 }

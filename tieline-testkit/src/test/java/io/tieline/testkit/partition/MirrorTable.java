@@ -1,6 +1,7 @@
 package io.tieline.testkit.partition;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.protocol.link.ObservableRowTable;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowColumns;
 import io.tieline.protocol.link.RowLayout;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A cache of copies that a test fills. A copy is dropped when its last reader releases it. */
-final class MirrorTable implements RowTable {
+final class MirrorTable extends ObservableRowTable {
   private static final class Copy {
     private final ActorAddress address;
     private int referenceCount;
@@ -28,7 +29,6 @@ final class MirrorTable implements RowTable {
   private final List<Copy> copies = new ArrayList<>();
   private final Map<ActorAddress, Integer> slots = new HashMap<>();
   private final Map<Integer, Proof> proofs = new HashMap<>();
-  private final List<Listener> listeners = new ArrayList<>();
 
   /** Copies every acquired row, and the proofs, from the table of the partition's owner. */
   void copyFrom(RowTable owned) {
@@ -59,13 +59,13 @@ final class MirrorTable implements RowTable {
     }
     rows.setRow(slot, version, row, row.length);
     proofGroups[slot] = proofGroup;
-    listeners.forEach(listener -> listener.onSlotChanged(slot));
+    notifySlotChanged(slot);
   }
 
   /** Sets the proofs by group, and ends a batch of changes. */
   void setProofs(Map<Integer, Proof> newProofs) {
     proofs.putAll(newProofs);
-    listeners.forEach(Listener::onUpdate);
+    notifyUpdate();
   }
 
   @Override
@@ -119,15 +119,5 @@ final class MirrorTable implements RowTable {
   @Override
   public Proof getProof(int proofGroup) {
     return proofs.getOrDefault(proofGroup, Proof.NONE);
-  }
-
-  @Override
-  public void addListener(Listener listener) {
-    listeners.add(listener);
-  }
-
-  @Override
-  public void removeListener(Listener listener) {
-    listeners.remove(listener);
   }
 }

@@ -3,8 +3,8 @@ package io.tieline.core.partition.owner;
 import io.tieline.api.ActorAddress;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.GraphObserver;
+import io.tieline.protocol.link.ObservableRowTable;
 import io.tieline.protocol.link.Proof;
-import io.tieline.protocol.link.RowTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The committed rows of a partition at its owner. Only actors that have a reader have a slot. */
-final class OwnedRowTable implements RowTable, GraphObserver {
+final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   private static final int NONE = -1;
 
   private static final class Slot {
@@ -49,9 +49,6 @@ final class OwnedRowTable implements RowTable, GraphObserver {
 
   /** The view of each slot, or {@link #NONE}; spares a sweep a cache miss on each {@link Slot}. */
   private final IntArrayList viewsBySlot = new IntArrayList();
-
-  /** Copied on write, so that a listener may remove itself during a call. */
-  private Listener[] listeners = new Listener[0];
 
   OwnedRowTable(ActorGraph graph, ProofGroups groups) {
     this.graph = graph;
@@ -163,18 +160,6 @@ final class OwnedRowTable implements RowTable, GraphObserver {
   }
 
   @Override
-  public void addListener(Listener listener) {
-    listeners = Arrays.copyOf(listeners, listeners.length + 1);
-    listeners[listeners.length - 1] = listener;
-  }
-
-  @Override
-  public void removeListener(Listener listener) {
-    listeners =
-        Arrays.stream(listeners).filter(other -> other != listener).toArray(Listener[]::new);
-  }
-
-  @Override
   public boolean observesSources() {
     return !slotsBySource.isEmpty();
   }
@@ -182,13 +167,13 @@ final class OwnedRowTable implements RowTable, GraphObserver {
   @Override
   public void onSourceChanged(int handle) {
     if (!slotsBySource.isEmpty()) {
-      notifySlotChanged(slotsBySource.get(handle));
+      notifyIfAcquired(slotsBySource.get(handle));
     }
   }
 
   @Override
   public void onViewPublished(int view) {
-    notifySlotChanged(slotsByView[view]);
+    notifyIfAcquired(slotsByView[view]);
   }
 
   @Override
@@ -196,17 +181,9 @@ final class OwnedRowTable implements RowTable, GraphObserver {
     groups.onFeedChanged(view, oldFeedId, feedId);
   }
 
-  void notifyUpdate() {
-    for (Listener listener : listeners) {
-      listener.onUpdate();
-    }
-  }
-
-  private void notifySlotChanged(int number) {
+  private void notifyIfAcquired(int number) {
     if (number != NONE) {
-      for (Listener listener : listeners) {
-        listener.onSlotChanged(number);
-      }
+      notifySlotChanged(number);
     }
   }
 
