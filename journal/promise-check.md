@@ -38,6 +38,18 @@ A second listing, again from the documents first, found promises that no real-pr
 | Nodes are added, removed and restarted without downtime | Only drains ran | `replace_node`, `rolling_restart` |
 | Nodes finish a change by themselves, and P6 holds meanwhile | Changes never met a fault | `kill_during_move`, `cut_during_move`, `move_during_cut` |
 
+A third listing preceded changes to the batch format, the apply path and the look-ups. The workload had been too regular for
+those: generation 0, small sequences, one voltage, only valid readings and only CSV. Eight meters' rows were ever read.
+
+| Promise | What passed before | Check |
+|---|---|---|
+| A meter's row is its highest-sequence reading | A column that loses its high bits; a reading applied to another meter of the same view | `WRONG_ROW` and both bounds, on every meter |
+| A raised generation starts the sequence anew; absent fields; last gasps | None was sent | Irregular meters, under all checks |
+| One bad row never blocks the others, and each result has its own index | Results in another order, since owners sort batches | `WRONG_REPLY`, with conflicts, invalid fields and unknown meters |
+| JSON, JSON Lines and CSV are equivalent | Only CSV was sent | All checks |
+| Pages list every view once, in id order, or fail with 503 | No page was read | `WRONG_PAGE` |
+| A meter is silent after 6 s, which is how an outage shows | Meters that never turn silent | `UNFLAGGED_SILENCE` |
+
 ## The oracle
 
 | Option | Verdict |
@@ -83,6 +95,10 @@ only the expected check failed.
 | A node answers 503 once its copy is 2 s old | split | 672 `LOST_COPY` |
 | Commands are never sent | move | 28 `MISSING_COMMAND` |
 | A copy with a mixed topology reads fresh | move | 839 `WRONG_STATUS` |
+| A row keeps 32 bits of its sequence | split | 528 `WRONG_ROW` |
+| A cursor skips one id | split | 37 `WRONG_PAGE` |
+| A sequence conflict is answered as a duplicate | split | 216 `WRONG_REPLY` |
+| Meters turn silent after 12 s | split | 1,525 `UNFLAGGED_SILENCE` |
 
 ## Runs
 

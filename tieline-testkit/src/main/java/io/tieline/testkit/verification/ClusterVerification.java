@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records one run: starts the clients, waits until every copy is fresh, lets faults happen for
- * {@code seconds}, stops the load, and waits until every copy claims to include all readings.
+ * {@code seconds}, stops the load, waits until every copy claims that all meters have been idle for
+ * the silence timeout, and checks each meter's row.
  */
 public record ClusterVerification(Topology topology, int seconds, long seed, Consumer<String> log) {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -116,6 +117,7 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
         if (!Polling.waitUntil(recorder::isDrained, TIMEOUT)) {
           recorder.recordViolation(Check.NO_RECOVERY, "the copies did not converge in 60 s");
         }
+        clients.checkFinalRows(random.split(), TIMEOUT);
       }
       Map<String, String> nodeSites =
           map.listNodes().stream().collect(Collectors.toMap(NodeInfo::name, NodeInfo::site));

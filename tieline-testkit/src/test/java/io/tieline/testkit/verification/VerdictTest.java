@@ -17,6 +17,7 @@ import io.tieline.testkit.verification.history.Violation.Check;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,6 +101,26 @@ class VerdictTest {
     assertThat(verdict.healMaxMs()).containsEntry("test", 500L);
     assertThat(verdict.commandP99Ms()).isEqualTo(55);
     assertThat(verdict.faultCount()).isEqualTo(1);
+  }
+
+  @Test
+  void findsIdleMeterThatIsNotSilent() {
+    int idleMs = ModelHistory.LOAD_END_MS - 9_000;
+    int meterIndex = 5;
+    for (List<int[]> timesMs : List.of(history.sentMs(), history.acknowledgedMs())) {
+      int[] meterTimesMs = timesMs.get(meterIndex);
+      Arrays.setAll(
+          meterTimesMs,
+          index -> meterTimesMs[index] < idleMs + 100 ? meterTimesMs[index] : History.NEVER);
+    }
+    model.addCopy(
+        OWN_TRANSFORMER,
+        timeMs ->
+            ModelHistory.createRead(
+                timeMs,
+                AGE_MS,
+                model.createValue(OWN_TRANSFORMER, Math.min(timeMs - AGE_MS, idleMs))));
+    assertViolations(Check.UNFLAGGED_SILENCE);
   }
 
   @Test

@@ -91,6 +91,7 @@ final class ContentCheck {
         completeVersions.add(value.version());
         checkBounds(copy, read, value);
         checkStatus(copy, read, value);
+        checkSilence(copy, read, value);
       }
     }
     long finalCount = sent.getReadingCount(history.endMs());
@@ -160,6 +161,18 @@ final class ContentCheck {
     if (value.meterCount() != view.meters().size()
         && (!isStale || read.startMs() >= history.readyMs())) {
       addViolation(Check.WRONG_REPLY, copy, read, "lacks meter_count " + view.meters().size());
+    }
+  }
+
+  /** All meters are silent if each reading that was sent was acknowledged long before the proof. */
+  private void checkSilence(Copy copy, Read read, Value value) {
+    int idleSinceMs = read.computeProofMs() - Workload.SILENCE_TIMEOUT_MS;
+    if (!view.hasType("meter")
+        && idleSinceMs >= 0
+        && acknowledged.getReadingCount(idleSinceMs) == sent.getReadingCount(read.endMs())
+        && value.silentMeterCount() != value.meterCount()) {
+      addViolation(
+          Check.UNFLAGGED_SILENCE, copy, read, "has had no reading since " + idleSinceMs + " ms");
     }
   }
 

@@ -6,6 +6,7 @@ import io.tieline.client.TielineClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.testkit.load.ClusterAccess;
 import io.tieline.testkit.process.JsonFiles;
+import io.tieline.testkit.process.Polling;
 import io.tieline.testkit.verification.history.History.CommandBody;
 import io.tieline.testkit.verification.history.History.Reader;
 import io.tieline.testkit.verification.history.Recorder;
@@ -14,6 +15,7 @@ import io.tieline.testkit.verification.history.Workload;
 import io.tieline.testkit.verification.history.Workload.GatewayKind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,11 +25,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * All clients of a run. Each site has four gateways, a Java reader and a WebSocket reader, and each
- * node has an HTTP reader. One more WebSocket reader is slow.
+ * node has an HTTP reader. One more WebSocket reader is slow, and one reader lists all meters.
  */
 public final class Clients implements AutoCloseable {
 
   private static final int REFUSED_COMMAND_PERIOD = 7;
+  private static final int PAGE_INTERVAL_MS = 500;
+  private static final int PAGE_SIZE = 20;
+  private static final int FINAL_PAGE_SIZE = 1_000;
 
   private interface Task {
     void run() throws InterruptedException;
@@ -90,6 +95,8 @@ public final class Clients implements AutoCloseable {
         repeatTask(Workload.TICK_MS, reader::readNextView);
       }
     }
+    MeterPageReader pageReader = new MeterPageReader(recorder, nodes, random.split());
+    repeatTask(PAGE_INTERVAL_MS, () -> pageReader.readPage(PAGE_SIZE, -1));
     gateways.removeIf(gateway -> gateway.meters.isEmpty());
     for (Gateway gateway : gateways) {
       Thread.sleep(random.nextInt(20));
@@ -135,6 +142,20 @@ public final class Clients implements AutoCloseable {
   /** Stops new readings. Retries, feed confirmations and reads continue. */
   public void stopProducing() {
     gateways.forEach(gateway -> gateway.producing = false);
+  }
+
+  /** Checks every meter's row, with a proof from after the last acknowledgement. */
+  public void checkFinalRows(SplittableRandom random, Duration pageTimeout)
+      throws InterruptedException {
+    MeterPageReader reader = new MeterPageReader(recorder, nodes, random);
+    int minProofMs = recorder.getLastAcknowledgedMs();
+    do {
+      if (!Polling.waitUntil(() -> reader.readPage(FINAL_PAGE_SIZE, minProofMs), pageTimeout)) {
+        recorder.recordViolation(
+            Check.NO_RECOVERY, "a page of meters had no current proof within " + pageTimeout);
+        return;
+      }
+    } while (!reader.isAtFirstPage());
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.tieline.testkit.verification.history.History.Post;
 import io.tieline.testkit.verification.history.Recorder;
 import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload.GatewayKind;
-import io.tieline.testkit.verification.history.Workload.Meter;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -19,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Posts CSV as docs/feeds.md prescribes: on schedule, each time with all unacknowledged readings. A
- * gateway that is no feed sends every second request through a node of any site, so readings race
- * with their own retries, and some requests meet a cut.
+ * Posts in every format as docs/feeds.md prescribes: on schedule, each time with all unacknowledged
+ * readings. A gateway that is no feed sends every second request through a node of any site, so
+ * readings race with their own retries, and some requests meet a cut.
  */
 final class HttpGateway extends Gateway {
   private static final int MAX_READINGS_PER_REQUEST = 20_000;
@@ -65,25 +64,15 @@ final class HttpGateway extends Gateway {
   }
 
   private void postReadings(NodeInfo node, String query, List<Reading> pending) {
-    List<Reading> readings = pending.stream().limit(MAX_READINGS_PER_REQUEST).toList();
-    StringBuilder body =
-        new StringBuilder("meter_id,sequence,timestamp_ms,power_w,voltage_mv,energy_wh\n");
-    for (Reading reading : readings) {
-      Meter meter = reading.meter();
-      int sequence = reading.sequence();
-      recorder.recordSent(meter, sequence);
-      body.append('"').append(meter.id().replace("\"", "\"\"")).append("\",");
-      body.append(sequence).append(',');
-      body.append(recorder.computeTimestampMs(meter, sequence)).append(',');
-      body.append(meter.computePowerW(sequence)).append(',');
-      body.append(meter.computeVoltageMv(sequence)).append(',');
-      body.append(meter.digit() < 0 ? "" : meter.computeEnergyWh(sequence)).append('\n');
-    }
+    List<Reading> readings =
+        addInvalidReading(pending.stream().limit(MAX_READINGS_PER_REQUEST).toList(), random);
+    BodyFormat format = BodyFormat.values()[random.nextInt(BodyFormat.values().length)];
+    String body = format.formatBody(readings.stream().map(this::prepareReading).toList());
     HttpRequest request =
         nodes
             .createRequest(node, query.isEmpty() ? "/v1/readings" : "/v1/readings?" + query)
-            .header("Content-Type", "text/csv")
-            .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
+            .header("Content-Type", format.contentType)
+            .POST(HttpRequest.BodyPublishers.ofString(body))
             .build();
     int startMs = recorder.readClockMs();
     var unused =
@@ -115,23 +104,33 @@ final class HttpGateway extends Gateway {
       return 0;
     }
     BitSet failed = new BitSet();
+    boolean hasRetry = false;
     for (JsonNode error : reply.path("errors")) {
-      if (!error.path("result").asString().equals("retry")) {
-        throw new IllegalStateException("a valid reading got " + error);
+      int index = error.path("index").asInt();
+      Defect defect = readings.get(index).defect();
+      if (error.path("result").asString().equals("retry")) {
+        hasRetry = true;
+      } else if (defect == null || !defect.httpReason.equals(error.path("reason").asString())) {
+        throw new IllegalStateException(readings.get(index) + " got " + error);
       }
-      failed.set(error.path("index").asInt());
+      failed.set(index);
     }
     int count = reply.path("saved_count").asInt(0) + reply.path("duplicate_count").asInt(0);
     if (count + failed.cardinality() != readings.size()
-        || !(failed.isEmpty() ? response.statusCode() == 200 : asksForRetry)) {
+        || !(hasRetry ? asksForRetry : response.statusCode() == (failed.isEmpty() ? 200 : 422))) {
       throw new IllegalStateException(
           "%d readings got status %d and %.300s"
               .formatted(readings.size(), response.statusCode(), response.body()));
     }
     for (int index = 0; index < readings.size(); index++) {
-      if (!failed.get(index)) {
-        recorder.recordAcknowledged(readings.get(index).meter(), readings.get(index).sequence());
+      Reading reading = readings.get(index);
+      if (failed.get(index)) {
+        continue;
       }
+      if (reading.defect() != null) {
+        throw new IllegalStateException(reading + " was acknowledged");
+      }
+      recorder.recordAcknowledged(reading.meter(), reading.sequence());
     }
     if (reply.hasNonNull("feed_token")) {
       feedToken = reply.path("feed_token").asString();

@@ -108,7 +108,7 @@ final class HttpReader {
             startMs,
             recorder.readClockMs(),
             ViewStatus.valueOf(reply.required("status").asString().toUpperCase(Locale.ROOT)),
-            reply.required("age_ms").isNull() ? Read.NO_PROOF : reply.required("age_ms").asInt(),
+            NodeAccess.parseAgeMs(reply),
             value,
             reply.path("reason").asString("").equals("topology_changing")));
   }

@@ -1,6 +1,5 @@
 package io.tieline.testkit.verification.client;
 
-import io.tieline.api.ActorSchema;
 import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
@@ -16,6 +15,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Writes through the Java client. Each tick also repeats one acknowledged reading. */
 final class JavaGateway extends Gateway {
+  // A tag holds the sequence, the meter's index, the defect's ordinal plus 1, and the repeat flag.
+  private static final int METER_SHIFT = 28;
+  private static final int DEFECT_SHIFT = 56;
+  private static final int FIELD_MASK = (1 << METER_SHIFT) - 1;
   private static final long REPEAT_FLAG = 1L << 62;
 
   private final EventWriter writer;
@@ -47,7 +50,7 @@ final class JavaGateway extends Gateway {
   @Override
   void sendReadings(int tick, List<Reading> current, List<Reading> backfill)
       throws InterruptedException {
-    for (Reading reading : current) {
+    for (Reading reading : addInvalidReading(current, random)) {
       writeReading(writer, reading, 0);
     }
     for (Reading reading : backfill) {
@@ -67,24 +70,32 @@ final class JavaGateway extends Gateway {
 
   private void writeReading(EventWriter target, Reading reading, long flags)
       throws InterruptedException {
-    Meter meter = reading.meter();
-    int sequence = reading.sequence();
+    ReadingFields sent = prepareReading(reading);
     List<String> names = target.getFieldNames();
     long[] fields = new long[names.size()];
-    fields[names.indexOf("power_w")] = meter.computePowerW(sequence);
-    fields[names.indexOf("voltage_mv")] = meter.computeVoltageMv(sequence);
-    fields[names.indexOf("energy_wh")] =
-        meter.digit() < 0 ? ActorSchema.NULL : meter.computeEnergyWh(sequence);
-    recorder.recordSent(meter, sequence);
-    long tag = flags | ((long) meter.index() << 32) | sequence;
+    fields[names.indexOf("power_w")] = sent.powerW();
+    fields[names.indexOf("voltage_mv")] = sent.voltageMv();
+    fields[names.indexOf("energy_wh")] = sent.energyWh();
+    long defectCode = reading.defect() == null ? 0 : reading.defect().ordinal() + 1;
+    long tag =
+        flags
+            | (defectCode << DEFECT_SHIFT)
+            | ((long) reading.meter().index() << METER_SHIFT)
+            | reading.sequence();
     target.write(
-        meter.id(), 0, sequence, recorder.computeTimestampMs(meter, sequence), fields, tag);
+        sent.meterId(), sent.generation(), sent.sequence(), sent.timestampMs(), fields, tag);
   }
 
   private void onResult(long tag, EventResult result) {
-    Meter meter = recorder.getWorkload().getMeters().get((int) ((tag & ~REPEAT_FLAG) >> 32));
-    int sequence = (int) tag;
-    if (result == EventResult.SAVED && (tag & REPEAT_FLAG) != 0) {
+    Meter meter = recorder.getWorkload().getMeters().get((int) (tag >> METER_SHIFT) & FIELD_MASK);
+    int sequence = (int) tag & FIELD_MASK;
+    int defectCode = (int) ((tag & ~REPEAT_FLAG) >> DEFECT_SHIFT);
+    if (defectCode > 0) {
+      Reading reading = new Reading(meter, sequence, Defect.values()[defectCode - 1]);
+      if (result != Defect.values()[defectCode - 1].javaResult && !result.isRetryable()) {
+        recorder.recordViolation(Check.WRONG_REPLY, name + ": " + reading + " got " + result);
+      }
+    } else if (result == EventResult.SAVED && (tag & REPEAT_FLAG) != 0) {
       recorder.recordViolation(
           Check.EXTRA_READING,
           meter.id() + " sequence " + sequence + " was acknowledged, and later saved again");

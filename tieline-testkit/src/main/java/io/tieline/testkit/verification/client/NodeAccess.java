@@ -3,6 +3,7 @@ package io.tieline.testkit.verification.client;
 import io.tieline.api.ActorSchema;
 import io.tieline.client.transport.Credentials;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.testkit.verification.history.Read;
 import io.tieline.testkit.verification.history.Value;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
 import java.net.URI;
@@ -27,9 +28,14 @@ record NodeAccess(List<NodeInfo> nodes, Credentials credentials, HttpClient http
   /** Parses the members {@code version} and {@code value} of a reply or a row message. */
   static Value parseValue(WatchedView view, JsonNode message) {
     JsonNode fields = message.required("value");
-    return Value.read(
-        view,
-        message.required("version").asLong(),
-        name -> fields.required(name).isNull() ? ActorSchema.NULL : fields.required(name).asLong());
+    return Value.read(view, message.required("version").asLong(), name -> parseField(fields, name));
+  }
+
+  static long parseField(JsonNode fields, String name) {
+    return fields.required(name).isNull() ? ActorSchema.NULL : fields.required(name).asLong();
+  }
+
+  static int parseAgeMs(JsonNode reply) {
+    return reply.required("age_ms").isNull() ? Read.NO_PROOF : reply.required("age_ms").asInt();
   }
 }

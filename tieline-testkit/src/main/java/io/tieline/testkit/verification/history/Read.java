@@ -26,6 +26,10 @@ public record Read(
 
   /** Returns the latest time whose acknowledgements the copy claims to include; -1 for none. */
   public int computeProofMs() {
+    return computeProofMs(startMs, ageMs);
+  }
+
+  public static int computeProofMs(int startMs, int ageMs) {
     return ageMs == NO_PROOF ? -1 : Math.max(-1, startMs - ageMs - 1);
   }
 }

@@ -18,6 +18,9 @@ import java.util.function.BiPredicate;
 public final class Recorder {
   private static final int MAX_VIOLATION_COUNT = 10_000;
 
+  /** A number of one meter's readings, and their highest sequence. */
+  public record Progress(int readingCount, int sequence) {}
+
   private final long startNs = System.nanoTime();
   private final long startUnixMs = System.currentTimeMillis();
   private final Topology topology;
@@ -66,7 +69,7 @@ public final class Recorder {
   }
 
   public long computeTimestampMs(Meter meter, int sequence) {
-    return startUnixMs + (long) sequence * meter.getTicksPerReading() * Workload.TICK_MS;
+    return startUnixMs + meter.computeClockMs(sequence);
   }
 
   /** Must be called before each attempt to send the reading. */
@@ -131,11 +134,39 @@ public final class Recorder {
             || (read.status() == ViewStatus.FRESH && read.computeProofMs() >= timeMs));
   }
 
-  /** Returns whether all readings are acknowledged, and every copy claims to include them. */
+  public synchronized int getLastAcknowledgedMs() {
+    return lastAcknowledgedMs;
+  }
+
+  public synchronized Progress findAcknowledgedProgress(Meter meter, int timeMs) {
+    return findProgress(acknowledgedMs.get(meter.index()), timeMs);
+  }
+
+  public synchronized Progress findSentProgress(Meter meter) {
+    return findProgress(sentMs.get(meter.index()), readClockMs());
+  }
+
+  private static Progress findProgress(int[] timesMs, int timeMs) {
+    int readingCount = 0;
+    int highestSequence = 0;
+    for (int sequence = 1; sequence < timesMs.length; sequence++) {
+      if (timesMs[sequence] <= timeMs) {
+        readingCount++;
+        highestSequence = sequence;
+      }
+    }
+    return new Progress(readingCount, highestSequence);
+  }
+
+  /**
+   * Returns whether all readings are acknowledged, and every copy has a proof from {@link
+   * Workload#SILENCE_TIMEOUT_MS} after that.
+   */
   public synchronized boolean isDrained() {
+    int minProofMs = lastAcknowledgedMs + Workload.SILENCE_TIMEOUT_MS;
     return pendingCount == 0
-        && matchLatestReads((copy, read) ->
-            !read.topologyChanging() && read.computeProofMs() >= lastAcknowledgedMs);
+        && matchLatestReads(
+            (copy, read) -> !read.topologyChanging() && read.computeProofMs() >= minProofMs);
   }
 
   private synchronized boolean matchLatestReads(BiPredicate<Copy, Read> condition) {

@@ -7,6 +7,8 @@ public record Violation(Check check, long timeMs, String message) {
     MISSING_READING(false),
     EXTRA_READING(false),
     WRONG_REPLY(false),
+    WRONG_ROW(false),
+    WRONG_PAGE(false),
     TWO_VALUES(false),
     VERSION_REGRESSION(false),
     WRONG_STATUS(false),
@@ -20,6 +22,7 @@ public record Violation(Check check, long timeMs, String message) {
     SLOW_HEAL(true),
     SLOW_FAILOVER(true),
     LOST_COPY(true),
+    UNFLAGGED_SILENCE(true),
     MISSING_COMMAND(true),
     FALSE_STALE(true);
 

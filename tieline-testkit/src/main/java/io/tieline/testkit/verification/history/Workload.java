@@ -1,5 +1,6 @@
 package io.tieline.testkit.verification.history;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
 import java.util.ArrayList;
@@ -21,8 +22,12 @@ import java.util.stream.Collectors;
  * <p>A reading's fields are a function of its meter and sequence, chosen so that a view reveals
  * what it includes. {@code power_w} grows with the sequence. A sum can hide a late site behind the
  * others, so each region has one marker meter per site, whose sequence is one digit of {@code
- * energy_wh}; other meters send no energy. One marker per region also switches its voltage each
- * second, which triggers a rule.
+ * energy_wh}; other meters send energy only above those digits. One marker per region also switches
+ * its voltage each second, which triggers a rule.
+ *
+ * <p>Half of the gateways have irregular meters: wide and absent values, last gasps, unrelated
+ * clocks and sequences, and a change of generation. The others' batches have the narrow columns of
+ * the common case.
  */
 public final class Workload {
   public static final int TICK_MS = 100;
@@ -32,6 +37,9 @@ public final class Workload {
   public static final int HIGH_VOLTAGE_MV = 250_000;
   public static final int VOLTAGE_MODULUS = 1_000;
   public static final int READINGS_PER_VOLTAGE_PHASE = 10;
+
+  /** The documented 6 s after which a meter is silent, and 2 s for the owner's timer. */
+  public static final int SILENCE_TIMEOUT_MS = 8_000;
 
   private static final int MAX_DIGIT_COUNT = 4;
   private static final int TICKS_PER_READING = 5;
@@ -55,12 +63,43 @@ public final class Workload {
   }
 
   /**
-   * A meter. Its sequences are consecutive from 1.
+   * A meter. The checks number its readings consecutively from 1, and call that the sequence;
+   * {@link #computeGeneration} and {@link #computeDeviceSequence} give what is sent.
    *
    * @param digit a marker's position in {@code energy_wh}; -1 for other meters
    */
   public record Meter(
-      int index, String id, String site, GatewayKind gateway, int digit, boolean triggersRule) {
+      int index,
+      String id,
+      String site,
+      GatewayKind gateway,
+      int digit,
+      boolean triggersRule,
+      boolean irregular) {
+    public boolean changesGeneration() {
+      return irregular && index % 2 == 0;
+    }
+
+    private int getLastSequenceOfFirstGeneration() {
+      return changesGeneration() ? 20 + index % 601 : Integer.MAX_VALUE;
+    }
+
+    public int computeGeneration(int sequence) {
+      return sequence > getLastSequenceOfFirstGeneration() ? 1 + index % 301 : 0;
+    }
+
+    public long computeDeviceSequence(int sequence) {
+      return computeGeneration(sequence) > 0
+          ? sequence - getLastSequenceOfFirstGeneration()
+          : sequence + (irregular ? 1L << (index % 53) : 0);
+    }
+
+    /** Returns the reading's timestamp, relative to the start of the run. */
+    public long computeClockMs(int sequence) {
+      return (long) sequence * getTicksPerReading() * TICK_MS
+          - (irregular ? 1L << (index % 37) : 0);
+    }
+
     public int getTicksPerReading() {
       return digit >= 0 ? 1 : TICKS_PER_READING;
     }
@@ -70,10 +109,19 @@ public final class Workload {
     }
 
     public long computeEnergyWh(int sequence) {
-      return (long) (sequence % DIGIT_MODULUS) << (digit * DIGIT_BITS);
+      if (digit >= 0) {
+        return (long) (sequence % DIGIT_MODULUS) << (digit * DIGIT_BITS);
+      }
+      return irregular && index % 3 != 0
+          ? (long) ((index + sequence) % 3) << (MAX_DIGIT_COUNT * DIGIT_BITS)
+          : ActorSchema.NULL;
     }
 
     public long computeVoltageMv(int sequence) {
+      if (irregular) {
+        int bitCount = (index + sequence) % 18;
+        return index % 11 == 0 ? ActorSchema.NULL : (31L * index + sequence) % (1 << bitCount);
+      }
       return triggersRule && sequence / READINGS_PER_VOLTAGE_PHASE % 2 == 1
           ? HIGH_VOLTAGE_MV + sequence % VOLTAGE_MODULUS
           : NORMAL_VOLTAGE_MV;
@@ -109,8 +157,9 @@ public final class Workload {
         boolean isMarker =
             watchesRegion && !members.containsKey(localRegion) && siteIndex < MAX_DIGIT_COUNT;
         boolean triggersRule = isMarker && !members.containsKey(region);
-        Meter meter =
-            new Meter(meters.size(), id, site, gateway, isMarker ? siteIndex : -1, triggersRule);
+        boolean irregular = !isMarker && (siteIndex + gateway.ordinal()) % 2 == 0;
+        int digit = isMarker ? siteIndex : -1;
+        Meter meter = new Meter(meters.size(), id, site, gateway, digit, triggersRule, irregular);
         meters.add(meter);
         addMember(members, region, meter);
         addMember(substations, "substation/" + transformer.substationId(), meter);

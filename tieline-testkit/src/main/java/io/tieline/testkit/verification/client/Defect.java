@@ -1,0 +1,19 @@
+package io.tieline.testkit.verification.client;
+
+import io.tieline.protocol.ingest.EventResult;
+
+/** What is wrong with a reading that the cluster must reject, and the documented results. */
+enum Defect {
+  /** An acknowledged sequence, with a timestamp above that of every saved reading. */
+  SEQUENCE_CONFLICT(EventResult.SEQUENCE_CONFLICT, "sequence_conflict"),
+  NEGATIVE_VOLTAGE(EventResult.INVALID_FIELD, "invalid_field"),
+  UNKNOWN_METER(EventResult.UNKNOWN_SOURCE, "unknown_meter");
+
+  final EventResult javaResult;
+  final String httpReason;
+
+  Defect(EventResult javaResult, String httpReason) {
+    this.javaResult = javaResult;
+    this.httpReason = httpReason;
+  }
+}

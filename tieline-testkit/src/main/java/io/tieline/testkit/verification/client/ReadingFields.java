@@ -1,0 +1,46 @@
+package io.tieline.testkit.verification.client;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.testkit.verification.client.Gateway.Reading;
+import io.tieline.testkit.verification.history.Recorder;
+import io.tieline.testkit.verification.history.Workload.Meter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** A reading as it is sent. An absent field is {@link ActorSchema#NULL}. */
+record ReadingFields(
+    String meterId,
+    int generation,
+    long sequence,
+    long timestampMs,
+    long powerW,
+    long voltageMv,
+    long energyWh) {
+  private static final long CONFLICT_OFFSET_MS = 86_400_000;
+
+  static ReadingFields create(Recorder recorder, Reading reading) {
+    Meter meter = reading.meter();
+    int sequence = reading.sequence();
+    Defect defect = reading.defect();
+    return new ReadingFields(
+        defect == Defect.UNKNOWN_METER ? "unknown " + meter.index() : meter.id(),
+        meter.computeGeneration(sequence),
+        meter.computeDeviceSequence(sequence),
+        recorder.computeTimestampMs(meter, sequence)
+            + (defect == Defect.SEQUENCE_CONFLICT ? CONFLICT_OFFSET_MS : 0),
+        meter.computePowerW(sequence),
+        defect == Defect.NEGATIVE_VOLTAGE ? -1 : meter.computeVoltageMv(sequence),
+        meter.computeEnergyWh(sequence));
+  }
+
+  /** Returns, by name, the fields that a meter's row takes from its newest reading. */
+  Map<String, Long> createRowFields() {
+    Map<String, Long> fields = new LinkedHashMap<>();
+    fields.put("sequence", sequence);
+    fields.put("timestamp_ms", timestampMs);
+    fields.put("power_w", powerW);
+    fields.put("voltage_mv", voltageMv);
+    fields.put("energy_wh", energyWh);
+    return fields;
+  }
+}
