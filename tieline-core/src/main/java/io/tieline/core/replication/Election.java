@@ -35,6 +35,9 @@ final class Election {
   /** How long after its last leader a joined voter keeps starting replicas from being elected. */
   private static final long JOINED_PRECEDENCE_NS = 3 * ELECTION_TIMEOUT_NS;
 
+  /** The uptime after which the JIT compiler has compiled a node's frequent code. */
+  private static final long WARM_UP_S = 120;
+
   private static final long BALLOT_REPORT_NS = 1_000_000_000;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
@@ -186,7 +189,7 @@ final class Election {
 
   private void answerPreVote(
       PeerChannel peer, Header header, VoteRequest request, boolean logIsCurrent) {
-    boolean acceptable = logIsCurrent && !takesPrecedenceOver(header);
+    boolean acceptable = logIsCurrent && !takesPrecedenceOver(header, request);
     boolean available = !group.isElected() && phase != Phase.VOTE && !hearsLeader(peer);
     group.send(peer, new VoteResponse(header.incarnation(), true, available && acceptable));
     if (available && !acceptable && phase == Phase.IDLE && leader != null) {
@@ -202,10 +205,16 @@ final class Election {
 
   /**
    * A replica that has just started does not know how long the group had no leader, so its election
-   * would make every source silent. The joined voters get the first chance.
+   * would make every source silent. A process that started recently takes several times longer to
+   * take over; see journal/failover.md. The other joined voters get the first chance.
    */
-  private boolean takesPrecedenceOver(Header candidate) {
-    return candidate.barrierState() != JoinBarrier.State.JOINED
+  private boolean takesPrecedenceOver(Header candidate, VoteRequest request) {
+    boolean warmingUp =
+        request.uptimeS() < WARM_UP_S
+            && getUptimeS() > 2 * (request.uptimeS() + 1)
+            && request.lastEntry().equals(group.log.getLastPosition())
+            && canCampaign();
+    return (candidate.barrierState() != JoinBarrier.State.JOINED || warmingUp)
         && group.getBarrierState() == JoinBarrier.State.JOINED
         && context.clock.getTimeNs() - leaderContactNs
             < JOINED_PRECEDENCE_NS + context.clock.getAllowanceNs();
@@ -269,7 +278,12 @@ final class Election {
   }
 
   private void requestVote(PeerChannel peer) {
-    group.send(peer, new VoteRequest(phase == Phase.PRE_VOTE, group.log.getLastPosition()));
+    group.send(
+        peer, new VoteRequest(phase == Phase.PRE_VOTE, group.log.getLastPosition(), getUptimeS()));
+  }
+
+  private long getUptimeS() {
+    return context.clock.getTimeNs() / 1_000_000_000;
   }
 
   /** Runs {@code action} once the term and vote are durable. */

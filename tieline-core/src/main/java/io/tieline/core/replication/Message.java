@@ -22,8 +22,12 @@ sealed interface Message {
     long requesterIncarnation();
   }
 
-  /** Asks for the vote of the header's term or, as a pre-vote, about the term after it. */
-  record VoteRequest(boolean preVote, LogPosition lastEntry) implements Message {}
+  /**
+   * Asks for the vote of the header's term or, as a pre-vote, about the term after it.
+   *
+   * @param uptimeS for how many whole seconds the sender's process has run
+   */
+  record VoteRequest(boolean preVote, LogPosition lastEntry, long uptimeS) implements Message {}
 
   record VoteResponse(long requesterIncarnation, boolean preVote, boolean granted)
       implements Response {}

@@ -44,8 +44,10 @@ final class MessageCodec {
         .writeByte(header.barrierState().ordinal());
     header.configuration().write(output);
     switch (message) {
-      case VoteRequest request ->
-          request.lastEntry().write(output.writeByte(VOTE_REQUEST).writeBoolean(request.preVote()));
+      case VoteRequest request -> {
+        request.lastEntry().write(output.writeByte(VOTE_REQUEST).writeBoolean(request.preVote()));
+        output.writeVarLong(request.uptimeS());
+      }
       case VoteResponse response ->
           startResponse(output, VOTE_RESPONSE, response)
               .writeBoolean(response.preVote())
@@ -89,7 +91,7 @@ final class MessageCodec {
   static Message readMessage(WireReader input) {
     int type = input.readByte();
     return switch (type) {
-      case VOTE_REQUEST -> new VoteRequest(input.readBoolean(), LogPosition.read(input));
+      case VOTE_REQUEST -> new VoteRequest(input.readBoolean(), LogPosition.read(input), input.readVarInt());
       case VOTE_RESPONSE ->
           new VoteResponse(input.readLong(), input.readBoolean(), input.readBoolean());
       case APPEND -> readAppend(input);

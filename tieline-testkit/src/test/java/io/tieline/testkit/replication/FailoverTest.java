@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.core.replication.Replica;
 import io.tieline.testkit.runtime.PathConditions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Times are virtual, so they test the protocol's timeouts and not the machine. */
 class FailoverTest extends ThreeVoterFixture {
@@ -41,6 +43,22 @@ class FailoverTest extends ThreeVoterFixture {
           assertThat(formerLeader.getProofNs()).isLessThanOrEqualTo(proofNs);
           return !formerLeader.isLeader();
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, c, false", "c, b, false", "b, c, true", "c, b, true"})
+  void followerThatStartedRecentlyYieldsToTheOther(
+      String restartedName, String expectedName, boolean killed) {
+    cluster.world.runFor(10 * SECOND);
+    (restartedName.equals("b") ? b : c).restart();
+    cluster.world.runFor(2 * SECOND);
+    if (killed) {
+      a.kill();
+    } else {
+      a.getLoop().pause();
+    }
+    assertThat(measureNextCommitNs()).isLessThan(killed ? 50 * MS : 350 * MS);
+    assertThat(cluster.waitForLeader(GROUP)).isSameAs(expectedName.equals("b") ? b : c);
   }
 
   @Test
