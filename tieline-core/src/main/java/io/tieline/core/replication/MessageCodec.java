@@ -91,7 +91,8 @@ final class MessageCodec {
   static Message readMessage(WireReader input) {
     int type = input.readByte();
     return switch (type) {
-      case VOTE_REQUEST -> new VoteRequest(input.readBoolean(), LogPosition.read(input), input.readVarInt());
+      case VOTE_REQUEST ->
+          new VoteRequest(input.readBoolean(), LogPosition.read(input), input.readVarInt());
       case VOTE_RESPONSE ->
           new VoteResponse(input.readLong(), input.readBoolean(), input.readBoolean());
       case APPEND -> readAppend(input);
