@@ -28,11 +28,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The HTTP server: one event-loop thread, and two workers for large bodies. */
 public final class HttpApi {
   static final String INGEST_PATH = "/v1/{collection}";
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
+  private static final long WARM_UP_TIMEOUT_MS = 20_000;
   private static final int WORKER_COUNT = 2;
   private static final int IDLE_TIMEOUT_S = 300;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
@@ -82,9 +86,11 @@ public final class HttpApi {
         .uncaughtErrorHandler(Failures::handleFailure)
         .errorHandler(400, Failures::handleFailure)
         .errorHandler(404, Failures::handleFailure);
+    HttpServerOptions options = createServerOptions(configuration);
+    warmUpRequests(options);
     server =
         vertx
-            .createHttpServer(createServerOptions(configuration))
+            .createHttpServer(options)
             .connectionHandler(connection ->
                 admitConnection(connection, configuration.limits().maxConnectionCount()))
             .invalidRequestHandler(Failures::handleInvalidRequest)
@@ -119,6 +125,18 @@ public final class HttpApi {
     JsonMapper mapper = JsonMapper.shared();
     mapper.writeValueAsString(
         Map.of("list", List.of("", 1L, 1.5, mapper.readTree("[{\"id\":1}]"))));
+  }
+
+  /** A failure only makes the first replies slower. */
+  private void warmUpRequests(HttpServerOptions options) throws InterruptedException {
+    try {
+      HttpWarmUp.postSamples(vertx, options)
+          .toCompletionStage()
+          .toCompletableFuture()
+          .get(WARM_UP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException exception) {
+      LOGGER.warn("the warm-up of the HTTP server failed: {}", exception.toString());
+    }
   }
 
   private static Vertx createVertx() {

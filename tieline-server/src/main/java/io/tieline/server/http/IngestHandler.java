@@ -234,7 +234,7 @@ final class IngestHandler {
                 reply));
   }
 
-  private static IngestReply createOverloadedReply(ParsedEvents events) {
+  static IngestReply createOverloadedReply(ParsedEvents events) {
     byte[] results = new byte[events.getValidEvents().getCount()];
     Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
     return new IngestReply(results, null);

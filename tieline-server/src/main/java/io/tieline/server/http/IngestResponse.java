@@ -24,7 +24,7 @@ import tools.jackson.core.JsonGenerator;
  * The reply to an ingest request. It lists every error, in chunks that the client's reading paces.
  */
 final class IngestResponse {
-  private static final int ERRORS_PER_CHUNK = 2_000;
+  static final int ERRORS_PER_CHUNK = 2_000;
   private static final long WRITE_TIMEOUT_MS = 30_000;
   private static final EventResult[] RESULTS = EventResult.values();
 
