@@ -7,6 +7,7 @@ import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
 import io.tieline.csv.CsvException;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.runtime.ControlCharacters;
 import io.tieline.server.event.EventFormat;
 import io.tieline.server.event.EventLayout;
 import io.tieline.server.event.EventReader;
@@ -14,7 +15,6 @@ import io.tieline.server.event.MalformedInputException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -68,27 +68,13 @@ public final class MessageSink implements AutoCloseable {
    */
   public MessageSink(TielineClient client, String type, EventFormat format, String feed)
       throws InterruptedException {
-    List<ActorSchema> sourceTypes =
-        client.getMap().getSettings().schemas().stream().filter(ActorSchema::isSource).toList();
-    List<ActorSchema> matches =
-        sourceTypes.stream()
-            .filter(candidate -> type.isEmpty() || candidate.name().equals(type))
-            .toList();
-    if (matches.size() != 1) {
-      throw new IllegalArgumentException(
-          "the type must be one of "
-              + sourceTypes.stream().map(ActorSchema::name).toList()
-              + ", got '"
-              + type
-              + "'");
-    }
-    schema = Objects.requireNonNull(matches.getFirst().events());
+    ActorSchema sourceType = client.getMap().getSettings().selectSourceType(type);
+    schema = Objects.requireNonNull(sourceType.events());
     layout = new EventLayout(schema);
     this.format = format;
     hasFeed = !feed.isEmpty();
 
-    WriterOptions options =
-        WriterOptions.forType(matches.getFirst().name()).withListener(this::onResult);
+    WriterOptions options = WriterOptions.forType(sourceType.name()).withListener(this::onResult);
     writer = client.openWriter(hasFeed ? options.withManualFeed(feed) : options);
   }
 
@@ -212,7 +198,7 @@ public final class MessageSink implements AutoCloseable {
     if (count <= 10 || System.nanoTime() - nextLogNs >= 0) {
       nextLogNs = System.nanoTime() + LOG_INTERVAL_NS;
       LOGGER.warn(
-          "rejection {}: {}", count, (origin.get() + ": " + cause).replaceAll("\\p{Cc}", "?"));
+          "rejection {}: {}", count, ControlCharacters.replaceAll(origin.get() + ": " + cause));
     }
   }
 

@@ -69,15 +69,12 @@ final class ForceRecoverCommand implements Callable<Integer> {
   }
 
   private SiteMap findSite(ClusterMap map) {
-    return map.getSites().stream()
-        .filter(site -> site.name().equals(siteName))
-        .findFirst()
-        .orElseThrow(() ->
-            new IllegalArgumentException(
-                "unknown site '"
-                    + siteName
-                    + "'; the sites are "
-                    + map.getSites().stream().map(SiteMap::name).toList()));
+    SiteMap site = map.findSite(siteName);
+    if (site == null) {
+      throw new IllegalArgumentException(
+          "unknown site '" + siteName + "'; the sites are " + map.listSiteNames());
+    }
+    return site;
   }
 
   private List<PartitionInfo> selectGroups(SiteMap site) {

@@ -19,7 +19,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +57,7 @@ public final class IngestCommand implements Callable<Integer> {
       names = "--type",
       paramLabel = "TYPE",
       description = "The source type. Default: the application's only one.")
-  private @Nullable String type;
+  private String type = "";
 
   @Option(
       names = "--backfill",
@@ -83,7 +82,7 @@ public final class IngestCommand implements Callable<Integer> {
                 : new FileInputStream(file.toFile());
         TielineClient client = JsonClient.connectClient(connection, "ingest");
         ProgressBar progress = new ProgressBar(command.commandLine().getErr())) {
-      ActorSchema schema = selectSourceType(client.getMap().getSettings().schemas());
+      ActorSchema schema = client.getMap().getSettings().selectSourceType(type);
       InputStream input = new BufferedInputStream(source, 1 << 16);
       EventReader reader =
           (format == null ? chooseFormat(input) : format)
@@ -119,17 +118,6 @@ public final class IngestCommand implements Callable<Integer> {
     } catch (MalformedInputException exception) {
       throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
     }
-  }
-
-  private ActorSchema selectSourceType(List<ActorSchema> schemas) {
-    List<ActorSchema> sources = schemas.stream().filter(ActorSchema::isSource).toList();
-    List<ActorSchema> matches =
-        sources.stream().filter(schema -> type == null || schema.name().equals(type)).toList();
-    if (matches.size() != 1) {
-      throw new IllegalArgumentException(
-          "--type must be one of " + sources.stream().map(ActorSchema::name).toList());
-    }
-    return matches.getFirst();
   }
 
   private static EventFormat chooseFormat(InputStream input) throws IOException {

@@ -7,6 +7,7 @@ import io.tieline.client.Subscription;
 import io.tieline.client.TielineClient;
 import io.tieline.client.View;
 import io.tieline.grid.actors.GridTypes;
+import io.tieline.grid.topology.GridGraph;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewStatus;
 import java.util.LinkedHashMap;
@@ -29,8 +30,7 @@ final class DemoReport implements AutoCloseable {
             .orElseThrow();
     subscribe(region.address());
     for (String site : List.of(sites.getFirst(), sites.getLast())) {
-      ActorAddress part =
-          new ActorAddress(GridTypes.REGION_LOCAL, region.address().id() + "@" + site);
+      ActorAddress part = GridGraph.createLocalRegionAddress(region.address().id(), site);
       if (client.getMap().findPinnedView(part) != null) {
         subscribe(part);
       }

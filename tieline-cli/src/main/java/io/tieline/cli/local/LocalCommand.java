@@ -4,6 +4,7 @@ import io.tieline.api.Application;
 import io.tieline.api.Graph;
 import io.tieline.cli.OutputOptions;
 import io.tieline.cli.ProgressBar;
+import io.tieline.grid.GridApplication;
 import io.tieline.testkit.emulator.NetworkState;
 import io.tieline.testkit.emulator.NetworkState.Block;
 import io.tieline.testkit.emulator.NetworkState.Conditions;
@@ -122,7 +123,7 @@ public final class LocalCommand {
         names = "--application",
         paramLabel = "NAME",
         description = "Default: ${DEFAULT-VALUE}.")
-    String applicationName = "grid";
+    String applicationName = GridApplication.NAME;
 
     @Option(
         names = "--tls",

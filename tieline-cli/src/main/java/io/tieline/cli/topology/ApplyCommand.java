@@ -13,6 +13,7 @@ import io.tieline.core.topology.TopologyPlanner;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.ControlCharacters;
 import io.tieline.server.admin.AdminSession;
 import java.io.Console;
 import java.io.IOException;
@@ -90,10 +91,7 @@ final class ApplyCommand implements Callable<Integer> {
       ClusterMap map = contact.map();
       Graph target =
           Application.find(map.getSettings().application())
-              .readTopology(
-                  file,
-                  map.getSites().stream().map(SiteMap::name).toList(),
-                  map.getSettings().applicationSettings());
+              .readTopology(file, map.listSiteNames(), map.getSettings().applicationSettings());
       TopologyEditor editor =
           session.runOperation(admin ->
               CompletableFuture.completedFuture(
@@ -193,7 +191,7 @@ final class ApplyCommand implements Callable<Integer> {
           group.count() + " " + group.type() + " " + group.kind().name().toLowerCase(Locale.ROOT));
       group
           .examples()
-          .forEach(example -> writer.println("  " + example.replaceAll("\\p{Cc}", "?")));
+          .forEach(example -> writer.println("  " + ControlCharacters.replaceAll(example)));
       if (group.count() > group.examples().size()) {
         writer.println("  and " + (group.count() - group.examples().size()) + " more");
       }

@@ -2,6 +2,7 @@ package io.tieline.cli.verify;
 
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
+import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyGenerator;
@@ -113,7 +114,7 @@ final class ClusterCommand implements Callable<Integer> {
             ? verification.recordExternalRun(
                 new ClusterAccess(connection.getUrls(), connection.getCredentials()), webhookHost)
             : verification.recordLocalRun(
-                LocalClusterOptions.create("grid", topology.listSites())
+                LocalClusterOptions.create(GridApplication.NAME, topology.listSites())
                     .withNodesPerSite(nodesPerSite)
                     .withTls(tls),
                 kinds,

@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
+import io.tieline.protocol.runtime.ControlCharacters;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,7 @@ public final class ExplainCommand implements Callable<Integer> {
     }
     appendFinding(lines, result.path("owner"), "");
     output.printResult(
-        result, String.join("\n", lines.stream().map(ViewText::escapeText).toList()));
+        result, String.join("\n", lines.stream().map(ControlCharacters::replaceAll).toList()));
     return 0;
   }
 

@@ -1,5 +1,6 @@
 package io.tieline.cli.view;
 
+import io.tieline.protocol.runtime.ControlCharacters;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -19,7 +20,7 @@ final class ViewText {
                 : "age unknown";
     return String.join(
         "  ",
-        escapeText(view.path("view").asString()),
+        ControlCharacters.replaceAll(view.path("view").asString()),
         view.hasNonNull("version") ? "version " + view.get("version") : "no copy",
         view.hasNonNull("reason") ? status + " (" + view.get("reason").asString() + ")" : status,
         age);
@@ -36,7 +37,7 @@ final class ViewText {
             String.format(
                 "  %-30s %s",
                 name,
-                escapeText(
+                ControlCharacters.replaceAll(
                     String.join(", ", value.valueStream().map(JsonNode::asString).toList()))));
       }
     });
@@ -48,10 +49,5 @@ final class ViewText {
     view.path("value")
         .forEachEntry((name, value) -> line.append(' ').append(name).append('=').append(value));
     return line.toString().stripTrailing();
-  }
-
-  /** Keeps an id from controlling the terminal. */
-  static String escapeText(String text) {
-    return text.replaceAll("\\p{Cc}", "?");
   }
 }

@@ -11,6 +11,7 @@ import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.protocol.runtime.ControlCharacters;
 import io.tieline.server.http.ViewJson;
 import java.io.IOException;
 import java.util.List;
@@ -93,7 +94,7 @@ public final class WatchCommand implements Callable<Integer> {
       ActorAddress address = subscription.getAddress();
       if (subscription.getState() == ViewSubscription.State.NOT_FOUND) {
         throw new IllegalArgumentException(
-            "there is no view " + ViewText.escapeText(address.toString()));
+            "there is no view " + ControlCharacters.replaceAll(address.toString()));
       }
       ViewSnapshot snapshot = subscription.getSnapshot();
       Freshness freshness = ViewJson.computeFreshness(snapshot);

@@ -5,6 +5,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.runtime.ConnectionAcceptor;
 import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.ControlCharacters;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.protocol.runtime.EventLog;
 import io.tieline.protocol.runtime.EventLoop;
@@ -174,16 +175,12 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
 
   @Override
   public void logInfo(String message) {
-    LOGGER.info("{}", escapeControlCharacters(message));
+    LOGGER.info("{}", ControlCharacters.replaceAll(message));
   }
 
   @Override
   public void logWarning(String message) {
-    LOGGER.warn("{}", escapeControlCharacters(message));
-  }
-
-  private static String escapeControlCharacters(String message) {
-    return message.replaceAll("\\p{Cc}", "?");
+    LOGGER.warn("{}", ControlCharacters.replaceAll(message));
   }
 
   @Override

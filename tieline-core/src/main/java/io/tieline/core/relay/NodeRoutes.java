@@ -30,10 +30,7 @@ final class NodeRoutes implements RoutePolicy {
   }
 
   @Nullable SiteMap findOwnSite(ClusterMap map) {
-    return map.getSites().stream()
-        .filter(site -> site.name().equals(self.site()))
-        .findAny()
-        .orElse(null);
+    return map.findSite(self.site());
   }
 
   @Override

@@ -40,10 +40,7 @@ public final class RuleAdministration {
         new RemoteDirectory(
             admin.getLoop(),
             new ControlClient(admin.getLoop()),
-            map.getSites().stream()
-                .flatMap(site -> site.nodes().stream())
-                .map(NodeInfo::endpoint)
-                .toList());
+            map.listNodes().stream().map(NodeInfo::endpoint).toList());
     return AdminClient.runForEach(rules, rule -> locateView(rule, directory))
         .whenComplete((ids, failure) -> directory.close())
         .thenCompose(partitionIds ->

@@ -77,10 +77,7 @@ public final class PartitionSplitter {
     SiteMap known = map.findSite(siteName);
     if (known == null) {
       throw new IllegalArgumentException(
-          "the cluster has no site '"
-              + siteName
-              + "'; the sites are "
-              + map.getSites().stream().map(SiteMap::name).toList());
+          "the cluster has no site '" + siteName + "'; the sites are " + map.listSiteNames());
     }
     return admin
         .readSite(known)

@@ -12,7 +12,6 @@ import io.tieline.core.partition.change.ViewEntry;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
-import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -66,9 +65,7 @@ public final class TopologyPlanner {
    */
   public static TopologyPlan planChange(ClusterTopology current, Graph target) {
     GraphValidator.validateGraph(
-        target,
-        current.map().getSettings(),
-        current.map().getSites().stream().map(SiteMap::name).toList());
+        target, current.map().getSettings(), current.map().listSiteNames());
     ViewPlacer placer = new ViewPlacer(current, target);
     return new TopologyPlanner(current, placer.getPartitionIds(), target)
         .planTarget(target, placer);

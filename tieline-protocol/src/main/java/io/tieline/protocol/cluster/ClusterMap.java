@@ -39,6 +39,10 @@ public final class ClusterMap {
     return sites;
   }
 
+  public List<String> listSiteNames() {
+    return sites.stream().map(SiteMap::name).toList();
+  }
+
   /** Returns this map with another version of one site. */
   public ClusterMap withSite(SiteMap site) {
     return new ClusterMap(

@@ -67,4 +67,26 @@ public record ClusterSettings(
     }
     return -1;
   }
+
+  /**
+   * Returns the source type named {@code typeName}, or the only one if the name is empty.
+   *
+   * @throws IllegalArgumentException unless exactly one source type matches
+   */
+  public ActorSchema selectSourceType(String typeName) {
+    List<ActorSchema> sourceTypes = schemas.stream().filter(ActorSchema::isSource).toList();
+    List<ActorSchema> matches =
+        sourceTypes.stream()
+            .filter(schema -> typeName.isEmpty() || schema.name().equals(typeName))
+            .toList();
+    if (matches.size() != 1) {
+      throw new IllegalArgumentException(
+          "the type must be one of "
+              + sourceTypes.stream().map(ActorSchema::name).toList()
+              + ", got '"
+              + typeName
+              + "'");
+    }
+    return matches.get(0);
+  }
 }

@@ -43,10 +43,9 @@ public final class LinkClient extends LinkCache {
 
   private static RoutePolicy createPolicy(String siteName, int entryNodeHash) {
     return (map, partition) -> {
-      for (SiteMap site : map.getSites()) {
-        if (site.name().equals(siteName)) {
-          return listSiteRoutes(map, partition, site, entryNodeHash);
-        }
+      SiteMap ownSite = map.findSite(siteName);
+      if (ownSite != null) {
+        return listSiteRoutes(map, partition, ownSite, entryNodeHash);
       }
       RouteList routes = new RouteList("").addReplicas(partition.replicas());
       map.getSites()

@@ -1,6 +1,7 @@
 package io.tieline.server.event;
 
 import io.tieline.csv.CsvException;
+import io.tieline.protocol.runtime.ControlCharacters;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Map;
@@ -96,10 +97,11 @@ abstract class JsonEventReader extends EventReader {
   /** Returns the parser's message without its references to the parser's own settings. */
   static String describeSyntaxError(JacksonException exception) {
     return "invalid JSON: "
-        + exception
-            .getOriginalMessage()
-            .replaceFirst(
-                "(?s)( \\(start marker| \\(for \\w+ starting|: enable `| \\(not recognized).*", "")
-            .replaceAll("\\p{Cc}", "?");
+        + ControlCharacters.replaceAll(
+            exception
+                .getOriginalMessage()
+                .replaceFirst(
+                    "(?s)( \\(start marker| \\(for \\w+ starting|: enable `| \\(not recognized).*",
+                    ""));
   }
 }

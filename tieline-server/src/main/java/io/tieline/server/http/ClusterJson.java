@@ -26,8 +26,7 @@ final class ClusterJson {
         map == null ? null : HexFormat.of().toHexDigits(map.getSettings().clusterId()));
     writeNode(json.writeName("node"), self);
     json.writeArrayPropertyStart("nodes");
-    (map == null ? List.of(self) : sites.stream().flatMap(site -> site.nodes().stream()).toList())
-        .forEach(node -> writeNode(json, node));
+    (map == null ? List.of(self) : map.listNodes()).forEach(node -> writeNode(json, node));
     json.writeEndArray();
     ViewJson.writeStrings(json, "sites", sites.stream().map(SiteMap::name).toList());
     if (map != null) {

@@ -1,5 +1,6 @@
 package io.tieline.server.site;
 
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -59,7 +60,7 @@ public final class SiteLinkProbe {
 
   /** Completes within 1.3 s, with one element per site. */
   public CompletableFuture<List<SiteLinks>> collectLinks(ClusterMap map) {
-    return joinAll(map.getSites().stream().map(site -> fetchLinks(map, site)).toList());
+    return AdminClient.runForEach(map.getSites(), site -> fetchLinks(map, site));
   }
 
   private CompletableFuture<SiteLinks> fetchLinks(ClusterMap map, SiteMap site) {
@@ -97,11 +98,9 @@ public final class SiteLinkProbe {
     if (ownLinks == null || loop.getNowNs() - measurementStartNs > REUSE_INTERVAL_NS) {
       measurementStartNs = loop.getNowNs();
       ownLinks =
-          joinAll(
-              map.getSites().stream()
-                  .filter(site -> !site.name().equals(ownSite))
-                  .map(site -> pingSite(map, site))
-                  .toList());
+          AdminClient.runForEach(
+              map.getSites().stream().filter(site -> !site.name().equals(ownSite)).toList(),
+              site -> pingSite(map, site));
     }
     return ownLinks;
   }
@@ -143,10 +142,5 @@ public final class SiteLinkProbe {
     nodes.forEach(
         node -> client.call(node.endpoint(), method, new WireWriter(), timeoutNs, callback));
     return result;
-  }
-
-  private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-        .thenApply(ignored -> futures.stream().map(CompletableFuture::join).toList());
   }
 }

@@ -87,7 +87,7 @@ public final class Harness implements AutoCloseable {
     }
     TimeUnit.NANOSECONDS.sleep(load.shard().index() * SHARD_START_INTERVAL.toNanos());
     try (TielineClient client = access.connect(sites.getFirst())) {
-      nodes = client.getMap().getSites().stream().flatMap(site -> site.nodes().stream()).toList();
+      nodes = client.getMap().listNodes();
     }
     check = new LoadCheck(access, load, CHECK_TIMEOUT);
     if (testbed == null) {

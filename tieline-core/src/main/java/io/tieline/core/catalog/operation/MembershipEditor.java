@@ -44,7 +44,7 @@ public final class MembershipEditor {
               + " is in the site '"
               + node.site()
               + "'; the cluster's sites are "
-              + map.getSites().stream().map(SiteMap::name).toList());
+              + map.listSiteNames());
     }
     return admin
         .retryStep("reach node " + node.name(), attempt -> admin.getStatus(node.endpoint()))
