@@ -30,7 +30,7 @@ public final class ConnectionOptions {
   private @Nullable String token;
 
   @Option(
-      names = {"--ca-file", "--ca"},
+      names = "--ca-file",
       paramLabel = "FILE",
       description = "The cluster's CA certificate. Default: TIELINE_CA_FILE.")
   private @Nullable Path caFile;

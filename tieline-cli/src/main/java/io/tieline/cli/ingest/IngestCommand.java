@@ -68,7 +68,7 @@ public final class IngestCommand implements Callable<Integer> {
       names = "--timeout-seconds",
       paramLabel = "N",
       description = "How long to retry an unreachable owner. Default: ${DEFAULT-VALUE}.")
-  private int timeoutS = 30;
+  private int timeoutSeconds = 30;
 
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
@@ -93,7 +93,7 @@ public final class IngestCommand implements Callable<Integer> {
               client,
               schema,
               backfill,
-              Duration.ofSeconds(timeoutS),
+              Duration.ofSeconds(timeoutSeconds),
               line -> progress.printLine(file + ":" + line));
       String inputError = null;
       try {

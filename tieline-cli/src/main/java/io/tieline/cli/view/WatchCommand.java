@@ -50,7 +50,7 @@ public final class WatchCommand implements Callable<Integer> {
       names = "--seconds",
       paramLabel = "N",
       description = "Stop after this time. Default: run until interrupted.")
-  private int durationS = Integer.MAX_VALUE;
+  private int seconds = Integer.MAX_VALUE;
 
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
@@ -67,7 +67,7 @@ public final class WatchCommand implements Callable<Integer> {
                   new Printer(client, client.subscribe(address, subscription -> updates.release())))
               .toList();
       long startNs = System.nanoTime();
-      while (System.nanoTime() - startNs < durationS * NS_PER_S
+      while (System.nanoTime() - startNs < seconds * NS_PER_S
           && !command.commandLine().getOut().checkError()
           && !System.out.checkError()) {
         updates.tryAcquire(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);

@@ -4,7 +4,7 @@ import io.tieline.protocol.runtime.EventLoop;
 
 /**
  * The clock of failure detection. It stops while this process does not run, so that a node which
- * was paused does not blame its peers, and it measures how late the ticks are, so that timeouts
+ * was paused does not time out its peers, and it measures how late the ticks are, so that timeouts
  * grow on a machine that is short of CPU. No safety property depends on it.
  */
 final class TimeoutClock {

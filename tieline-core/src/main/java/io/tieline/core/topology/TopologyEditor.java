@@ -143,14 +143,14 @@ public final class TopologyEditor {
       PartitionClient preparer, TopologyPlan plan, ChangeStatus change) {
     Map<Integer, ClusterTopology.Part> parts = plan.base().partitions();
     // A prepared edit may be discarded only after its coordinator can no longer commit it.
-    List<Integer> rivalIds =
+    List<Integer> conflictingIds =
         parts.values().stream()
             .map(ClusterTopology.Part::status)
             .filter(status -> status.phase() == Phase.PREPARED)
             .map(ChangeStatus::coordinatorId)
             .distinct()
             .toList();
-    if (plan.isEmpty() && rivalIds.isEmpty()) {
+    if (plan.isEmpty() && conflictingIds.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
     Function<Integer, CompletableFuture<Boolean>> lock =
@@ -159,7 +159,7 @@ public final class TopologyEditor {
                 id,
                 ChangeCommands.encodeLock(change, Objects.requireNonNull(parts.get(id)).status()));
     List<Integer> ids = List.copyOf(parts.keySet());
-    return AdminClient.runForEach(rivalIds, lock)
+    return AdminClient.runForEach(conflictingIds, lock)
         // Of two changes that read the same statuses, only one gets past the first partition.
         .thenCompose(ignored -> lock.apply(ids.getFirst()))
         .thenCompose(ignored -> AdminClient.runForEach(ids, lock));

@@ -4,6 +4,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.RandomAccess;
 import java.util.function.IntToDoubleFunction;
@@ -37,7 +38,7 @@ public final class TopologyGenerator {
 
     @Override
     public String get(int index) {
-      return "M" + (firstNumber + java.util.Objects.checkIndex(index, count));
+      return "M" + (firstNumber + Objects.checkIndex(index, count));
     }
 
     @Override

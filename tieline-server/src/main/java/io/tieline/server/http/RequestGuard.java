@@ -81,7 +81,6 @@ final class RequestGuard {
       case PUBLIC, ANY_TOKEN -> true;
       case VIEWER -> role.includes(Role.VIEWER);
       case INGEST -> role.includes(Role.INGEST);
-      case ADMIN -> role.includes(Role.ADMIN);
     };
   }
 

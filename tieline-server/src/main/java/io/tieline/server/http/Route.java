@@ -19,8 +19,7 @@ public record Route(
     PUBLIC,
     ANY_TOKEN,
     VIEWER,
-    INGEST,
-    ADMIN
+    INGEST
   }
 
   public static Route createGet(

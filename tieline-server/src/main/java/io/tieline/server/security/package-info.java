@@ -1,2 +1,2 @@
-/** Tokens, a node's TLS files, and the checks on each HTTP request. */
+/** The token file and a node's TLS files. */
 package io.tieline.server.security;

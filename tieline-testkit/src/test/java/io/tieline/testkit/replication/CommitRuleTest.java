@@ -21,31 +21,31 @@ class CommitRuleTest extends ThreeVoterFixture {
       assertThat(a.getMachine(GROUP).proposeCommand()).isPositive();
     }
 
-    // The rival wins the next term, but its first entry reaches nobody.
+    // The challenger wins the next term, but its first entry reaches nobody.
     cluster.waitUntil("a campaign", () -> hasLaterTerm(b, firstTerm) || hasLaterTerm(c, firstTerm));
-    TestNode rival = hasLaterTerm(b, firstTerm) ? b : c;
-    TestNode voter = rival == b ? c : b;
+    TestNode challenger = hasLaterTerm(b, firstTerm) ? b : c;
+    TestNode voter = challenger == b ? c : b;
     cluster.waitUntil("the vote request", () -> hasLaterTerm(voter, firstTerm));
-    cluster.block(rival, voter);
+    cluster.block(challenger, voter);
     cluster.world.runFor(100 * MS);
-    assertThat(rival.getStatus(GROUP).lastEntryTerm()).isGreaterThan(firstTerm);
+    assertThat(challenger.getStatus(GROUP).lastEntryTerm()).isGreaterThan(firstTerm);
 
     // The first leader wins again, and copies only its oldest entries to the voter.
     long voterIndex = voter.getStatus(GROUP).lastIndex();
     cluster.isolate(a);
-    cluster.isolate(rival);
+    cluster.isolate(challenger);
     cluster.world.runFor(1_000 * MS);
-    connectAllExcept(rival);
+    connectAllExcept(challenger);
     cluster.waitUntil("old entries", () -> voter.getStatus(GROUP).lastIndex() > voterIndex);
     cluster.block(a, voter);
     cluster.world.runFor(100 * MS);
     assertThat(a.getStatus(GROUP).lastEntryTerm())
-        .isGreaterThan(rival.getStatus(GROUP).lastEntryTerm());
+        .isGreaterThan(challenger.getStatus(GROUP).lastEntryTerm());
     assertThat(voter.getStatus(GROUP).lastEntryTerm()).isEqualTo(firstTerm);
     assertThat(history.getLastIndex()).as("the last applied command").isEqualTo(committedIndex);
 
     connectAllExcept(a);
-    assertThat(cluster.waitForLeader(GROUP)).isSameAs(rival);
+    assertThat(cluster.waitForLeader(GROUP)).isSameAs(challenger);
     cluster.commitCommands(GROUP, 1);
     assertThat(history.getLastIndex())
         .as("the old entries are replaced")

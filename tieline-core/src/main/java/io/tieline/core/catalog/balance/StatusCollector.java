@@ -57,8 +57,8 @@ final class StatusCollector {
    */
   void collectStatuses(SiteMap site, long clusterId, Consumer<Map<String, NodeStatus>> callback) {
     int groupCount = Math.ceilDiv(site.nodes().size(), GROUP_SIZE);
-    Gathering gathering =
-        new Gathering(
+    PartialResult result =
+        new PartialResult(
             groupCount,
             statuses -> {
               Map<String, NodeStatus> statusesByName = new TreeMap<>();
@@ -72,20 +72,20 @@ final class StatusCollector {
           site.nodes()
               .subList(index * GROUP_SIZE, Math.min(site.nodes().size(), (index + 1) * GROUP_SIZE));
       if (groupCount == 1) {
-        askNodes(group.stream().map(NodeInfo::name).toList(), gathering::addPart);
+        askNodes(group.stream().map(NodeInfo::name).toList(), result::addPart);
       } else {
-        askCollector(index, group, gathering);
+        askCollector(index, group, result);
       }
     }
   }
 
-  private void askCollector(int groupIndex, List<NodeInfo> group, Gathering gathering) {
+  private void askCollector(int groupIndex, List<NodeInfo> group, PartialResult result) {
     Consumer<List<NodeStatus>> resultHandler =
         statuses -> {
           if (statuses.size() < group.size()) {
             collectorOffsets.merge(groupIndex, 1, Integer::sum);
           }
-          gathering.addPart(statuses);
+          result.addPart(statuses);
         };
     control.call(
         group
@@ -105,7 +105,7 @@ final class StatusCollector {
     if (endpoints.isEmpty()) {
       callback.accept(List.of());
     }
-    Gathering gathering = new Gathering(endpoints.size(), callback);
+    PartialResult result = new PartialResult(endpoints.size(), callback);
     for (Endpoint endpoint : endpoints) {
       control.call(
           endpoint,
@@ -113,17 +113,17 @@ final class StatusCollector {
           new WireWriter(0),
           STATUS_TIMEOUT_NS,
           ControlCallback.of(
-              reply -> gathering.addPart(List.of(NodeStatus.read(reply))),
-              message -> gathering.addPart(List.of())));
+              reply -> result.addPart(List.of(NodeStatus.read(reply))),
+              message -> result.addPart(List.of())));
     }
   }
 
-  private static final class Gathering {
+  private static final class PartialResult {
     private final List<NodeStatus> statuses = new ArrayList<>();
     private final Consumer<List<NodeStatus>> callback;
     private int openPartCount;
 
-    Gathering(int partCount, Consumer<List<NodeStatus>> callback) {
+    PartialResult(int partCount, Consumer<List<NodeStatus>> callback) {
       openPartCount = partCount;
       this.callback = callback;
     }

@@ -127,18 +127,18 @@ public final class MembershipEditor {
                 + "; remove that member first");
       }
     }
-    NodeInfo namesake = map.findNode(node.name());
-    if (namesake == null || namesake.endpoint().equals(node.endpoint())) {
+    NodeInfo existing = map.findNode(node.name());
+    if (existing == null || existing.endpoint().equals(node.endpoint())) {
       return CompletableFuture.completedFuture(true);
     }
     return admin
-        .getStatus(namesake.endpoint())
+        .getStatus(existing.endpoint())
         .handle((other, failure) -> {
           if (failure == null
               && other.node().name().equals(node.name())
               && !other.node().equals(status.node())) {
             throw new IllegalArgumentException(
-                "a node named " + node.name() + " is still running at " + namesake.endpoint());
+                "a node named " + node.name() + " is still running at " + existing.endpoint());
           }
           return true;
         });

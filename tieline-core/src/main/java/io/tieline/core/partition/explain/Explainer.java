@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * Explains a view by asking its owner, and then the owner of one input behind each link that the
- * answer blames. That tells a cut link from an input that is stale at its own owner.
+ * answer names as a cause. That tells a cut link from an input that is stale at its own owner.
  *
  * <p>Callbacks run once on the event loop, within 4 s and possibly before the method returns.
  */

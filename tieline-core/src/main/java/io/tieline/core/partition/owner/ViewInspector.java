@@ -86,21 +86,21 @@ final class ViewInspector {
   private Explanation explainView(int view, int depth) {
     ViewNode node = views.getNode(view);
     boolean degraded = views.isDegraded(view);
-    List<Integer> blamedInputs =
+    List<Integer> nonFreshInputs =
         node.inputs().stream()
             .filter(input -> isStale(getProof(input)) || (degraded && views.isDegraded(input)))
             .sorted(Comparator.comparingLong(input -> getProof(input).timeNs()))
             .toList();
     List<Explanation> causes = new ArrayList<>();
     addSourceCauses(node.address(), node.sources(), degraded, causes);
-    addLinkCauses(blamedInputs, causes);
-    blamedInputs.stream()
+    addLinkCauses(nonFreshInputs, causes);
+    nonFreshInputs.stream()
         .filter(input -> depth < MAX_DEPTH && !views.getNode(input).isRemote())
         .limit(MAX_EXAMPLE_COUNT)
         .forEach(input -> causes.add(explainView(input, depth + 1)));
     String message = "at its owner";
-    if (!blamedInputs.isEmpty()) {
-      message += ", with " + describeInputs(blamedInputs) + " of " + node.inputs().size();
+    if (!nonFreshInputs.isEmpty()) {
+      message += ", with " + describeInputs(nonFreshInputs) + " of " + node.inputs().size();
     }
     if (views.hasMixedTopology(view)) {
       return new Explanation(
@@ -116,10 +116,12 @@ final class ViewInspector {
         .withCauses(causes);
   }
 
-  /** Adds a finding for each partition of blamed remote inputs, which names the oldest of them. */
-  private void addLinkCauses(List<Integer> blamedInputs, List<Explanation> causes) {
+  /**
+   * Adds a finding for each partition of non-fresh remote inputs, which names the oldest of them.
+   */
+  private void addLinkCauses(List<Integer> nonFreshInputs, List<Explanation> causes) {
     Map<Integer, List<Integer>> inputsByPartition =
-        blamedInputs.stream()
+        nonFreshInputs.stream()
             .filter(input -> views.getNode(input).isRemote())
             .collect(
                 Collectors.groupingBy(
@@ -142,9 +144,9 @@ final class ViewInspector {
     }
   }
 
-  private String describeInputs(List<Integer> blamedInputs) {
-    long staleCount = blamedInputs.stream().filter(input -> isStale(getProof(input))).count();
-    return staleCount + " stale and " + (blamedInputs.size() - staleCount) + " degraded inputs";
+  private String describeInputs(List<Integer> nonFreshInputs) {
+    long staleCount = nonFreshInputs.stream().filter(input -> isStale(getProof(input))).count();
+    return staleCount + " stale and " + (nonFreshInputs.size() - staleCount) + " degraded inputs";
   }
 
   private void addSourceCauses(
