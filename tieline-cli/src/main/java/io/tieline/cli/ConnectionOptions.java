@@ -58,7 +58,9 @@ public final class ConnectionOptions {
   /** Returns {@code text} without a trailing slash, if it is an HTTP URL. */
   public static String checkUrl(String text) {
     String url = text.strip().replaceFirst("/+$", "");
-    if (!url.matches("https?://[^\\s?#]+") || URI.create(url).getHost() == null) {
+    if (!url.matches("https?://[^\\s?#]+")
+        || URI.create(url).getHost() == null
+        || URI.create(url).getPath().matches("/v1(/.*)?")) {
       throw new IllegalArgumentException(
           "a node's URL must have the form http://host:port or https://host:port, got '"
               + text

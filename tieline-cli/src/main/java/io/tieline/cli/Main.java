@@ -100,7 +100,7 @@ public final class Main {
 
   private static String describeFailure(Throwable failure) {
     return switch (failure) {
-      case NoSuchFileException missing -> "file not found: " + missing.getFile();
+      case NoSuchFileException missing -> "no such file or directory: " + missing.getFile();
       case AccessDeniedException denied -> "permission denied: " + denied.getFile();
       case FileAlreadyExistsException existing -> "a file already exists at " + existing.getFile();
       default -> {

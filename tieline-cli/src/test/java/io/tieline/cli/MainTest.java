@@ -66,4 +66,30 @@ class MainTest {
       assertThat(runCommand("load", "--meters", "100", "--url", url).errors()).contains(expected);
     }
   }
+
+  @Test
+  void rejectsDurationBelowOneSecond() {
+    assertThat(runCommand("watch", "region/R1", "--seconds=0").errors())
+        .contains("'--seconds': expected an integer from 1");
+    assertThat(runCommand("ingest", topologyFile, "--timeout-seconds=-1").errors())
+        .contains("'--timeout-seconds': expected an integer from 1");
+  }
+
+  @Test
+  void rejectsUrlWithApiPath() {
+    assertThat(runCommand("get", "region/R1", "--url=http://host.invalid:7480/v1").errors())
+        .contains("must have the form http://host:port");
+  }
+
+  @Test
+  void namesDirectoryThatIsGivenAsFile() {
+    assertThat(
+            runCommand("cluster", "init", "--nodes=" + directory, "--topology=" + topologyFile)
+                .errors())
+        .contains(directory + ": expected a file of URLs");
+    assertThat(
+            runCommand("cluster", "init", "--ca-file=" + directory, "--topology=" + topologyFile)
+                .errors())
+        .contains(directory + ": expected a PEM file");
+  }
 }

@@ -2,6 +2,7 @@ package io.tieline.cli.bench;
 
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.cli.topology.GridShapeOptions;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.Topology;
@@ -61,6 +62,7 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Option(
       names = "--seconds",
+      converter = PositiveIntegerConverter.class,
       paramLabel = "N",
       description = "How long to send (default: until interrupted).")
   private @Nullable Integer seconds;
@@ -73,8 +75,8 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (seconds == null ? check : seconds < 1) {
-      throw new IllegalArgumentException("--seconds must be at least 1, and --check needs it");
+    if (check && seconds == null) {
+      throw new IllegalArgumentException("--check needs --seconds");
     }
     GridShape shape = grid.createShape();
     Topology topology =

@@ -2,6 +2,7 @@ package io.tieline.cli.cluster;
 
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.server.admin.AdminSession;
@@ -24,6 +25,7 @@ abstract class ClusterSubcommand implements Callable<Integer> {
 
   @Option(
       names = "--timeout-seconds",
+      converter = PositiveIntegerConverter.class,
       paramLabel = "N",
       description = "How long to retry each step. Default: ${DEFAULT-VALUE}.")
   int timeoutSeconds = 120;
@@ -37,10 +39,7 @@ abstract class ClusterSubcommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    if (timeoutSeconds < 1) {
-      throw new IllegalArgumentException(
-          "--timeout-seconds must be at least 1, got " + timeoutSeconds);
-    }
+
     try (AdminSession session =
         new AdminSession(connection.getCredentials(), Duration.ofSeconds(timeoutSeconds))) {
       ClusterMap map = execute(session);

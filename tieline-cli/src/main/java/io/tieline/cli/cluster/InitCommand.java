@@ -74,7 +74,13 @@ final class InitCommand extends ClusterSubcommand {
     Application application = Application.find(firstStatus.application());
     List<String> sites = nodes.stream().map(NodeInfo::site).distinct().sorted().toList();
     printProgress(
-        "found " + nodes.size() + " nodes in the sites " + sites + "; reading " + topology);
+        "found "
+            + nodes.size()
+            + (nodes.size() == 1 ? " node" : " nodes")
+            + " in the sites "
+            + sites
+            + "; reading "
+            + topology);
     Graph graph = application.readTopology(topology, sites, settings);
     ClusterDefinition definition =
         ClusterDefinition.create(nodes, graph, application, settings)
@@ -104,6 +110,9 @@ final class InitCommand extends ClusterSubcommand {
   }
 
   private static List<String> readLines(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + ": expected a file of URLs, got a directory");
+    }
     try {
       return Files.readAllLines(file);
     } catch (CharacterCodingException exception) {

@@ -4,6 +4,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.cli.ProgressBar;
 import io.tieline.client.TielineClient;
 import io.tieline.server.event.EventFormat;
@@ -66,6 +67,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Option(
       names = "--timeout-seconds",
+      converter = PositiveIntegerConverter.class,
       paramLabel = "N",
       description = "How long to retry an unreachable owner. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds = 30;

@@ -3,6 +3,7 @@ package io.tieline.cli.local;
 import com.sun.management.OperatingSystemMXBean;
 import io.tieline.api.Graph;
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.client.transport.Credentials;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
@@ -57,6 +58,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Option(
       names = "--seconds",
+      converter = PositiveIntegerConverter.class,
       paramLabel = "N",
       description = "Stop after this time. Default: run until Ctrl-C.")
   private @Nullable Integer seconds;

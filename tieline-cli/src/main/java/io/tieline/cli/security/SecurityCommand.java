@@ -1,6 +1,7 @@
 package io.tieline.cli.security;
 
 import io.tieline.cli.OutputOptions;
+import io.tieline.protocol.runtime.Role;
 import io.tieline.server.security.TokenFile;
 import io.tieline.testkit.security.CertificateAuthority;
 import java.io.IOException;
@@ -111,8 +112,9 @@ public final class SecurityCommand {
 
     @Override
     public Integer call() throws IOException {
+      Role parsedRole = TokenFile.parseRole(role);
       Files.createDirectories(directory);
-      String token = TokenFile.addToken(getTokenFile(), name, TokenFile.parseRole(role));
+      String token = TokenFile.addToken(getTokenFile(), name, parsedRole);
       output.printResult(new Result(name, role, token, getTokenFile().toString()), token);
       return 0;
     }

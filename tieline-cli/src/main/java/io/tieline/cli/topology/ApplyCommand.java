@@ -4,6 +4,7 @@ import io.tieline.api.Application;
 import io.tieline.api.Graph;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.cli.ProgressBar;
 import io.tieline.core.partition.change.ChangeStatus;
 import io.tieline.core.topology.TopologyDiff;
@@ -66,6 +67,7 @@ final class ApplyCommand implements Callable<Integer> {
 
   @Option(
       names = "--timeout-seconds",
+      converter = PositiveIntegerConverter.class,
       paramLabel = "N",
       description =
           "How long to wait for other changes and unreachable sites. Default: ${DEFAULT-VALUE}.")
@@ -78,10 +80,7 @@ final class ApplyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (timeoutSeconds < 1) {
-      throw new IllegalArgumentException(
-          "--timeout-seconds must be at least 1, got " + timeoutSeconds);
-    }
+
     try (AdminSession session =
             new AdminSession(connection.getCredentials(), Duration.ofSeconds(timeoutSeconds));
         ProgressBar progress = new ProgressBar(command.commandLine().getErr())) {

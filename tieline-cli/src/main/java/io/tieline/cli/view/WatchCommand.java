@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
+import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.client.Subscription;
 import io.tieline.client.TielineClient;
 import io.tieline.protocol.cluster.PinnedView;
@@ -48,6 +49,7 @@ public final class WatchCommand implements Callable<Integer> {
 
   @Option(
       names = "--seconds",
+      converter = PositiveIntegerConverter.class,
       paramLabel = "N",
       description = "Stop after this time. Default: run until interrupted.")
   private int seconds = Integer.MAX_VALUE;

@@ -121,6 +121,9 @@ public final class Credentials {
   }
 
   private static InputStream readFile(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + ": expected a PEM file, got a directory");
+    }
     return new ByteArrayInputStream(Files.readAllBytes(file));
   }
 

@@ -2,7 +2,7 @@ package io.tieline.server.configuration;
 
 import io.tieline.csv.CsvException;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,8 +40,8 @@ public final class YamlSection {
     if (Files.isDirectory(file)) {
       throw new IllegalArgumentException(file + ": expected a YAML file, got a directory");
     }
-    try (InputStream input = Files.newInputStream(file);
-        JsonParser parser = new YAMLFactory().createParser(ObjectReadContext.empty(), input)) {
+    try (JsonParser parser =
+        new YAMLFactory().createParser(ObjectReadContext.empty(), Files.readString(file))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new IllegalArgumentException(file + ": expected lines of the form 'key: value'");
       }
@@ -50,6 +50,8 @@ public final class YamlSection {
         throw new IllegalArgumentException(file + ": expected one YAML document, got several");
       }
       return section;
+    } catch (CharacterCodingException exception) {
+      throw new IllegalArgumentException(file + ": the file is not UTF-8 text", exception);
     } catch (JacksonException exception) {
       throw new IllegalArgumentException(
           file + ": invalid YAML: " + exception.getOriginalMessage().strip(), exception);

@@ -23,6 +23,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -104,7 +105,7 @@ public final class HttpApi {
           "cannot listen on http_address "
               + configuration.httpAddress()
               + ": "
-              + exception.getCause(),
+              + Objects.requireNonNull(exception.getCause()).getMessage(),
           exception);
     }
     NodeSecurity security = configuration.security();

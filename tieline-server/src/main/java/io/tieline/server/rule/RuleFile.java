@@ -6,6 +6,7 @@ import io.tieline.csv.CsvException;
 import io.tieline.server.configuration.YamlSection;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,6 +40,9 @@ public final class RuleFile {
 
   private static Rule parseRule(YamlSection section) {
     boolean shedsAbove = !section.hasValue("shed_below");
+    if (!shedsAbove && section.hasValue("shed_above")) {
+      throw section.createError("shed_below", "a rule has shed_above or shed_below, not both");
+    }
     String shedKey = shedsAbove ? "shed_above" : "shed_below";
     String restoreKey = shedsAbove ? "restore_below" : "restore_above";
     section.checkKeys(
@@ -98,11 +102,22 @@ public final class RuleFile {
   }
 
   private static String parseWebhook(String text) {
-    URI url = URI.create(text);
-    if (url.getHost() == null || url.getUserInfo() != null || !text.matches("https?://.{1,1000}")) {
+    if (!isWebhookUrl(text)) {
       throw new IllegalArgumentException(
           "expected an http or https URL of at most 1000 characters, without a user name");
     }
     return text;
+  }
+
+  /** The parser's own message would repeat the URL, which may hold a secret. */
+  private static boolean isWebhookUrl(String text) {
+    try {
+      URI url = new URI(text);
+      return url.getHost() != null
+          && url.getUserInfo() == null
+          && text.matches("https?://.{1,1000}");
+    } catch (URISyntaxException exception) {
+      return false;
+    }
   }
 }

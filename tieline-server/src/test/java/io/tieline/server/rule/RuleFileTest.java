@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tieline.api.ActorAddress;
 import io.tieline.core.rule.Rule;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,11 +37,25 @@ class RuleFileTest {
         "80|100|:5: rules[0].restore_below: must be less than shed_above",
         "hold_ms: 0|hold: 10|:6: rules[0].hold: unknown key",
         "hold_ms: 0|mode: armed|hold_ms: a value is required",
+        "hold_ms: 0|shed_below: 5|:6: rules[0].shed_below: a rule has shed_above or shed_below",
         "hold_ms: 0|mode: on|expected shadow or armed"
       })
   void namesTheCause(String original, String replacement, String message) {
     assertThatThrownBy(() -> readRules(VALID.replace(original, replacement)))
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void omitsAnInvalidWebhookUrlFromTheMessage() {
+    assertThatThrownBy(() -> readRules(VALID + "    webhook: http://host/secret key\n"))
+        .hasMessageContaining(":7: rules[0].webhook: expected an http")
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void namesAnEncodingOtherThanUtf8() throws IOException {
+    Path file = Files.writeString(directory.resolve("rules.yaml"), VALID, StandardCharsets.UTF_16);
+    assertThatThrownBy(() -> RuleFile.read(file)).hasMessage(file + ": the file is not UTF-8 text");
   }
 
   private List<Rule> readRules(String text) throws IOException {

@@ -35,10 +35,11 @@ public record NetworkState(
         throw new IllegalArgumentException(
             "round trip must be 0 to 10000 ms, loss 0 to 100 percent and bandwidth at least 0.01 Mbit/s; got "
                 + roundTripMs
-                + ", "
+                + " ms, "
                 + lossPercent
-                + " and "
-                + mbitS);
+                + " percent and "
+                + mbitS
+                + " Mbit/s");
       }
     }
   }
