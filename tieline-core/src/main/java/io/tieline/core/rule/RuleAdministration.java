@@ -3,6 +3,7 @@ package io.tieline.core.rule;
 import io.tieline.api.ActorAddress;
 import io.tieline.core.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -85,8 +86,7 @@ public final class RuleAdministration {
                   List.of(view.id()),
                   (index, location) -> {
                     if (location == Directory.UNREACHABLE) {
-                      result.completeExceptionally(
-                          new IllegalStateException("a site did not answer"));
+                      result.completeExceptionally(new AdminException("a site did not answer"));
                     } else {
                       result.complete(location);
                     }
