@@ -18,6 +18,7 @@ import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Role;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -193,9 +194,9 @@ public final class NodeDirectory extends AbstractDirectory {
     return "node "
         + self.name()
         + " belongs to the cluster "
-        + Long.toHexString(copy.getVersions().clusterId())
+        + HexFormat.of().toHexDigits(copy.getVersions().clusterId())
         + ", not to "
-        + Long.toHexString(otherClusterId);
+        + HexFormat.of().toHexDigits(otherClusterId);
   }
 
   private static String describeNode(String name, String site) {

@@ -5,6 +5,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,7 @@ public record ClusterStatus(
     return AdminClient.runForEach(map.getSites(), site -> collectCurrentSite(admin, site))
         .thenApply(sites ->
             new ClusterStatus(
-                Long.toHexString(map.getSettings().clusterId()),
+                HexFormat.of().toHexDigits(map.getSettings().clusterId()),
                 map.getSettings().application(),
                 sites.stream().allMatch(Site::isHealthy),
                 sites));
