@@ -2,6 +2,7 @@ package io.tieline.testkit.client;
 
 import static io.tieline.protocol.ingest.EventResult.DUPLICATE;
 import static io.tieline.protocol.ingest.EventResult.INVALID_FIELD;
+import static io.tieline.protocol.ingest.EventResult.OVERLOADED;
 import static io.tieline.protocol.ingest.EventResult.OWNER_UNREACHABLE;
 import static io.tieline.protocol.ingest.EventResult.SAVED;
 import static io.tieline.protocol.ingest.EventResult.SEQUENCE_CONFLICT;
@@ -24,13 +25,19 @@ import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.RouterOptions;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.testkit.local.LocalCluster;
 import io.tieline.testkit.local.LocalClusterOptions;
 import io.tieline.testkit.local.LocalNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -58,7 +65,7 @@ class TielineClientTest {
   @BeforeAll
   static void startCluster() throws Exception {
     List<Transformer> transformers =
-        IntStream.rangeClosed(1, 4)
+        IntStream.rangeClosed(1, 6)
             .mapToObj(number ->
                 new Transformer("T" + number, "S1", "R1", "a", 400_000, List.of("M" + number)))
             .toList();
@@ -115,6 +122,59 @@ class TielineClientTest {
     assertThat(getTransformer("T1").getField("power_w")).isEqualTo(5000);
     waitUntil(() ->
         assertThatThrownBy(() -> getTransformer("T9")).isInstanceOf(NoSuchElementException.class));
+  }
+
+  @Test
+  void savesARepeatedSequenceInANewGeneration() throws Exception {
+    try (EventWriter writer = client.openWriter(METER)) {
+      assertThat(sendEvent(writer, createReading("M5", 7, 100))).isEqualTo(SAVED);
+      Event afterReset = createReading("M5", 8, 200).withSequence(7).withGeneration(1);
+      assertThat(sendEvent(writer, afterReset)).isEqualTo(SAVED);
+      assertThat(sendEvent(writer, afterReset)).isEqualTo(DUPLICATE);
+    }
+    waitUntil(() -> assertThat(getTransformer("T5").getField("reading_count")).isEqualTo(2));
+    assertThat(getTransformer("T5").getField("power_w")).isEqualTo(200);
+  }
+
+  @Test
+  void failsToConnectAfterTheConnectTimeout() throws Exception {
+    try (ServerSocket silentServer = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"))) {
+      ClientOptions options =
+          ClientOptions.forEndpoints(
+                  List.of(new Endpoint("127.0.0.1", silentServer.getLocalPort())))
+              .withConnectTimeout(Duration.ofSeconds(1));
+      long startNs = System.nanoTime();
+      assertThatThrownBy(() -> TielineClient.connect(options))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("no cluster map");
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+          .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(14));
+    }
+  }
+
+  @Test
+  void limitsTheBufferToTheRouterOptions() throws Exception {
+    ClientOptions options =
+        ClientOptions.forUrls(List.of(cluster.getNodes().getFirst().httpUrl()))
+            .withRouterOptions(new RouterOptions(16, 1_000_000, 600));
+    try (TielineClient smallClient = TielineClient.connect(options);
+        EventWriter writer = smallClient.openWriter(METER)) {
+      assertThat(sendEvent(writer, createReading("M6", 1, 1))).isEqualTo(SAVED);
+      List<CompletableFuture<EventResult>> results = new ArrayList<>();
+      try {
+        signalNodes("STOP");
+        for (int sequence = 2; sequence <= 18; sequence++) {
+          results.add(writer.send(createReading("M6", sequence, 1)));
+        }
+        assertThat(results.getLast().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+            .isEqualTo(OVERLOADED);
+      } finally {
+        signalNodes("CONT");
+      }
+      assertThat(results.getFirst().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).isAcknowledged())
+          .isTrue();
+    }
+    cluster.waitUntilReady();
   }
 
   @Test
