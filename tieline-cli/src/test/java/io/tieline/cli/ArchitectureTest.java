@@ -12,7 +12,16 @@ class ArchitectureTest {
   /** A module may depend only on those before it. */
   private static final List<String> MODULES =
       List.of(
-          "api", "protocol", "core", "client", "server", "connectors", "grid", "testkit", "cli");
+          "api",
+          "csv",
+          "protocol",
+          "core",
+          "client",
+          "server",
+          "connectors",
+          "grid",
+          "testkit",
+          "cli");
 
   private static final String[] DETERMINISTIC_PACKAGES = {
     "io.tieline.protocol..", "io.tieline.core.."

@@ -22,6 +22,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -189,6 +190,28 @@ class RuleTest {
             "typo", new ActorAddress("region", "R9"), "power_w", 1_000, 800, 0, false, "", 5_000);
     assertThatThrownBy(() -> cluster.waitForResult(administration.replaceRules(List.of(rule))))
         .hasMessageContaining("there is no view region/R9");
+  }
+
+  @Test
+  void retriesTheLookUpOfAViewUntilItsSiteAnswers() {
+    Rule rule =
+        new Rule(
+            "far",
+            new ActorAddress("transformer", "T2"),
+            "power_w",
+            1_000,
+            800,
+            0,
+            false,
+            "",
+            5_000);
+    cluster.getNetwork().isolate("site-b");
+    CompletableFuture<?> result = administration.replaceRules(List.of(rule));
+    cluster.getWorld().runFor(10_000 * MS);
+    assertThat(result).isNotDone();
+    cluster.getNetwork().heal();
+    cluster.waitForResult(result);
+    assertThat(cluster.waitForResult(administration.readAudit(1)).ruleCount()).isEqualTo(1);
   }
 
   private void applyRule(long holdMs, boolean armed) {
