@@ -13,16 +13,11 @@ import io.tieline.core.topology.TopologyPlan;
 import io.tieline.core.topology.TopologyPlanner;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.protocol.runtime.ControlCharacters;
 import io.tieline.server.admin.AdminSession;
 import java.io.Console;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -44,17 +39,6 @@ import picocli.CommandLine.Spec;
 final class ApplyCommand implements Callable<Integer> {
   private static final long MIN_RETRY_DELAY_MS = 200;
   private static final long MAX_RETRY_DELAY_MS = 1_000;
-
-  private record Result(
-      boolean changed,
-      boolean applied,
-      long topologyVersion,
-      long sourceCount,
-      long removedSourceCount,
-      boolean needsConfirmation,
-      List<String> unreachableSites,
-      List<String> pendingSites,
-      List<TopologyDiff.Group> diff) {}
 
   @Parameters(paramLabel = "FILE", description = "The whole new topology.")
   private Path file;
@@ -119,7 +103,7 @@ final class ApplyCommand implements Callable<Integer> {
       }
       boolean expired = System.nanoTime() - deadlineNs >= 0;
       if (plan != null && (problem.isEmpty() || dryRun || expired)) {
-        printResult(appliedPlan == null ? plan : appliedPlan, plan);
+        ApplyReport.printResult(output, appliedPlan == null ? plan : appliedPlan, plan, dryRun);
         return problem.isEmpty() || dryRun ? 0 : 1;
       }
       if (expired) {
@@ -146,7 +130,7 @@ final class ApplyCommand implements Callable<Integer> {
     TopologyPlan plan =
         TopologyPlanner.planChange(
             runRetryableStep(session, () -> editor.readTopologyOnce(partitionId -> true)), target);
-    printDiff(plan.diff());
+    ApplyReport.printDiff(command.commandLine().getOut(), plan.diff());
     if (dryRun) {
       return plan;
     }
@@ -183,21 +167,6 @@ final class ApplyCommand implements Callable<Integer> {
             + ", which it also changes";
   }
 
-  private void printDiff(TopologyDiff diff) {
-    PrintWriter writer = command.commandLine().getOut();
-    for (TopologyDiff.Group group : diff.listGroups()) {
-      writer.println(
-          group.count() + " " + group.type() + " " + group.kind().name().toLowerCase(Locale.ROOT));
-      group
-          .examples()
-          .forEach(example -> writer.println("  " + ControlCharacters.replaceAll(example)));
-      if (group.count() > group.examples().size()) {
-        writer.println("  and " + (group.count() - group.examples().size()) + " more");
-      }
-    }
-    writer.flush();
-  }
-
   private void confirmRemovals(TopologyDiff diff) {
     if (confirmed || !diff.needsConfirmation()) {
       return;
@@ -219,53 +188,5 @@ final class ApplyCommand implements Callable<Integer> {
         || !"yes".equals(console.readLine("%s. Type yes to continue: ", removal))) {
       throw new IllegalArgumentException(removal + "; nothing was changed. Add --yes to confirm");
     }
-  }
-
-  /** {@code plan} is the last one that changed something, if there is one. */
-  private void printResult(TopologyPlan plan, TopologyPlan lastPlan) {
-    TopologyDiff diff = plan.diff();
-    boolean applied = !dryRun && !plan.isEmpty();
-    List<SiteMap> sites = lastPlan.base().map().getSites();
-    long version =
-        applied
-            ? plan.version()
-            : sites.stream().mapToLong(SiteMap::topologyVersion).max().orElseThrow();
-    List<String> unreachableSites =
-        lastPlan.base().unreachableSites().stream().map(index -> sites.get(index).name()).toList();
-    String summary;
-    if (applied) {
-      summary = "topology version " + version + " is in force";
-    } else if (plan.isEmpty()) {
-      summary =
-          (unreachableSites.isEmpty() ? "the cluster" : "each reachable site")
-              + " already has this topology";
-    } else {
-      summary =
-          "dry run: nothing was changed"
-              + (diff.needsConfirmation() ? "; applying this file needs --yes" : "");
-    }
-    if (!lastPlan.pendingSites().isEmpty()) {
-      summary +=
-          "; the file also changes the unreachable sites "
-              + lastPlan.pendingSites()
-              + ": apply it there, or again after the heal";
-    } else if (!unreachableSites.isEmpty()) {
-      summary +=
-          "; the file leaves the unreachable sites "
-              + unreachableSites
-              + " as they were last known";
-    }
-    output.printResult(
-        new Result(
-            !plan.isEmpty(),
-            applied,
-            version,
-            diff.getSourceCount(),
-            diff.getRemovedSourceCount(),
-            diff.needsConfirmation(),
-            unreachableSites,
-            lastPlan.pendingSites(),
-            diff.listGroups()),
-        summary);
   }
 }

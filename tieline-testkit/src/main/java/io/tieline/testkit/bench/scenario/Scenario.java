@@ -4,7 +4,6 @@ import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Report;
 import java.io.IOException;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,17 +13,15 @@ public interface Scenario {
 
   /** Returns every scenario by its name on the command line. */
   static SortedMap<String, Scenario> listScenarios() {
-    SortedMap<String, Scenario> scenarios =
-        new TreeMap<>(
-            Map.of(
-                "steady", new SteadyScenario(false),
-                "burst", new SteadyScenario(true),
-                "capacity", new CapacityScenario(),
-                "crash", new CrashScenario(),
-                "fan-in", new FanInScenario(),
-                "partition", new PartitionScenario(),
-                "slow-subscriber", new SlowSubscriberScenario(),
-                "startup", new StartupScenario()));
+    SortedMap<String, Scenario> scenarios = new TreeMap<>();
+    scenarios.put("steady", new SteadyScenario(false));
+    scenarios.put("burst", new SteadyScenario(true));
+    scenarios.put("capacity", new CapacityScenario());
+    scenarios.put("crash", new CrashScenario());
+    scenarios.put("fan-in", new FanInScenario());
+    scenarios.put("partition", new PartitionScenario());
+    scenarios.put("slow-subscriber", new SlowSubscriberScenario());
+    scenarios.put("startup", new StartupScenario());
     scenarios.put("overload", new OverloadScenario());
     scenarios.put("catch-up", new CatchUpScenario());
     scenarios.put("topology", new TopologyScenario());
