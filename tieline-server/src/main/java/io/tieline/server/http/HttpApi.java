@@ -219,8 +219,8 @@ public final class HttpApi {
         .putHeader("X-Content-Type-Options", "nosniff")
         .putHeader("Cross-Origin-Resource-Policy", "same-origin");
     guard.checkRequest(request, route.access());
-    // The ingest path matches any name; its handler tells an unknown collection from a wrong
-    // method.
+    // The ingest path matches any name;
+    // its handler distinguishes an unknown collection from a wrong method.
     if (!route.path().equals(INGEST_PATH)) {
       Failures.checkMethod(request, route.method());
     }

@@ -53,8 +53,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(appender);
     root.setLevel(Level.WARN);
-    // It logs an error for each message beyond the window; the MQTT source logs the disconnect
-    // once.
+    // It logs an error for each message beyond the window;
+    // the MQTT source logs the disconnect once.
     loggerContext
         .getLogger(
             "com.hivemq.client.internal.mqtt.handler.publish.incoming.MqttIncomingQosHandler")

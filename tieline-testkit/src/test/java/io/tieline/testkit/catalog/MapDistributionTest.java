@@ -80,17 +80,17 @@ final class MapDistributionTest {
         new ClusterMap(
             map.getSettings().withIdentity(2, 0), List.of(grid.getHomeSite().withVersion(99)));
     SimulatedNode member = grid.cluster.getNode("site-a-1");
-    SimulatedNode stranger = grid.cluster.addNodes(HOME, 1).getFirst();
+    SimulatedNode otherNode = grid.cluster.addNodes(HOME, 1).getFirst();
 
     assertThatThrownBy(() ->
             grid.cluster.waitForResult(grid.admin.pushMap(member.getInfo().endpoint(), foreign)))
         .hasMessageContaining("belongs to the cluster");
     assertThatThrownBy(() ->
-            grid.cluster.waitForResult(grid.admin.pushMap(stranger.getInfo().endpoint(), map)))
+            grid.cluster.waitForResult(grid.admin.pushMap(otherNode.getInfo().endpoint(), map)))
         .hasMessageContaining("does not list");
-    stranger.kill();
-    stranger.getDisk().restoreImage(member.getDisk().captureImage());
-    assertThatThrownBy(stranger::start).hasMessageContaining("belongs to the node 'site-a-1'");
+    otherNode.kill();
+    otherNode.getDisk().restoreImage(member.getDisk().captureImage());
+    assertThatThrownBy(otherNode::start).hasMessageContaining("belongs to the node 'site-a-1'");
   }
 
   private static void eraseNode(SimulatedNode node) {

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** An owner's table. It changes only in {@link #commitRound}, so a deposed owner stays honest. */
+/** An owner's table. It changes only in {@link #commitRound}, so a deposed owner stays correct. */
 final class ModelTable extends ObservableRowTable {
   static final int GROUP_COUNT = 4;
 

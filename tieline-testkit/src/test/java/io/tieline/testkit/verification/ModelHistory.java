@@ -90,7 +90,7 @@ final class ModelHistory {
         .add(new Copy(new Reader(Reader.JAVA_PREFIX + "b", "b", "b1", false), view, reads));
   }
 
-  /** Returns an honest read at {@code timeMs} of the version of {@code ageMs} earlier. */
+  /** Returns a correct read at {@code timeMs} of the version of {@code ageMs} earlier. */
   Read createRead(String view, int timeMs, int ageMs) {
     return createRead(timeMs, ageMs, createValue(view, timeMs - ageMs));
   }

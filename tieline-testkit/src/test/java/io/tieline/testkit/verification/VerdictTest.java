@@ -22,7 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each check fails on a history with one defect, and passes on the honest one. */
+/** Each check fails on a history with one defect, and passes on the correct one. */
 class VerdictTest {
   private static final String OWN_TRANSFORMER = "transformer/T5";
   private static final int CUT_MS = 20_000;
@@ -41,7 +41,7 @@ class VerdictTest {
     return verdict;
   }
 
-  /** Adds an honest copy of the region, with {@code read} in place of the one at its time. */
+  /** Adds a correct copy of the region, with {@code read} in place of the one at its time. */
   private void addCopyWith(Read read) {
     model.addCopy(
         REGION,
@@ -87,7 +87,7 @@ class VerdictTest {
   }
 
   @Test
-  void acceptsHonestPartitionAndMeasuresIt() {
+  void acceptsCorrectPartitionAndMeasuresIt() {
     addOneWayCut();
     addStalledCopy(REGION, HEAL_MS + 500);
     addStalledCopy(OWN_TRANSFORMER, 0);

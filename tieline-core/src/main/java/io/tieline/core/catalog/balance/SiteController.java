@@ -189,8 +189,8 @@ public final class SiteController {
     String preferred = group.replicas().getFirst();
     boolean urgent = site.drainingNodes().contains(owner) || !group.replicas().contains(owner);
     // Moving the catalog's leadership would gain nothing, and would restart every timeout here.
-    // A new owner first needs proofs from its feeds; a second change of owner would make views
-    // stale.
+    // A new owner first needs proofs from its feeds;
+    // a second change of owner would make views stale.
     Ownership ownership = ownerships.get(group.id());
     boolean due =
         urgent

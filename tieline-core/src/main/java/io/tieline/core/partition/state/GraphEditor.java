@@ -134,12 +134,11 @@ final class GraphEditor {
 
   /** Applies the validated edit at the log index {@code index}. The old graph becomes invalid. */
   ActorGraph applyEdit(Map<ActorAddress, ActorState> imports, long index) {
-    // A view that leaves becomes a remote input, whose row is the base of later differences. It
-    // must
-    // be the same on every replica, however recently each has published.
+    // A view that leaves becomes a remote input, whose row is the base of later differences.
+    // It must be the same on every replica, however recently each has published.
     graph.publishViews();
-    // A forced recovery of a former partition can have raised its versions since the edit was
-    // planned.
+    // A forced recovery of a former partition can have raised its versions
+    // since the edit was planned.
     long minimumVersion =
         imports.values().stream()
             .mapToLong(state -> state.version + PartitionEdit.VERSION_MARGIN)
@@ -156,8 +155,7 @@ final class GraphEditor {
       } else {
         copyDerivedFields(view, imports.get(node.address()));
         views.silenceDeadlinesMs[view] = 0;
-        // The inputs of a view that arrives may be older here than those that its readers have
-        // seen.
+        // The inputs of a view that arrives may be older here than its readers have seen.
         boolean arrivesWithInputs = imports.containsKey(node.address()) && !node.inputs().isEmpty();
         int oldView = graph.getViews().findOwnedView(node.address());
         views.arrivingViews.set(

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * What a view would hold at each millisecond if it included exactly the readings sent, or those
- * acknowledged, by then. The two bound every honest copy.
+ * acknowledged, by then. The two bound every correct copy.
  */
 final class Totals {
   private final long[] readingCounts;

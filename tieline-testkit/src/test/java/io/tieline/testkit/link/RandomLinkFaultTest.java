@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * more seeds with {@code -Dlink.seeds=N}; replay one with {@code -Dlink.seeds=1
  * -Dlink.firstSeed=S}.
  */
-class LinkHonestyTest {
+class RandomLinkFaultTest {
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("link.firstSeed", 1);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("link.seeds", 8));
@@ -28,7 +28,7 @@ class LinkHonestyTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
-  void readsAreHonestUnderFaultsAndConvergeAfterThem(long seed) {
+  void readsAreCorrectUnderFaultsAndConvergeAfterThem(long seed) {
     new Scenario(seed).run();
   }
 
