@@ -9,6 +9,9 @@ final class BinaryEncoder implements FrameEncoder {
   /** The bytes of the subscriber's frames that were read, which every frame reports. */
   long readBytes;
 
+  /** Rounded up; 0 until it is measured. */
+  private long roundTripMs;
+
   private final Connection connection;
   private final WireWriter output;
 
@@ -82,10 +85,18 @@ final class BinaryEncoder implements FrameEncoder {
   }
 
   @Override
+  public void setRoundTripNs(long roundTripNs) {
+    roundTripMs = roundTripNs / 1_000_000 + 1;
+  }
+
+  @Override
   public void sendFrame(long creditRequestId) {
     LinkFormat.writeTag(output, LinkFormat.END, 0)
         .writeVarLong(readBytes)
         .writeVarLong(creditRequestId);
+    if (creditRequestId != 0) {
+      output.writeVarLong(roundTripMs);
+    }
     connection.send(output);
     output.reset();
   }

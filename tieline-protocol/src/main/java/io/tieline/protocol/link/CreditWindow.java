@@ -86,13 +86,19 @@ final class CreditWindow {
     return lastRequestId;
   }
 
-  void onCredit(long requestId, long nowNs) {
+  /** Returns the shortest round trip of the present path. Valid once a request was answered. */
+  long getBaseRoundTripNs() {
+    return baseRoundTripNs;
+  }
+
+  /** Returns whether the credit answered a request. */
+  boolean onCredit(long requestId, long nowNs) {
     Request answered = null;
     while (!requests.isEmpty() && requests.element().id() <= requestId) {
       answered = requests.remove();
     }
     if (answered == null) {
-      return;
+      return false;
     }
     long roundTripNs = nowNs - answered.sentNs();
     baseRoundTripNs = Math.min(baseRoundTripNs, roundTripNs);
@@ -113,6 +119,7 @@ final class CreditWindow {
       burstBalance = 0;
       intervalEndNs = nowNs + INTERVAL_NS;
     }
+    return true;
   }
 
   private long getQueuelessRoundTripNs(boolean inBurst) {

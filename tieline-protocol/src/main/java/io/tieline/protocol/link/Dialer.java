@@ -66,6 +66,14 @@ final class Dialer implements ConnectionListener {
     }
   }
 
+  /**
+   * Replaces the estimate from the dial, which is far too high if either process was starting.
+   * Silence is a failure after the timeout plus this.
+   */
+  void setRoundTripNs(long measuredNs) {
+    roundTripNs = Math.min(MAX_ROUND_TRIP_NS, measuredNs);
+  }
+
   /** Excludes a time in which no frame was expected, or this process did not run, from silence. */
   void extendTimeout(long durationNs) {
     lastFrameNs = Math.min(loop.getNowNs(), lastFrameNs + durationNs);
@@ -117,7 +125,7 @@ final class Dialer implements ConnectionListener {
     for (Attempt attempt : attempts) {
       if (attempt.connection() == opened) {
         // TCP's handshake and the transport's take one round trip each.
-        roundTripNs = Math.min(MAX_ROUND_TRIP_NS, (lastFrameNs - attempt.startNs()) / 2);
+        setRoundTripNs((lastFrameNs - attempt.startNs()) / 2);
       }
     }
     attempts.removeIf(attempt -> attempt.connection() == opened);

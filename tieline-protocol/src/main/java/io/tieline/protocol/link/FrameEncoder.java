@@ -28,6 +28,9 @@ public interface FrameEncoder {
   /** Writes the full row of {@code copy}. */
   void writeRow(int linkId, Copy copy);
 
+  /** Takes the connection's round trip without queues, for a subscriber that uses it. */
+  default void setRoundTripNs(long roundTripNs) {}
+
   /** Sends the frame. Unless {@code creditRequestId} is 0, the subscriber echoes it at once. */
   void sendFrame(long creditRequestId);
 }

@@ -84,7 +84,9 @@ final class Publisher {
       tokenNs = newTokenNs;
       tokenArrivalNs = nowNs;
     }
-    window.onCredit(requestId, nowNs);
+    if (window.onCredit(requestId, nowNs)) {
+      encoder.setRoundTripNs(window.getBaseRoundTripNs());
+    }
     if (hasWork()) {
       requestFlush();
     }

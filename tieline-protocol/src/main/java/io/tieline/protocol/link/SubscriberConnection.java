@@ -221,6 +221,10 @@ final class SubscriberConnection implements Dialer.Listener {
     readBytes = frame.readVarLong();
     long requestId = frame.readVarLong();
     if (requestId != 0) {
+      int roundTripMs = frame.readVarInt();
+      if (roundTripMs != 0) {
+        dialer.setRoundTripNs(roundTripMs * 1_000_000L);
+      }
       sendCredit(requestId);
     }
     if (sendBlocked && sentBytes - readBytes < MAX_UNREAD_BYTES) {

@@ -98,6 +98,20 @@ class LinkFaultTest {
   }
 
   @Test
+  void slowDialDoesNotDelayTheDetectionOfASilentRelay() {
+    cluster.runFor(10 * SECOND);
+    LinkTestCluster.Client client = cluster.startClient("b", true);
+    cluster.listNodes().forEach(node -> node.loop.pause());
+    CheckedReader reader = cluster.subscribe(client, region);
+    cluster.runFor(900 * MS);
+    cluster.listNodes().forEach(node -> node.loop.resume());
+    cluster.runFor(3 * SECOND);
+    cluster.getNode("b0").loop.pause();
+    cluster.addEvent(region);
+    assertThat(cluster.waitUntil(reader::isCurrent, 2 * SECOND)).isLessThan(600 * MS);
+  }
+
+  @Test
   void failedRelayIsReplacedAndUsedAgainAfterItsRestart() {
     CheckedReader reader = cluster.subscribe("b2", region);
     cluster.waitUntilCurrent(SECOND);
