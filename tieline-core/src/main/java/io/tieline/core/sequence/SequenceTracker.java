@@ -62,12 +62,22 @@ public final class SequenceTracker {
    */
   public SequenceOutcome recordEvent(
       long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
-    if (sequence == row[offset + NEXT_SEQUENCE] && generation == row[offset + GENERATION]) {
-      row[offset + NEXT_SEQUENCE] = sequence + 1;
-      row[offset + MAX_TIMESTAMP_MS] = Math.max(row[offset + MAX_TIMESTAMP_MS], timestampMs);
+    if (isNextEvent(row, offset, generation, sequence)) {
+      recordNextEvent(row, offset, timestampMs);
       return SequenceOutcome.NEWEST;
     }
     return recordOutOfOrder(row, offset, handle, generation, sequence, timestampMs);
+  }
+
+  /** Returns whether an event directly follows the newest one of its source. */
+  public static boolean isNextEvent(long[] row, int offset, long generation, long sequence) {
+    return sequence == row[offset + NEXT_SEQUENCE] && generation == row[offset + GENERATION];
+  }
+
+  /** Like {@link #recordEvent}, for an event that passed {@link #isNextEvent}. */
+  public static void recordNextEvent(long[] row, int offset, long timestampMs) {
+    row[offset + NEXT_SEQUENCE]++;
+    row[offset + MAX_TIMESTAMP_MS] = Math.max(row[offset + MAX_TIMESTAMP_MS], timestampMs);
   }
 
   private SequenceOutcome recordOutOfOrder(

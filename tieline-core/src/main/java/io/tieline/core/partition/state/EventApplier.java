@@ -4,8 +4,6 @@ import static io.tieline.core.partition.state.SourceUpdater.SAVED;
 
 import io.tieline.api.EventSchema;
 import io.tieline.core.partition.state.FeedTable.Feed;
-import io.tieline.core.sequence.SequenceOutcome;
-import io.tieline.core.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
@@ -16,14 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies batches of events. This is the hot path of every replica. A batch goes in stages through
- * short loops: decode, validate, load the rows, detect duplicates, and {@link SourceUpdater}.
+ * short loops: decode, validate, and {@link SourceUpdater}.
  */
 public final class EventApplier {
-  /** The rows of this many events fit in the first-level cache. */
-  static final int STAGE_EVENT_COUNT = 64;
+  /** The decoded columns of this many events fit in the first-level cache. */
+  static final int STAGE_EVENT_COUNT = 256;
 
   private final ActorGraph graph;
-  private final SourceTable sources;
   private final SourceUpdater updater;
   private final EventValidator[] validators;
   private final EventColumns events;
@@ -37,7 +34,6 @@ public final class EventApplier {
   EventApplier(ActorGraph graph, EventColumns events) {
     this.graph = graph;
     this.events = events;
-    sources = graph.getSources();
     updater = new SourceUpdater(graph);
     validators = new EventValidator[graph.types.getCount()];
     for (int typeIndex = 0; typeIndex < validators.length; typeIndex++) {
@@ -93,7 +89,7 @@ public final class EventApplier {
     allSaved = true;
     // The reference removes a new feed again if it does not become the feed of any source.
     graph.getFeeds().addReferences(feedId, 1);
-    long status = SourceStatuses.createActiveStatus(feed);
+    updater.startBatch(SourceStatuses.createActiveStatus(feed), version);
     for (int start = 0; start < eventCount; start += STAGE_EVENT_COUNT) {
       int count = Math.min(eventCount - start, STAGE_EVENT_COUNT);
       batch.decodeEvents(start, start + count, events);
@@ -102,9 +98,7 @@ public final class EventApplier {
       } else {
         allSaved &= validator.validateBatch(events, graph.getWallClockMs(), stageResults);
       }
-      sources.loadRows(events.getHandles(), count);
-      classifyEvents(typeIndex, count);
-      updater.applyEvents(events, stageResults, status, version);
+      allSaved &= updater.applyEvents(events, stageResults);
       System.arraycopy(stageResults, 0, results, start, count);
     }
     graph.getFeeds().addReferences(feedId, -1);
@@ -113,52 +107,5 @@ public final class EventApplier {
   private void refuseBatch(EventResult result) {
     allSaved = false;
     Arrays.fill(results, 0, eventCount, (byte) result.ordinal());
-  }
-
-  /**
-   * Refuses the events whose handles are invalid, and records the sequences of the others. Only the
-   * newest events keep the result {@code SAVED}.
-   */
-  private void classifyEvents(int typeIndex, int count) {
-    long[] rows = sources.rows;
-    int stride = sources.stride;
-    int sourceCount = sources.getCount();
-    SequenceTracker tracker = sources.sequences;
-    byte[] outcomes = stageResults;
-    long[] handles = events.getHandles();
-    long[] generations = events.getGenerations();
-    long[] sequences = events.getSequences();
-    long[] timestampsMs = events.getTimestampsMs();
-    for (int index = 0; index < count; index++) {
-      if (outcomes[index] != SAVED) {
-        continue;
-      }
-      long handle = handles[index];
-      int offset = (int) handle * stride;
-      if (handle < 0
-          || handle >= sourceCount
-          || !SourceTable.acceptsEvents(rows[offset + SourceTable.METADATA], typeIndex)) {
-        setResult(index, EventResult.MOVED);
-        continue;
-      }
-      SequenceOutcome outcome =
-          tracker.recordEvent(
-              rows,
-              offset + SourceTable.SEQUENCE_STATE,
-              (int) handle,
-              generations[index],
-              sequences[index],
-              timestampsMs[index]);
-      if (outcome == SequenceOutcome.LATE) {
-        outcomes[index] = SourceUpdater.LATE;
-      } else if (outcome != SequenceOutcome.NEWEST) {
-        setResult(index, outcome.getResult());
-      }
-    }
-  }
-
-  private void setResult(int index, EventResult result) {
-    stageResults[index] = (byte) result.ordinal();
-    allSaved = false;
   }
 }

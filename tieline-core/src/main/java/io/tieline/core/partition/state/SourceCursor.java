@@ -14,6 +14,7 @@ final class SourceCursor implements Input, MutableRow {
   private final ActorTypes types;
   private final int fieldCapacity;
   private int offset;
+  private long metadata;
 
   SourceCursor(SourceTable sources, ActorTypes types) {
     this.sources = sources;
@@ -21,9 +22,20 @@ final class SourceCursor implements Input, MutableRow {
     fieldCapacity = sources.stride - SourceTable.FIRST_FIELD;
   }
 
+  /** Call this again after the status of the source changed. */
   SourceCursor moveTo(int handle) {
     offset = handle * sources.stride;
+    metadata = sources.getMetadata(handle);
     return this;
+  }
+
+  /**
+   * Moves to {@code handle}, and returns whether the bits of {@code metadataMask} are the same
+   * there. The cursor keeps its metadata, which is thus invariant in the caller's loop.
+   */
+  boolean moveToSimilar(int handle, long metadataMask) {
+    offset = handle * sources.stride;
+    return ((sources.getMetadata(handle) ^ metadata) & metadataMask) == 0;
   }
 
   @Override
@@ -56,6 +68,10 @@ final class SourceCursor implements Input, MutableRow {
     return (getMetadata() & (SILENT | FEED_LOST)) == FEED_LOST;
   }
 
+  int getSequenceOffset() {
+    return offset + SourceTable.SEQUENCE_STATE;
+  }
+
   void setActivityMs(long timeMs) {
     sources.rows[offset + SourceTable.ACTIVITY_MS] = timeMs;
   }
@@ -65,7 +81,7 @@ final class SourceCursor implements Input, MutableRow {
   }
 
   long getMetadata() {
-    return sources.rows[offset + SourceTable.METADATA];
+    return metadata;
   }
 
   private int getFieldOffset(int field) {

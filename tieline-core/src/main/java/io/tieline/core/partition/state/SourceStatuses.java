@@ -123,7 +123,7 @@ final class SourceStatuses {
     graph.evaluator.retractSource(source);
     setStatus(handle, (metadata ^ flag) & STATUS_MASK);
     source.setVersion(version);
-    graph.evaluator.addSource(source);
+    graph.evaluator.addSource(source.moveTo(handle));
     graph.evaluator.deriveFields();
     graph.observer.onSourceChanged(handle);
   }

@@ -39,7 +39,6 @@ public final class SourceTable {
 
   private static final int TYPE_SHIFT = 32;
   private static final int MAX_DENSE_STEP = 5;
-  private static final int LOOKAHEAD_ROW_COUNT = 128;
 
   final SequenceTracker sequences = new SequenceTracker();
   final SourceIds ids = new SourceIds();
@@ -123,16 +122,22 @@ public final class SourceTable {
     return RowLayout.FIRST_FIELD + fieldCount;
   }
 
-  /** Loads the rows of the valid handles, in as few instructions per miss as possible. */
-  void loadRows(long[] handles, int handleCount) {
-    long first = handles[0];
-    long last = handles[handleCount - 1];
+  /**
+   * Loads the rows of the valid handles, in as few instructions per miss as possible. Returns
+   * whether the handles are dense.
+   */
+  boolean loadRows(long[] handles, int handleCount) {
+    long first = Long.MAX_VALUE;
+    long last = Long.MIN_VALUE;
+    for (int index = 0; index < handleCount; index++) {
+      first = Math.min(first, handles[index]);
+      last = Math.max(last, handles[index]);
+    }
     // A batch that is sorted by view is in nearly ascending order. If it is also dense, loading
     // every row is faster, because the processor then prefetches the rows that follow.
-    if (first >= 0 && first < last && last < count && last - first < MAX_DENSE_STEP * handleCount) {
-      loader.loadRange(
-          rows, (int) first * stride, (int) Math.min(count, last + LOOKAHEAD_ROW_COUNT) * stride);
-      return;
+    if (first >= 0 && last < count && last - first < MAX_DENSE_STEP * (handleCount - 1)) {
+      loader.loadRange(rows, (int) first * stride, (int) (last + 1) * stride);
+      return true;
     }
     long sum = 0;
     for (int index = 0; index < handleCount; index++) {
@@ -141,6 +146,7 @@ public final class SourceTable {
       }
     }
     loader.loadedSum = sum;
+    return false;
   }
 
   void loadRows(IntArrayList handles) {

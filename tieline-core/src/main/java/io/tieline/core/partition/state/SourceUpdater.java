@@ -3,21 +3,24 @@ package io.tieline.core.partition.state;
 import static io.tieline.core.partition.state.SourceTable.STATUS_MASK;
 
 import io.tieline.api.SourceType;
+import io.tieline.core.sequence.SequenceOutcome;
+import io.tieline.core.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.ingest.EventResult;
 
 /**
  * Folds new events into their sources' rows and, unless evaluation is suspended, into their views.
  *
- * <p>The common event is a source's newest, and changes no status. Runs of those go through loops
- * that contain no call once the application's code is inlined, so the compiler moves the loads and
- * checks of the cursors out of them. Anything rare must stay outside those loops.
+ * <p>The common event is the next in its source's sequence, and changes no status. Runs of those go
+ * through loops that contain no call once the application's code is inlined, so the compiler moves
+ * the loads and checks of the cursors out of them. Anything rare must stay outside those loops.
  */
 final class SourceUpdater {
   /** The ordinal of {@code EventResult.SAVED}. */
   static final byte SAVED = 0;
 
-  /** Marks an event that is new but not its source's newest; becomes {@link #SAVED}. */
-  static final byte LATE = -1;
+  private static final long ALL_BUT_VIEW_MASK = -1L << Integer.SIZE;
+  private static final int NO_VIEW = -1;
 
   private final ActorGraph graph;
   private final SourceTable sources;
@@ -26,6 +29,13 @@ final class SourceUpdater {
   private final EventCursor event = new EventCursor();
   private final int[] stageViews = new int[EventApplier.STAGE_EVENT_COUNT];
 
+  private long[] handles = new long[0];
+  private byte[] results = new byte[0];
+  private long status;
+  private long version;
+  private int selectedView = NO_VIEW;
+  private boolean dense;
+
   SourceUpdater(ActorGraph graph) {
     this.graph = graph;
     sources = graph.getSources();
@@ -33,131 +43,169 @@ final class SourceUpdater {
     source = new SourceCursor(sources, graph.types);
   }
 
-  /** Applies the events whose result is {@link #SAVED} or {@link #LATE}, in order. */
-  void applyEvents(EventColumns events, byte[] results, long status, long version) {
-    SourceType type = graph.types.getSourceType(events.getTypeIndex());
-    long[] handles = events.getHandles();
-    int count = events.getCount();
-    boolean evaluates = !evaluator.isSuspended();
-    event.bindColumns(events);
-    if (evaluates) {
-      markViewsDirty(handles, results, count, version);
-    }
-    for (int index = 0; index < count; ) {
-      int handle = (int) handles[index];
-      if (results[index] > SAVED) {
-        index++;
-        continue;
-      }
-      if (evaluates) {
-        evaluator.selectView(SourceTable.extractView(sources.getMetadata(handle)));
-      }
-      if (results[index] == LATE) {
-        applyLateEvent(type, index, handle, version);
-        results[index++] = SAVED;
-        continue;
-      }
-      if ((sources.getMetadata(handle) & STATUS_MASK) != status) {
-        changeStatus(handle, status);
-      }
-      index =
-          evaluates
-              ? applyRunWithViews(type, handles, results, index, count, status, version)
-              : applyRun(type, handles, results, index, count, status, version);
-    }
-    if (graph.observer.observesSources()) {
-      notifyObserver(handles, results, count);
-    }
+  /** {@code status} is what a source gets with a newest event of the batch. */
+  void startBatch(long status, long version) {
+    this.status = status;
+    this.version = version;
+    selectedView = NO_VIEW;
   }
 
-  private void markViewsDirty(long[] handles, byte[] results, int count, long version) {
-    int[] views = stageViews;
+  /**
+   * Applies the events whose result is {@link #SAVED}, in order, or replaces that result. Returns
+   * whether all of those were saved.
+   */
+  boolean applyEvents(EventColumns events, byte[] results) {
+    this.results = results;
+    handles = events.getHandles();
+    event.bindColumns(events);
+    int count = events.getCount();
+    dense = sources.loadRows(handles, count);
+    if (!dense) {
+      loadViews(count);
+    }
+    SourceType type = graph.types.getSourceType(events.getTypeIndex());
+    boolean allSaved = true;
+    for (int index = 0; index < count; ) {
+      if (results[index] != SAVED) {
+        index++;
+      } else if (!acceptsEvent(events.getTypeIndex(), handles[index])) {
+        allSaved = false;
+        results[index++] = (byte) EventResult.MOVED.ordinal();
+      } else if ((source.moveTo((int) handles[index]).getMetadata() & STATUS_MASK) == status
+          && isNextInSequence(index)) {
+        selectView();
+        index =
+            evaluator.isSuspended()
+                ? applyRun(type, index, count)
+                : applyRunInView(type, index, count);
+      } else {
+        allSaved &= applyRareEvent(type, index++);
+      }
+    }
+    if (graph.observer.observesSources()) {
+      notifyObserver(count);
+    }
+    return allSaved;
+  }
+
+  private void loadViews(int count) {
+    if (evaluator.isSuspended()) {
+      return;
+    }
     int viewCount = 0;
-    for (int index = 0, lastView = -1; index < count; index++) {
-      if (results[index] <= SAVED) {
+    for (int index = 0, lastView = NO_VIEW; index < count; index++) {
+      if (sources.hasHandle(handles[index]) && !sources.isRemoved((int) handles[index])) {
         int view = SourceTable.extractView(sources.getMetadata((int) handles[index]));
-        views[viewCount] = view;
+        stageViews[viewCount] = view;
         // Without a branch, which would be mispredicted at each change of the view.
         viewCount += ((view - lastView) | (lastView - view)) >>> (Integer.SIZE - 1);
         lastView = view;
       }
     }
     for (int index = 0; index < viewCount; index++) {
-      graph.getViews().loadView(views[index]);
-    }
-    for (int index = 0; index < viewCount; index++) {
-      evaluator.markDirty(views[index], version);
+      graph.getViews().loadView(stageViews[index]);
     }
   }
 
+  private boolean acceptsEvent(int typeIndex, long handle) {
+    return sources.hasHandle(handle)
+        && SourceTable.acceptsEvents(sources.getMetadata((int) handle), typeIndex);
+  }
+
+  /** The source cursor must be on the event's source. */
+  private boolean isNextInSequence(int index) {
+    event.index = index;
+    return SequenceTracker.isNextEvent(
+        sources.rows, source.getSequenceOffset(), event.getGeneration(), event.getSequence());
+  }
+
   /** Applies common events from {@code start} on, and returns the index of the first other one. */
-  private int applyRun(
-      SourceType type,
-      long[] handles,
-      byte[] results,
-      int start,
-      int end,
-      long status,
-      long version) {
+  private int applyRun(SourceType type, int start, int end) {
     int index = start;
-    for (; index < end && results[index] == SAVED; index++) {
-      if ((source.moveTo((int) handles[index]).getMetadata() & STATUS_MASK) != status) {
-        break;
-      }
-      applyNewestEvent(type, index, version);
+    for (; index < end && moveToCommonEvent(index, ALL_BUT_VIEW_MASK); index++) {
+      recordCommonEvent();
+      applyNewestEvent(type);
     }
     return index;
   }
 
-  /** Like {@link #applyRun}; a view of another type than the selected one also ends the run. */
-  private int applyRunWithViews(
-      SourceType type,
-      long[] handles,
-      byte[] results,
-      int start,
-      int end,
-      long status,
-      long version) {
+  /** Like {@link #applyRun}; a source of another view also ends the run. */
+  private int applyRunInView(SourceType type, int start, int end) {
     int index = start;
-    for (; index < end && results[index] == SAVED; index++) {
-      long metadata = source.moveTo((int) handles[index]).getMetadata();
-      if ((metadata & STATUS_MASK) != status
-          || !evaluator.selectViewOfSameType(SourceTable.extractView(metadata))) {
-        break;
-      }
+    for (; index < end && moveToCommonEvent(index, -1L); index++) {
+      recordCommonEvent();
       evaluator.retractSource(source);
-      applyNewestEvent(type, index, version);
+      applyNewestEvent(type);
       evaluator.addSource(source);
       evaluator.deriveFields();
     }
     return index;
   }
 
-  private void applyNewestEvent(SourceType type, int index, long version) {
+  /** Returns false if the event is rare, or its source differs in a bit of {@code metadataMask}. */
+  private boolean moveToCommonEvent(int index, long metadataMask) {
+    return results[index] == SAVED
+        && sources.hasHandle(handles[index])
+        && source.moveToSimilar((int) handles[index], metadataMask)
+        && isNextInSequence(index);
+  }
+
+  private void recordCommonEvent() {
+    SequenceTracker.recordNextEvent(
+        sources.rows, source.getSequenceOffset(), event.getTimestampMs());
+  }
+
+  private void applyNewestEvent(SourceType type) {
     source.setActivityMs(graph.getTimeMs());
     source.setVersion(version);
-    event.index = index;
     type.applyEvent(event, source);
   }
 
-  private void applyLateEvent(SourceType type, int index, int handle, long version) {
-    evaluator.retractSource(source.moveTo(handle));
-    source.setVersion(version);
+  /** Applies an event of the cursor's source and returns true, or sets the event's result. */
+  private boolean applyRareEvent(SourceType type, int index) {
+    int handle = (int) handles[index];
     event.index = index;
-    type.applyLateEvent(event, source);
+    SequenceOutcome outcome =
+        sources.sequences.recordEvent(
+            sources.rows,
+            source.getSequenceOffset(),
+            handle,
+            event.getGeneration(),
+            event.getSequence(),
+            event.getTimestampMs());
+    if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
+      results[index] = (byte) outcome.getResult().ordinal();
+      return false;
+    }
+    selectView();
+    evaluator.retractSource(source);
+    if (outcome == SequenceOutcome.LATE) {
+      source.setVersion(version);
+      type.applyLateEvent(event, source);
+    } else {
+      applyNewestEvent(type);
+      if ((source.getMetadata() & STATUS_MASK) != status) {
+        graph.statuses.setStatus(handle, status);
+        source.moveTo(handle);
+      }
+    }
     evaluator.addSource(source);
     evaluator.deriveFields();
+    return true;
   }
 
-  /** The event follows at once, so no field is derived from the state in between. */
-  private void changeStatus(int handle, long status) {
-    source.moveTo(handle).setActivityMs(graph.getTimeMs());
-    evaluator.retractSource(source);
-    graph.statuses.setStatus(handle, status);
-    evaluator.addSource(source);
+  /** Selects the view of the cursor's source, which is about to change. */
+  private void selectView() {
+    int view = SourceTable.extractView(source.getMetadata());
+    if (view == selectedView || evaluator.isSuspended()) {
+      return;
+    }
+    selectedView = view;
+    evaluator.markDirty(view, version);
+    evaluator.selectView(view);
   }
 
-  private void notifyObserver(long[] handles, byte[] results, int count) {
+  private void notifyObserver(int count) {
     for (int index = 0; index < count; index++) {
       if (results[index] == SAVED) {
         graph.observer.onSourceChanged((int) handles[index]);

@@ -53,17 +53,6 @@ final class ViewCursor implements Accumulator {
     return layout;
   }
 
-  /** Moves to {@code view} and returns true, if it has the type of the present view. */
-  boolean moveWithinType(int view) {
-    int viewOffset = views.getOffset(view);
-    if (views.working[viewOffset + ViewTable.TYPE_INDEX] != typeIndex) {
-      return false;
-    }
-    this.view = view;
-    offset = viewOffset;
-    return true;
-  }
-
   int getView() {
     return view;
   }

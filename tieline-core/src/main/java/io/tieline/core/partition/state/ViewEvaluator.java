@@ -107,11 +107,6 @@ final class ViewEvaluator {
     cursor.moveTo(view);
   }
 
-  /** Selects {@code view} and returns true, if it has the type of the selected view. */
-  boolean selectViewOfSameType(int view) {
-    return cursor.moveWithinType(view);
-  }
-
   /**
    * Retracts a source from the selected view. Change the source, then call {@link #addSource} and
    * {@link #deriveFields}. All three do nothing while evaluation is suspended.
