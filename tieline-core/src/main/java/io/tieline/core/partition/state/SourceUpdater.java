@@ -200,6 +200,9 @@ final class SourceUpdater {
     if (view == selectedView || evaluator.isSuspended()) {
       return;
     }
+    if (dense && selectedView != NO_VIEW) {
+      evaluator.repairCachedExtremes();
+    }
     selectedView = view;
     evaluator.markDirty(view, version);
     evaluator.selectView(view);

@@ -21,6 +21,8 @@ import org.agrona.collections.IntArrayList;
  * derived fields links other views, every replica publishes after each entry.
  */
 final class ViewEvaluator {
+  private static final int MAX_CACHED_SOURCE_COUNT = 1024;
+
   private final SourceTable sources;
   private final ViewTable views;
   private final DerivedChanges derivedChanges;
@@ -204,10 +206,22 @@ final class ViewEvaluator {
     views.markClean(view);
   }
 
+  /**
+   * Makes the selected view's extremes exact after a dense batch has passed through its sources.
+   * Unless it has very many, they are in the cache now, which they will not be when it is
+   * published.
+   */
+  void repairCachedExtremes() {
+    if (cursor.needsRescan()
+        && views.getNode(cursor.getView()).sources().size() <= MAX_CACHED_SOURCE_COUNT) {
+      scanExtremes(cursor.getView());
+    }
+  }
+
   private void repairExtremes(int view) {
     cursor.moveTo(view);
     if (cursor.needsRescan()) {
-      cursor.clearExtremes();
+      sources.loadRows(views.getNode(view).sources());
       scanExtremes(view);
     }
   }
@@ -219,7 +233,7 @@ final class ViewEvaluator {
     ViewType type = cursor.startInput(ADD, false).getType();
     ViewNode node = views.getNode(view);
     IntArrayList handles = node.sources();
-    sources.loadRows(handles);
+    cursor.clearExtremes();
     for (int index = 0; index < handles.size(); index++) {
       type.addInput(scannedSource.moveTo(handles.getInt(index)), extremeAccumulator);
     }
