@@ -116,14 +116,26 @@ public final class EventBatchReader {
       Arrays.fill(values, 0, valueCount, hasAbsent ? NULL : minimum);
       return;
     }
-    byte[] input = bytes;
     int offset = valueOffsets[column] + start * width;
-    long mask = getMask(column);
-    for (int index = 0; index < valueCount; index++, offset += width) {
-      values[index] = minimum + ((long) LONG.get(input, offset) & mask);
+    // With a constant width, the compiler unrolls the loop and removes its range checks.
+    switch (width) {
+      case 1 -> unpackValues(bytes, offset, 1, minimum, values, valueCount);
+      case 2 -> unpackValues(bytes, offset, 2, minimum, values, valueCount);
+      case 3 -> unpackValues(bytes, offset, 3, minimum, values, valueCount);
+      case 4 -> unpackValues(bytes, offset, 4, minimum, values, valueCount);
+      default -> unpackValues(bytes, offset, width, minimum, values, valueCount);
     }
+    long mask = getMask(width);
     for (int index = 0; hasAbsent && index < valueCount; index++) {
       values[index] = values[index] == minimum + mask ? NULL : values[index];
+    }
+  }
+
+  private static void unpackValues(
+      byte[] input, int offset, int width, long minimum, long[] values, int valueCount) {
+    long mask = getMask(width);
+    for (int index = 0; index < valueCount; index++) {
+      values[index] = minimum + ((long) LONG.get(input, offset + index * width) & mask);
     }
   }
 
@@ -166,7 +178,7 @@ public final class EventBatchReader {
         && minimum != NULL
         && minimum >= field.minimum()
         && minimum <= field.maximum()
-        && Long.compareUnsigned(getMask(column), field.maximum() - minimum) <= 0;
+        && Long.compareUnsigned(getMask(getWidth(column)), field.maximum() - minimum) <= 0;
   }
 
   private int getWidth(int column) {
@@ -177,8 +189,8 @@ public final class EventBatchReader {
     return (headers[column] & HAS_ABSENT) != 0;
   }
 
-  /** Returns the highest distance that the column's width can hold. */
-  private long getMask(int column) {
-    return getWidth(column) == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * getWidth(column));
+  /** Returns the highest distance that {@code width} bytes can hold. */
+  private static long getMask(int width) {
+    return width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
   }
 }
