@@ -12,11 +12,12 @@ import io.tieline.testkit.bench.Harness;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.Window;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +26,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -35,6 +38,7 @@ import org.HdrHistogram.Histogram;
 record HttpScenario(EventFormat format) implements Scenario {
   private static final long READ_INTERVAL_NS = 5_000_000;
   private static final int READ_COUNT_PER_NODE = 20;
+  private static final int READ_TIMEOUT_MS = 10_000;
   private static final int WARM_UP_ROUND_COUNT = 20;
 
   @Override
@@ -42,14 +46,14 @@ record HttpScenario(EventFormat format) implements Scenario {
     Topology topology = TopologyGenerator.generate(options.shape());
     try (Harness harness = Harness.start(options, topology, false, format);
         HttpClient http = harness.getAccess().credentials().createHttpClient()) {
+      SSLSocketFactory tlsSockets = http.sslContext().getSocketFactory();
       SplittableRandom random = new SplittableRandom(options.shape().seed());
       List<NodeInfo> nodes = harness.getNodes();
       List<List<HttpRequest>> reads =
           nodes.stream().map(node -> createReads(harness, node, random)).toList();
       for (int round = 0; round < WARM_UP_ROUND_COUNT * READ_COUNT_PER_NODE; round++) {
         for (List<HttpRequest> nodeReads : reads) {
-          http.send(
-              nodeReads.get(round % nodeReads.size()), HttpResponse.BodyHandlers.discarding());
+          sendRead(nodeReads.get(round % nodeReads.size()), tlsSockets);
         }
       }
       options.progress().accept("measuring for " + options.duration().toSeconds() + " s");
@@ -61,7 +65,7 @@ record HttpScenario(EventFormat format) implements Scenario {
       // One reader per node, so that a node's pause does not delay the reads of the others.
       try (ExecutorService readers = Executors.newFixedThreadPool(nodes.size())) {
         for (int index = 0; index < nodes.size(); index++) {
-          Reader reader = new Reader(http, reads.get(index), latenciesUs, errors);
+          Reader reader = new Reader(tlsSockets, reads.get(index), latenciesUs, errors);
           long firstNs = startNs + index * READ_INTERVAL_NS;
           readers.execute(() -> reader.readViews(firstNs, nodes.size() * READ_INTERVAL_NS, endNs));
         }
@@ -77,7 +81,10 @@ record HttpScenario(EventFormat format) implements Scenario {
 
   /** Reads from one node, and counts each latency from its scheduled time. */
   private record Reader(
-      HttpClient http, List<HttpRequest> reads, Histogram latenciesUs, List<String> errors) {
+      SSLSocketFactory tlsSockets,
+      List<HttpRequest> reads,
+      Histogram latenciesUs,
+      List<String> errors) {
     void readViews(long firstNs, long intervalNs, long endNs) {
       int readCount = 0;
       for (long dueNs = firstNs; dueNs < endNs; dueNs += intervalNs) {
@@ -86,16 +93,42 @@ record HttpScenario(EventFormat format) implements Scenario {
         }
         HttpRequest request = reads.get(readCount++ % reads.size());
         try {
-          HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+          Response response = sendRead(request, tlsSockets);
           latenciesUs.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - dueNs));
           if (response.statusCode() != 200) {
             errors.add("GET " + request.uri() + " returned " + response.body());
           }
-        } catch (IOException | InterruptedException exception) {
+        } catch (IOException exception) {
           errors.add("GET " + request.uri() + " failed: " + exception);
           return;
         }
       }
+    }
+  }
+
+  private record Response(int statusCode, String body) {}
+
+  /**
+   * Sends on the calling thread, over a persistent connection. {@link HttpClient} passes each
+   * request between three threads, which in the generator's busy JVM took longer than the node's
+   * reply.
+   */
+  private static Response sendRead(HttpRequest request, SSLSocketFactory tlsSockets)
+      throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) request.uri().toURL().openConnection();
+    if (connection instanceof HttpsURLConnection secureConnection) {
+      secureConnection.setSSLSocketFactory(tlsSockets);
+    }
+    request
+        .headers()
+        .map()
+        .forEach((name, values) -> connection.setRequestProperty(name, values.getFirst()));
+    connection.setConnectTimeout(READ_TIMEOUT_MS);
+    connection.setReadTimeout(READ_TIMEOUT_MS);
+    int statusCode = connection.getResponseCode();
+    try (InputStream body =
+        statusCode < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+      return new Response(statusCode, new String(body.readAllBytes(), StandardCharsets.UTF_8));
     }
   }
 
@@ -112,10 +145,7 @@ record HttpScenario(EventFormat format) implements Scenario {
               ? GridTypes.REGION + "/" + transformer.regionId()
               : GridTypes.TRANSFORMER + "/" + transformer.id();
       reads.add(
-          credentials
-              .createRequest(URI.create(node.httpUrl() + "/v1/views/" + view))
-              .timeout(Duration.ofSeconds(10))
-              .build());
+          credentials.createRequest(URI.create(node.httpUrl() + "/v1/views/" + view)).build());
     }
     return reads;
   }
