@@ -338,6 +338,11 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public boolean hasBacklog() {
+    return getPendingBytes() >= context.limits.backlogBytes();
+  }
+
+  @Override
   public long getPendingBytes() {
     return log.getBytesBetween(applier.getAppliedIndex(), log.getLastIndex());
   }

@@ -49,6 +49,9 @@ public interface Replica {
   /** Returns the bytes that are proposed and not yet applied. */
   long getPendingBytes();
 
+  /** Returns whether {@link #getPendingBytes} has reached {@link ReplicationLimits#backlogBytes}. */
+  boolean hasBacklog();
+
   /**
    * Returns when this leader sent the latest round that a majority confirmed, once all that was
    * committed by then is applied; or {@link #NO_TIME}.

@@ -7,9 +7,10 @@ package io.tieline.core.replication;
  * @param retainedLogBytes the applied entries that stay in memory for a lagging member
  * @param windowBytes the entries or snapshot chunks that a member may leave unacknowledged
  * @param messageBytes the size of a snapshot chunk, and the size at which an append message ends
+ * @param backlogBytes the proposed bytes from which {@link Replica#hasBacklog} holds
  */
 public record ReplicationLimits(
-    int snapshotLogBytes, int retainedLogBytes, int windowBytes, int messageBytes) {
+    int snapshotLogBytes, int retainedLogBytes, int windowBytes, int messageBytes, int backlogBytes) {
   public static final ReplicationLimits DEFAULT =
-      new ReplicationLimits(8 << 20, 8 << 20, 2 << 20, 128 << 10);
+      new ReplicationLimits(8 << 20, 8 << 20, 2 << 20, 128 << 10, 128 << 10);
 }

@@ -82,7 +82,11 @@ public record Scenario(
             (int) drawLogUniform(random, 2_000, 100_000),
             (int) drawLogUniform(random, 2_000, 100_000),
             (int) drawLogUniform(random, 8_000, 100_000),
-            (int) drawLogUniform(random, 500, 8_000)),
+            (int) drawLogUniform(random, 500, 8_000),
+            // In a third of the runs, one or two pending batches make an owner defer publishing.
+            random.nextInt(3) == 0
+                ? (int) drawLogUniform(random, 8, 128)
+                : ReplicationLimits.DEFAULT.backlogBytes()),
         (int) drawLogUniform(random, 16, 1024),
         drawLogUniform(random, 300, 30_000),
         drawLogUniform(random, 100, 3_000),

@@ -1,6 +1,7 @@
 package io.tieline.testkit.partition;
 
 import io.tieline.core.replication.Replica;
+import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,11 @@ final class ScriptedReplica implements Replica {
   @Override
   public void runBeforeNextRound(Runnable task) {
     roundTasks.add(task);
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return getPendingBytes() >= ReplicationLimits.DEFAULT.backlogBytes();
   }
 
   @Override

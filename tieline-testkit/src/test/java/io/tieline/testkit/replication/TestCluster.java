@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class TestCluster {
   static final long MS = 1_000_000;
   static final long SECOND = 1000 * MS;
-  static final ReplicationLimits SMALL_LIMITS = new ReplicationLimits(4000, 3000, 1500, 400);
+  static final ReplicationLimits SMALL_LIMITS = new ReplicationLimits(4000, 3000, 1500, 400, 400);
 
   final SimulatedWorld world;
   final ReplicationLimits limits;

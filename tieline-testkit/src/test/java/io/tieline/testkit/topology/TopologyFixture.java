@@ -76,7 +76,7 @@ final class TopologyFixture {
             world,
             new GridApplication(),
             16 << 10,
-            new ReplicationLimits(16 << 10, 4 << 10, 256 << 10, 32 << 10));
+            new ReplicationLimits(16 << 10, 4 << 10, 256 << 10, 32 << 10, 128 << 10));
     GridDraft.SITES.forEach(site -> cluster.addNodes(site, 3));
     cluster.initialize(recordDraft(), settings, definition -> definition);
     activateMeters();

@@ -47,11 +47,9 @@ public final class PartitionOwner implements IngestTarget {
   private static final long MAX_PROOF_LEAD_NS = 500_000_000;
 
   /**
-   * While this much waits to be applied, most views will change again at once, so publishing waits
-   * for it, up to {@link #MAX_PUBLISH_INTERVAL_NS}.
+   * While the replica has a backlog, most views will change again at once, so publishing waits for
+   * it, up to this long.
    */
-  private static final long MIN_BACKLOG_BYTES = 128 << 10;
-
   private static final long MAX_PUBLISH_INTERVAL_NS = 150_000_000;
 
   private record PendingBatch(long index, Callback callback, int @Nullable [] order) {}
@@ -222,7 +220,7 @@ public final class PartitionOwner implements IngestTarget {
   /** Publishes what is applied, and renews the proofs. */
   public void onProgress() {
     progressTimer.cancel();
-    if (!pendingBatches.isEmpty() && replica.getPendingBytes() >= MIN_BACKLOG_BYTES) {
+    if (!pendingBatches.isEmpty() && replica.hasBacklog()) {
       publishDeadlineNs = Math.min(publishDeadlineNs, loop.getNowNs() + MAX_PUBLISH_INTERVAL_NS);
       if (ready && loop.getNowNs() < publishDeadlineNs) {
         progressTimer.scheduleBy(publishDeadlineNs);

@@ -34,10 +34,12 @@ public final class MeterHistory {
   private final long digitWeight;
   private final long firstSequence;
   private final int swapNumber;
+  private final long[] arrivalTimesNs = new long[RADIX];
   private final long[] sendTimesNs = new long[RADIX];
   private final long[] acknowledgementTimesNs = new long[RADIX];
   private final BitSet sentNumbers = new BitSet();
   private final BitSet savedNumbers = new BitSet();
+  private final BitSet withheldNumbers = new BitSet();
 
   /** In order of acknowledgement: its time, and the highest number acknowledged until then. */
   private final long[] orderedTimesNs = new long[RADIX];
@@ -64,6 +66,7 @@ public final class MeterHistory {
     this.swapNumber = swapNumber;
     usesPower = digitIndex < DIGITS_PER_FIELD;
     digitWeight = Math.powExact((long) RADIX, digitIndex % DIGITS_PER_FIELD);
+    Arrays.fill(arrivalTimesNs, NEVER);
     Arrays.fill(sendTimesNs, NEVER);
     Arrays.fill(acknowledgementTimesNs, NEVER);
   }
@@ -121,6 +124,26 @@ public final class MeterHistory {
   /** Returns the number of a new reading, or 0 once the digit's range is used up. */
   public int createReading() {
     return createdCount == RADIX - 1 ? 0 : ++createdCount;
+  }
+
+  /** Declares that a reading is sent only as backfill, which no feed's proof covers. */
+  public void markAsWithheld(int number) {
+    withheldNumbers.set(number);
+  }
+
+  /** Returns the first reading after {@code number} that is not withheld. */
+  int findNextCurrentNumber(int number) {
+    return withheldNumbers.nextClearBit(number + 1);
+  }
+
+  /** Records that the gateway has a reading from {@code nowNs} on, which it sends later. */
+  public void recordArrival(int number, long nowNs) {
+    arrivalTimesNs[number] = nowNs;
+  }
+
+  /** Returns since when the gateway has had a reading, or {@link #NEVER}. */
+  long getArrivalTimeNs(int number) {
+    return number < RADIX ? Math.min(arrivalTimesNs[number], sendTimesNs[number]) : NEVER;
   }
 
   /** Adds a reading to {@code events}, and records that it is sent at {@code nowNs}. */

@@ -125,11 +125,10 @@ public final class ReadChecker {
                 + meter.getAcknowledgementTimeNs(requiredNumber) / NS_PER_MS
                 + " ms");
       }
-      // The next reading may be withheld as backfill, so the one after it decides.
-      long unheldSendNs =
-          Math.max(meter.getSendTimeNs(heldNumber + 1), meter.getSendTimeNs(heldNumber + 2));
-      if (meter.isInFeedProof(heldNumber + 1)
-          && unheldSendNs < claimedNs
+      int unheldNumber = meter.findNextCurrentNumber(heldNumber);
+      long arrivalNs = meter.getArrivalTimeNs(unheldNumber);
+      if (meter.isInFeedProof(unheldNumber)
+          && arrivalNs < claimedNs
           && !mayBeSilent(meter, requiredNumber, claimedNs + freshness.ageMs() * NS_PER_MS)) {
         throw createViolation(
             "feed",
@@ -140,7 +139,7 @@ public final class ReadChecker {
                 + " ms, but lacks a reading of "
                 + meter.getId()
                 + " that its feed had at "
-                + unheldSendNs / NS_PER_MS
+                + arrivalNs / NS_PER_MS
                 + " ms");
       }
     }

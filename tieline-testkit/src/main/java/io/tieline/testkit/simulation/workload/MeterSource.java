@@ -43,6 +43,7 @@ final class MeterSource {
     int choice = random.nextInt(100);
     if (choice < 5 && number % 2 == 0 && withheldNumbers.size() < MAX_WITHHELD_COUNT) {
       withheldNumbers.add(number);
+      meter.markAsWithheld(number);
     } else {
       writer.addReading(new Reading(meter, number, false));
       if (choice > 90 && !withheldNumbers.isEmpty()) {

@@ -46,6 +46,9 @@ final class RequestWriter implements ReadingWriter {
   @Override
   public void addReading(Reading reading) {
     pendingReadings.add(reading);
+    if (!reading.backfill()) {
+      reading.meter().recordArrival(reading.number(), world.getTimeNs());
+    }
   }
 
   private void sendRequests() {
