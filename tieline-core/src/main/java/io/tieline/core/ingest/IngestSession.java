@@ -25,6 +25,7 @@ final class IngestSession implements ConnectionListener {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final int FRAME_BYTES = 256 << 10;
   private static final long KEEP_ALIVE_NS = 400_000_000L;
+  private static final EventResult[] RESULTS = EventResult.values();
 
   private final EventLoop loop;
   private final IngestTargets targets;
@@ -33,6 +34,7 @@ final class IngestSession implements ConnectionListener {
   private final WireWriter replies = new WireWriter();
   private final long[] eventCounts;
   private int pendingCount;
+  private @Nullable BatchReply lastBatch;
 
   IngestSession(EventLoop loop, IngestTargets targets, Connection connection, long[] eventCounts) {
     this.loop = loop;
@@ -56,6 +58,7 @@ final class IngestSession implements ConnectionListener {
         case BATCH -> submitBatch(partitionId, target, frame);
         case QUERY -> answerQuery(partitionId, target, readFeed(frame));
         case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
+        case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
         default -> throw new MalformedDataException("a client sent the ingest message " + type);
       }
     }
@@ -80,7 +83,8 @@ final class IngestSession implements ConnectionListener {
     int length = frame.readVarInt();
     int offset = frame.skipBytes(length);
     int eventCount = EventBatchCodec.validate(frame.getArray(), offset, length);
-    BatchReply reply = new BatchReply(partitionId, number, eventCount);
+    BatchReply reply = new BatchReply(partitionId, number, eventCount, target, feed);
+    lastBatch = reply;
     pendingCount++;
     if (target == null) {
       answerQuery(partitionId, null, feed);
@@ -111,6 +115,13 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
+  private void attachToken(int partitionId, long number, long token) {
+    if (lastBatch == null || lastBatch.partitionId != partitionId || lastBatch.number != number) {
+      throw new MalformedDataException("a confirmation does not follow its batch " + number);
+    }
+    lastBatch.feedToken = token;
+  }
+
   private WireWriter startReply(IngestMessage type, int partitionId) {
     if (replies.getLength() >= FRAME_BYTES) {
       flushReplies();
@@ -134,12 +145,34 @@ final class IngestSession implements ConnectionListener {
     timer.cancel();
   }
 
+  private static boolean hasRetryableResult(byte @Nullable [] results, int eventCount) {
+    for (int index = 0; results != null && index < eventCount; index++) {
+      if (RESULTS[results[index]].isRetryable()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private final class BatchReply implements IngestTarget.Callback {
     private final int partitionId;
     private final long number;
     private final int submittedCount;
+    private final String feed;
 
-    BatchReply(int partitionId, long number, int submittedCount) {
+    /** Null once the batch has its reply, so that an idle session retains no former owner. */
+    private @Nullable IngestTarget target;
+
+    private long feedToken = FeedToken.NO_TOKEN;
+
+    BatchReply(
+        int partitionId,
+        long number,
+        int submittedCount,
+        @Nullable IngestTarget target,
+        String feed) {
+      this.target = target;
+      this.feed = feed;
       this.submittedCount = submittedCount;
       this.partitionId = partitionId;
       this.number = number;
@@ -148,6 +181,11 @@ final class IngestSession implements ConnectionListener {
     @Override
     public void onApplied(byte @Nullable [] results, int eventCount) {
       pendingCount--;
+      if (feedToken != FeedToken.NO_TOKEN && !hasRetryableResult(results, eventCount)) {
+        confirmFeed(target, feed, feedToken);
+        answerQuery(partitionId, target, feed);
+      }
+      target = null;
       WireWriter output = startReply(IngestMessage.APPLIED, partitionId).writeVarLong(number);
       if (results == null) {
         output.writeVarLong(0);
@@ -167,6 +205,7 @@ final class IngestSession implements ConnectionListener {
 
     @Override
     public void onRefused(EventResult reason) {
+      target = null;
       eventCounts[reason.ordinal()] += submittedCount;
       pendingCount--;
       startReply(IngestMessage.REFUSED, partitionId)

@@ -49,7 +49,9 @@ public interface Replica {
   /** Returns the bytes that are proposed and not yet applied. */
   long getPendingBytes();
 
-  /** Returns whether {@link #getPendingBytes} has reached {@link ReplicationLimits#backlogBytes}. */
+  /**
+   * Returns whether {@link #getPendingBytes} has reached {@link ReplicationLimits#backlogBytes}.
+   */
   boolean hasBacklog();
 
   /**

@@ -10,7 +10,11 @@ package io.tieline.core.replication;
  * @param backlogBytes the proposed bytes from which {@link Replica#hasBacklog} holds
  */
 public record ReplicationLimits(
-    int snapshotLogBytes, int retainedLogBytes, int windowBytes, int messageBytes, int backlogBytes) {
+    int snapshotLogBytes,
+    int retainedLogBytes,
+    int windowBytes,
+    int messageBytes,
+    int backlogBytes) {
   public static final ReplicationLimits DEFAULT =
       new ReplicationLimits(8 << 20, 8 << 20, 2 << 20, 128 << 10, 128 << 10);
 }

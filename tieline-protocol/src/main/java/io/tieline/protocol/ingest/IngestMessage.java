@@ -22,7 +22,13 @@ public enum IngestMessage {
   /** To a client: feed, whether the partition has sources of that feed, token. */
   OWNER,
   /** To a client: owner hint. It also precedes the refusal of a misrouted batch. */
-  NOT_OWNER;
+  NOT_OWNER,
+  /**
+   * To a node, directly after a {@link #BATCH}: its number, and a token to confirm for its feed
+   * once the batch is applied without a retryable result. An {@link #OWNER} then precedes the
+   * {@link #APPLIED}.
+   */
+  CONFIRM_AFTER_BATCH;
 
   private static final IngestMessage[] VALUES = values();
 

@@ -29,6 +29,10 @@ public final class IngestStream {
   final String feed;
   final SourceTable sources;
   final SourceLocator locator;
+
+  /** The feed of this stream's request, once every event of that request has been offered. */
+  @Nullable RequestFeed requestFeed;
+
   private final boolean backfill;
   private final ResultListener listener;
   private final List<Lane> lanes = new ArrayList<>();

@@ -85,6 +85,11 @@ final class Lane {
     queue.addBatch(batch);
   }
 
+  /** Returns whether the events without a result are all in one sealed batch. */
+  boolean hasSingleBatch() {
+    return builder == null && batches.size() == 1;
+  }
+
   /** Returns when the oldest event without a result was accepted, or {@link Long#MAX_VALUE}. */
   long findOldestNs() {
     return findMinimum(oldestNs, Batch::oldestNs);

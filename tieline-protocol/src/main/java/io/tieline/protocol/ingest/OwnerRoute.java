@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * makes no progress for 150 ms, every replica is queried every 25 ms, and the route moves to the
  * one that claims the partition. Batches stay with a slow owner until then, so a search resends
  * nothing.
+ *
+ * <p>The route of an HTTP feed also sends at once to the successor that a former owner names, while
+ * the search goes on. Across sites that saves the feed's proof a round trip.
  */
 final class OwnerRoute {
   private static final long SEARCH_DELAY_NS = 150_000_000L;
@@ -25,6 +28,11 @@ final class OwnerRoute {
   private final int partitionId;
   private @Nullable NodeChannel channel;
   private boolean usable = true;
+  private boolean followsHints;
+
+  /** Whether {@link #channel} comes from a hint, and its node has not claimed the partition yet. */
+  private boolean unconfirmed;
+
   private String ownerHint = "";
   private long nextQueryNs;
 
@@ -88,6 +96,23 @@ final class OwnerRoute {
     return takeoverPending || source == channel;
   }
 
+  /** Moves a suspended route to the hinted node, once per search, and returns whether it did. */
+  boolean followHint() {
+    ClusterMap map = router.directory.getMap();
+    NodeInfo node = map == null ? null : map.findNode(ownerHint);
+    if (!followsHints
+        || usable
+        || unconfirmed
+        || node == null
+        || router.getChannel(node) == channel) {
+      return false;
+    }
+    channel = router.getChannel(node);
+    usable = true;
+    unconfirmed = true;
+    return true;
+  }
+
   /** Handles a node's claim, and returns whether the route moved to it. */
   boolean onOwner(NodeChannel source) {
     boolean moved = source != channel && isSearching();
@@ -99,11 +124,12 @@ final class OwnerRoute {
       recordProgress(true);
     }
     usable |= source == channel;
+    unconfirmed &= source != channel;
     return moved;
   }
 
   boolean isSearching() {
-    return !usable || channel == null || hasWaited(SEARCH_DELAY_NS);
+    return !usable || unconfirmed || channel == null || hasWaited(SEARCH_DELAY_NS);
   }
 
   /**
@@ -139,6 +165,7 @@ final class OwnerRoute {
    * Keeps a connection to every replica, so that finding an owner in another site takes no dial.
    */
   void connectReplicas(ClusterMap map, PartitionInfo partition) {
+    followsHints = true;
     for (String name : partition.replicas()) {
       NodeInfo node = map.findNode(name);
       if (node != null) {

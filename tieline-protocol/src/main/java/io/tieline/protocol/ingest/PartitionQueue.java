@@ -115,9 +115,14 @@ final class PartitionQueue {
 
   /** Asks the owner for a token. The query is not repeated if it is lost. */
   void requestToken(String feed, TokenListener listener) {
-    tokenListeners.computeIfAbsent(feed, key -> new LinkedHashSet<>()).add(listener);
+    addTokenListener(feed, listener);
     unsentQueries.add(feed);
     activateQueue();
+  }
+
+  /** Passes the owner's next answer about the feed to {@code listener}, without asking for one. */
+  void addTokenListener(String feed, TokenListener listener) {
+    tokenListeners.computeIfAbsent(feed, key -> new LinkedHashSet<>()).add(listener);
   }
 
   void removeTokenListener(String feed, TokenListener listener) {
@@ -215,6 +220,14 @@ final class PartitionQueue {
           .writeString(batch.lane().stream.feed)
           .writeBoolean(batch.isBackfill())
           .writeBytes(batch.bytes());
+      RequestFeed feed = batch.lane().stream.requestFeed;
+      long token = feed == null ? FeedToken.NO_TOKEN : feed.findTokenAfterBatch(batch.lane());
+      if (token != FeedToken.NO_TOKEN) {
+        channel
+            .startMessage(IngestMessage.CONFIRM_AFTER_BATCH, partitionId)
+            .writeVarLong(batch.number())
+            .writeLong(token);
+      }
     }
   }
 
@@ -233,6 +246,9 @@ final class PartitionQueue {
       case OWNER -> onOwner(source, input.readString(), input.readBoolean(), input.readLong());
       case NOT_OWNER -> {
         if (route.onNotOwner(source, input.readString())) {
+          if (route.followHint()) {
+            resendToNewOwner();
+          }
           router.scheduleFlush(this);
         }
       }
@@ -306,10 +322,7 @@ final class PartitionQueue {
   private void onOwner(NodeChannel source, String feed, boolean hasFeed, long token) {
     boolean wasSearching = route.isSearching();
     if (route.onOwner(source)) {
-      // A small first round gets the oldest events acknowledged while the new owner is still slow.
-      window.onTimeout();
-      requeueBatches();
-      sentConfirmations.forEach(unsentConfirmations::putIfAbsent);
+      resendToNewOwner();
     }
     if (!route.usesChannel(source)) {
       return;
@@ -326,6 +339,13 @@ final class PartitionQueue {
     if (listeners != null) {
       listeners.forEach(listener -> listener.onToken(this, hasFeed, token));
     }
+  }
+
+  private void resendToNewOwner() {
+    // A small first round gets the oldest events acknowledged while the new owner is still slow.
+    window.onTimeout();
+    requeueBatches();
+    sentConfirmations.forEach(unsentConfirmations::putIfAbsent);
   }
 
   void onChannelClosed(NodeChannel channel) {

@@ -2,6 +2,7 @@ package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +18,9 @@ import java.util.TreeMap;
 final class RequestFeed implements PartitionQueue.TokenListener {
   private static final long DISCOVERY_WAIT_NS = 100_000_000L;
 
+  /** A token that came with the last acknowledgement is at most this old, and needs no renewal. */
+  private static final long MAX_TOKEN_HOLD_NS = 5_000_000L;
+
   private final IngestStream stream;
   private final Runnable completionTask;
   private final Map<PartitionQueue, Long> unconfirmedTokens = new LinkedHashMap<>();
@@ -27,6 +31,8 @@ final class RequestFeed implements PartitionQueue.TokenListener {
 
   private final Set<PartitionQueue> unansweredQueues = new LinkedHashSet<>();
   private final SortedMap<Integer, Long> newTokens = new TreeMap<>();
+  private final Map<PartitionQueue, Long> earlyTokenTimesNs = new HashMap<>();
+  private boolean collecting;
   private long topologySum;
 
   RequestFeed(IngestStream stream, IngestRequest request, ClusterMap map, Runnable completionTask) {
@@ -57,12 +63,14 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     if (token != FeedToken.NO_TOKEN) {
       unconfirmedTokens.put(queue, token);
       knownQueues.add(queue);
+      queue.addTokenListener(stream.feed, this);
       queue.route.connectReplicas(map, partition);
     }
   }
 
   /** Echoes the tokens that can be. Every event of the request must have been offered. */
   void confirmTokens() {
+    stream.requestFeed = this;
     for (var entries = unconfirmedTokens.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<PartitionQueue, Long> entry = entries.next();
       PartitionQueue queue = entry.getKey();
@@ -75,13 +83,30 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     }
   }
 
+  /**
+   * Returns the token that waits only for the batch which {@code lane} is sending, or {@link
+   * FeedToken#NO_TOKEN}. Sending it with that batch saves the feed's proof a round trip.
+   */
+  long findTokenAfterBatch(Lane lane) {
+    int siteIndex = PartitionInfo.getSiteIndex(lane.queue.partitionId);
+    return lane.hasSingleBatch()
+            && lane.refusalNs == Long.MIN_VALUE
+            && stream.locator.findOldestNs(siteIndex) == Long.MAX_VALUE
+        ? unconfirmedTokens.getOrDefault(lane.queue, FeedToken.NO_TOKEN)
+        : FeedToken.NO_TOKEN;
+  }
+
   void requestTokens() {
     stream.getLanes().forEach(lane -> queues.add(lane.queue));
     stream.getLanes().forEach(lane -> knownQueues.add(lane.queue));
+    collecting = true;
+    long recentNs = stream.router.loop.getNowNs() - MAX_TOKEN_HOLD_NS;
     for (PartitionQueue queue : queues) {
-      newTokens.putIfAbsent(queue.partitionId, FeedToken.NO_TOKEN);
-      unansweredQueues.add(queue);
-      queue.requestToken(stream.feed, this);
+      if (earlyTokenTimesNs.getOrDefault(queue, Long.MIN_VALUE) < recentNs) {
+        newTokens.putIfAbsent(queue.partitionId, FeedToken.NO_TOKEN);
+        unansweredQueues.add(queue);
+        queue.requestToken(stream.feed, this);
+      }
     }
   }
 
@@ -108,6 +133,15 @@ final class RequestFeed implements PartitionQueue.TokenListener {
 
   @Override
   public void onToken(PartitionQueue queue, boolean hasFeed, long token) {
+    if (!collecting) {
+      // The request's own events may yet give the partition a source of the feed.
+      if (hasFeed) {
+        newTokens.put(queue.partitionId, token);
+        earlyTokenTimesNs.put(queue, stream.router.loop.getNowNs());
+      }
+      queue.addTokenListener(stream.feed, this);
+      return;
+    }
     unansweredQueues.remove(queue);
     if (hasFeed) {
       newTokens.put(queue.partitionId, token);

@@ -28,6 +28,12 @@ final class RouteSelector {
   /** How long a route must work before it is preferred to waiting for a better one. */
   private static final long HOLD_DOWN_NS = 400_000_000L;
 
+  /**
+   * How long a responsive node that has lost its path is left only for the owner itself. After a
+   * change of owner it regains the path within this time, and other nodes' paths are outdated.
+   */
+  private static final long PATH_RECOVERY_NS = 200_000_000L;
+
   private static final int UNUSABLE = Integer.MAX_VALUE;
   private static final int UNLISTED_RANK = UNUSABLE - 1;
 
@@ -150,10 +156,15 @@ final class RouteSelector {
             .forEach(route -> routes.put(route.nodeName(), route));
       }
     }
-    // During a move, a voter that the map no longer lists can still be elected.
+    // During a move, a voter that the map lists only as a relay, or not at all, can still be
+    // elected.
     String leaderName = cache.ownedTables.getOwnerHint(table.partitionId);
     if (!routes.isEmpty() && !leaderName.isEmpty() && !leaderName.equals(cache.nodeName)) {
-      routes.computeIfAbsent(leaderName, name -> new Route(name, 0, UNLISTED_RANK));
+      Route listed = routes.get(leaderName);
+      if (listed == null || listed.ownerRank() > 0) {
+        int relayRank = listed == null ? UNLISTED_RANK : listed.relayRank();
+        routes.put(leaderName, new Route(leaderName, 0, relayRank));
+      }
     }
   }
 
@@ -204,6 +215,8 @@ final class RouteSelector {
     int bestRank = getRank(best);
     if (bestRank == UNUSABLE) {
       best = selectHolder(current);
+    } else if (isRecoveringPath(current) && best.getPath().size() > 1) {
+      best = current;
     } else if (best != current && nowNs - best.usableSinceNs < HOLD_DOWN_NS) {
       boolean urgent = getRank(current) == UNUSABLE || best.getPath().size() == 1;
       best = urgent && bestRank <= bestResponsiveRank ? best : current;
@@ -215,6 +228,12 @@ final class RouteSelector {
         unusableSinceNs = nowNs - PROBE_DELAY_NS;
       }
     }
+  }
+
+  private boolean isRecoveringPath(SubscriberChannel current) {
+    return current.isResponsive()
+        && current.getPath().isEmpty()
+        && (unusableSinceNs == 0 || cache.loop.getNowNs() - unusableSinceNs < PATH_RECOVERY_NS);
   }
 
   /** Returns the rank that a responsive node could reach at any moment. */

@@ -18,6 +18,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FeedTest {
   private ScriptedCluster cluster = new ScriptedCluster(1);
@@ -186,6 +188,35 @@ class FeedTest {
       token = postEvents(routers.get(0), token);
     }
     assertThat(remote.getFeedAgeMs()).isLessThan(400);
+  }
+
+  /** A round trip between the sites takes 80 ms. */
+  @ParameterizedTest
+  @CsvSource({"b-1, 1", "b-2, 2"})
+  void requestToAnotherSiteTakesOneRoundTripForEachOwner(String owner, int roundTripCount) {
+    IngestRouter router = createRouter();
+    FeedToken token = postEvents(router, postEvents(router, null, "b1"), "b1");
+    cluster.world.runFor(200 * MS);
+    remote.owner = owner;
+    List<IngestReply> replies = new ArrayList<>();
+    router.submit(createRequest(token, "b1"), replies::add);
+
+    cluster.world.runFor((80 * roundTripCount - 20) * MS);
+    assertThat(remote.feedProofNs).isEqualTo(token.ownerTokens().get(remote.id));
+    cluster.world.runFor(40 * MS);
+    assertThat(replies).hasSize(1);
+    assertThat(Objects.requireNonNull(replies.getFirst().feedToken()).ownerTokens().get(remote.id))
+        .isGreaterThan(cluster.world.getTimeNs() - 70 * MS);
+  }
+
+  @Test
+  void batchCarriesNoTokenWhileAnotherSourceOfTheRequestIsBeingLocated() {
+    IngestRouter router = createRouter();
+    FeedToken token = postEvents(router, postEvents(router, null, "b1"), "b1");
+    List<Integer> savedCounts = new ArrayList<>();
+    remote.confirmationListener = proofNs -> savedCounts.add(remote.savedEvents.size());
+    postEvents(router, token, "b1", "b2");
+    assertThat(savedCounts).isNotEmpty().containsOnly(4);
   }
 
   @Test

@@ -112,6 +112,36 @@ class LinkFaultTest {
   }
 
   @Test
+  void relayKeepsItsChannelWhileAnotherRelayReportsAnOutdatedPath() {
+    cluster.getNode("b0").loop.crash(true);
+    cluster.subscribe("b1", region);
+    cluster.waitUntilCurrent(2 * SECOND);
+    cluster.startNode("b0");
+    cluster.waitUntil(
+        () -> !cluster.getNode("b0").links.getPath(region.partitionId).isEmpty(), SECOND);
+
+    // b0 hears later than b1 that a0 has stepped down.
+    cluster.blocked = (from, to) -> from.getHost().equals("a0") && to.getHost().equals("b0");
+    cluster.getNode("a0").setTable(region.partitionId, null);
+    cluster.runFor(100 * MS);
+    assertThat(cluster.getNode("b1").links.getPath(region.partitionId)).isEmpty();
+  }
+
+  @Test
+  void replicaFollowsAnOwnerThatTheMapListsOnlyAsARelay() {
+    LinkTestCluster site = new LinkTestCluster(1, 1, 4);
+    ModelActor actor = site.getRegion("a0");
+    site.setReplicas(actor.partitionId, List.of("a0", "a2", "a3"));
+    site.subscribe("a2", actor);
+    site.waitUntilCurrent(SECOND);
+
+    site.getNode("a2").ownerHints.put(actor.partitionId, "a1");
+    site.moveOwnership(actor.partitionId, "a1", true);
+    site.runFor(100 * MS);
+    assertThat(site.getNode("a2").links.getPath(actor.partitionId)).containsExactly("a2", "a1");
+  }
+
+  @Test
   void failedRelayIsReplacedAndUsedAgainAfterItsRestart() {
     CheckedReader reader = cluster.subscribe("b2", region);
     cluster.waitUntilCurrent(SECOND);

@@ -51,7 +51,7 @@ final class LinkTestCluster {
   BiPredicate<SimulatedLoop, SimulatedLoop> blocked = (from, to) -> false;
   long roundIntervalNs = 10 * MS;
 
-  private final ClusterMap map;
+  private ClusterMap map;
   private final Map<String, ModelNode> nodes = new LinkedHashMap<>();
   private final Map<ActorAddress, ModelActor> actors = new HashMap<>();
   private final Map<Integer, ModelTable> ownerTables = new HashMap<>();
@@ -118,6 +118,12 @@ final class LinkTestCluster {
 
   ClusterMap getMap() {
     return map;
+  }
+
+  void setReplicas(int partitionId, List<String> replicas) {
+    map =
+        map.withSite(
+            map.getHomeSite(partitionId).withGroup(new PartitionInfo(partitionId, replicas)));
   }
 
   ModelNode getNode(String name) {

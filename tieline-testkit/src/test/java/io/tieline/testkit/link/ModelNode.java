@@ -20,6 +20,7 @@ final class ModelNode implements OwnedTables {
   final LinkService links;
   final Map<Integer, ModelTable> tables = new LinkedHashMap<>();
 
+  final Map<Integer, String> ownerHints = new LinkedHashMap<>();
   private final List<IntConsumer> listeners = new ArrayList<>();
 
   ModelNode(LinkTestCluster cluster, NodeInfo info) {
@@ -42,7 +43,7 @@ final class ModelNode implements OwnedTables {
 
   @Override
   public String getOwnerHint(int partitionId) {
-    return "";
+    return ownerHints.getOrDefault(partitionId, "");
   }
 
   @Override
