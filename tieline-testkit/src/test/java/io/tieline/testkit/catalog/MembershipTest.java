@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,22 @@ final class MembershipTest {
     assertThat(traffic.getStaleReadCount()).isZero();
     assertThat(traffic.getMaxAcknowledgementNs()).isLessThan(300 * MS);
     traffic.stopAndCheckCounts();
+  }
+
+  @Test
+  void drainLeavesANewOwnerTimeToProveItsFeeds() {
+    GridFixture grid = new GridFixture(1, 1, 4, 60).initialize();
+    grid.world.runFor(3 * SECOND);
+    SimulatedNode owner = Objects.requireNonNull(grid.cluster.findOwner(1));
+    String successor = grid.getHomeSite().partitions().getFirst().replicas().get(1);
+    Objects.requireNonNull(owner.getNode().getReplicationHost().findReplica(1))
+        .transferLeadership(successor);
+    CompletableFuture<?> drain = grid.createEditor().drainNode(successor);
+
+    grid.world.runFor(1_500 * MS);
+    assertThat(grid.cluster.findOwner(1)).isSameAs(grid.cluster.getNode(successor));
+    grid.cluster.waitForResult(drain);
+    assertThat(grid.cluster.findOwner(1)).isNotSameAs(grid.cluster.getNode(successor));
   }
 
   @Test

@@ -189,17 +189,14 @@ public final class SiteController {
     String preferred = group.replicas().getFirst();
     boolean urgent = site.drainingNodes().contains(owner) || !group.replicas().contains(owner);
     // Moving the catalog's leadership would gain nothing, and would restart every timeout here.
-    // A new owner first needs proofs from its feeds;
-    // a second change of owner would make views stale.
-    Ownership ownership = ownerships.get(group.id());
     boolean due =
         urgent
             ? termObserver.isReady(preferred)
-            : !PartitionInfo.isCatalog(group.id())
-                && termObserver.isStable(preferred)
-                && ownership != null
-                && loop.getNowNs() - ownership.sinceNs() >= MIN_OWNERSHIP_NS;
+            : !PartitionInfo.isCatalog(group.id()) && termObserver.isStable(preferred);
+    // A new owner first needs proofs from its feeds; a second change would make views stale.
+    Ownership ownership = ownerships.get(group.id());
     if (owner.equals(preferred)
+        || (ownership != null && loop.getNowNs() - ownership.sinceNs() < MIN_OWNERSHIP_NS)
         || !due
         || site.drainingNodes().contains(preferred)
         || !termObserver.isServing(preferred, group.id())) {
