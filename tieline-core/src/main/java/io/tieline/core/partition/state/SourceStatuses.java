@@ -119,12 +119,13 @@ final class SourceStatuses {
     if (!graph.evaluator.isSuspended()) {
       graph.evaluator.markDirty(view, version);
       graph.evaluator.selectView(view);
+      graph.evaluator.retractSource(source);
     }
-    graph.evaluator.retractSource(source);
     setStatus(handle, (metadata ^ flag) & STATUS_MASK);
     source.setVersion(version);
-    graph.evaluator.addSource(source.moveTo(handle));
-    graph.evaluator.deriveFields();
+    if (!graph.evaluator.isSuspended()) {
+      graph.evaluator.addSource(source.moveTo(handle));
+    }
     graph.observer.onSourceChanged(handle);
   }
 }

@@ -137,7 +137,6 @@ final class SourceUpdater {
       evaluator.retractSource(source);
       applyNewestEvent(type);
       evaluator.addSource(source);
-      evaluator.deriveFields();
     }
     return index;
   }
@@ -178,7 +177,9 @@ final class SourceUpdater {
       return false;
     }
     selectView();
-    evaluator.retractSource(source);
+    if (!evaluator.isSuspended()) {
+      evaluator.retractSource(source);
+    }
     if (outcome == SequenceOutcome.LATE) {
       source.setVersion(version);
       type.applyLateEvent(event, source);
@@ -189,8 +190,9 @@ final class SourceUpdater {
         source.moveTo(handle);
       }
     }
-    evaluator.addSource(source);
-    evaluator.deriveFields();
+    if (!evaluator.isSuspended()) {
+      evaluator.addSource(source);
+    }
     return true;
   }
 

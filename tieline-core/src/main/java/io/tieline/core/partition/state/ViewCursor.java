@@ -76,10 +76,7 @@ final class ViewCursor implements Accumulator {
 
   @Override
   public void addToSum(int field, long value) {
-    int fieldOffset = getFieldOffset(field, sumMask);
-    if (value != NULL) {
-      views.working[fieldOffset] += sign * value;
-    }
+    views.working[getFieldOffset(field, sumMask)] += value == NULL ? 0 : sign * value;
   }
 
   @Override

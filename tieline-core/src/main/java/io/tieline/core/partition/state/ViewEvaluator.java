@@ -110,18 +110,19 @@ final class ViewEvaluator {
   }
 
   /**
-   * Retracts a source from the selected view. Change the source, then call {@link #addSource} and
-   * {@link #deriveFields}. All three do nothing while evaluation is suspended.
+   * Retracts a source from the selected view. Change the source, then call {@link #addSource}.
+   * Neither may be called while evaluation is suspended. They do not test that, because the compiler
+   * moves no check out of a loop from behind a branch that other callers take both ways.
    */
   void retractSource(SourceCursor source) {
-    if (!suspended) {
-      cursor.getType().addInput(source, cursor.startInput(RETRACT, source.isStale()));
-    }
+    cursor.getType().addInput(source, cursor.startInput(RETRACT, source.isStale()));
   }
 
+  /** Adds a source to the selected view, and derives that view's fields. */
   void addSource(SourceCursor source) {
-    if (!suspended) {
-      cursor.getType().addInput(source, cursor.startInput(ADD, source.isStale()));
+    cursor.getType().addInput(source, cursor.startInput(ADD, source.isStale()));
+    if (cursor.getLayout().derivedMask() != 0) {
+      cursor.getType().deriveFields(derivedRow, parameters);
     }
   }
 
@@ -256,8 +257,8 @@ final class ViewEvaluator {
     }
   }
 
-  /** Derives the fields of the selected view. */
-  void deriveFields() {
+  /** Derives the fields of the selected view, whose inputs are views or absent. */
+  private void deriveFields() {
     if (!suspended && cursor.getLayout().derivedMask() != 0) {
       cursor.getType().deriveFields(derivedRow, parameters);
     }
