@@ -20,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventBatchReader {
   private static final byte[] NO_BYTES = {};
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** A logged batch is no longer in the cache, and its columns are loaded in parts of this size. */
+  private static final int LOAD_EVENT_COUNT = 4096;
+
+  /** Keeps the compiler from removing the loads of {@link #loadBytes}. */
+  @SuppressWarnings("UnusedVariable")
+  private int loadedSum;
 
   private byte[] bytes = NO_BYTES;
   private int batchOffset;
@@ -117,6 +125,9 @@ public final class EventBatchReader {
       return;
     }
     int offset = valueOffsets[column] + start * width;
+    if (start % LOAD_EVENT_COUNT == 0) {
+      loadBytes(offset, width * Math.min(LOAD_EVENT_COUNT, count - start));
+    }
     // With a constant width, the compiler unrolls the loop and removes its range checks.
     switch (width) {
       case 1 -> unpackValues(bytes, offset, 1, minimum, values, valueCount);
@@ -129,6 +140,15 @@ public final class EventBatchReader {
     for (int index = 0; hasAbsent && index < valueCount; index++) {
       values[index] = values[index] == minimum + mask ? NULL : values[index];
     }
+  }
+
+  /** Reads from each cache line of a range, so that the misses overlap. */
+  private void loadBytes(int offset, int length) {
+    int sum = 0;
+    for (int position = offset; position < offset + length; position += CACHE_LINE_BYTES) {
+      sum += bytes[position];
+    }
+    loadedSum = sum;
   }
 
   private static void unpackValues(
@@ -165,6 +185,7 @@ public final class EventBatchReader {
   }
 
   private void reorderColumn(int[] order, int offset, int width, byte[] target, int targetOffset) {
+    loadBytes(offset, count * width);
     byte[] input = bytes;
     for (int index = 0, end = count; index < end; index++, targetOffset += width) {
       LONG.set(target, targetOffset, (long) LONG.get(input, offset + order[index] * width));
