@@ -75,7 +75,7 @@ public final class AtomicFile {
                 files,
                 name,
                 temporaryName ->
-                    files.writeFile(temporaryName, 0, content.getArray(), content.getLength())),
+                    files.writeFile(temporaryName, 0, content.getArray(), 0, content.getLength())),
         () -> {
           writing = false;
           writePendingContent();

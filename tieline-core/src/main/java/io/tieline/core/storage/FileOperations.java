@@ -14,8 +14,8 @@ public interface FileOperations {
   /** Returns the file's content, or null if it does not exist. */
   byte @Nullable [] readFile(String name);
 
-  /** Writes the first {@code length} bytes of {@code data}, and creates the file if necessary. */
-  void writeFile(String name, long position, byte[] data, int length);
+  /** Writes a range of {@code data}, and creates the file if necessary. */
+  void writeFile(String name, long position, byte[] data, int offset, int length);
 
   /** Makes the file's content and length durable, but not its name. */
   void syncFile(String name);

@@ -10,26 +10,32 @@ import java.util.function.Consumer;
 
 /**
  * Group commit. Records collect in one batch while the other batch is on its way to the disk, and
- * each batch takes one write and one fdatasync.
+ * each batch takes one fdatasync.
  */
 final class LogWriter {
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
-  private static final long LARGE_BUFFER_RETENTION_NS = 10_000_000_000L;
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
+
+  /** From a segment's size divided by this, copying a payload costs more than two system calls. */
+  private static final int ATTACHMENTS_PER_SEGMENT = 128;
 
   /** A reusable commit. The disk's thread owns it from its submission to its callback. */
   private static final class Batch implements Consumer<FileOperations> {
     final List<Runnable> callbacks = new ArrayList<>();
-    WireWriter bytes = new WireWriter();
+    final CommitBuffer bytes;
     String fileName = "";
     long position;
     int headerOffset;
     long firstSyncNs;
 
+    Batch(Disk disk) {
+      bytes = new CommitBuffer(disk.getSegmentBytes() / ATTACHMENTS_PER_SEGMENT);
+    }
+
     @Override
     public void accept(FileOperations files) {
       SegmentFormat.endBatch(bytes, headerOffset);
-      files.writeFile(fileName, position, bytes.getArray(), bytes.getLength());
+      bytes.writeTo(files, fileName, position);
       files.syncFile(fileName);
     }
   }
@@ -40,15 +46,14 @@ final class LogWriter {
   private final Consumer<WireWriter> checkpointWriter;
   private final Timer commitTimer;
   private final Runnable commitCallback = this::finishCommit;
-  private Batch openBatch = new Batch();
-  private Batch submittedBatch = new Batch();
+  private Batch openBatch;
+  private Batch submittedBatch;
   private boolean committing;
   private long sequence;
   private String fileName = "";
   private long salt;
   private long position;
   private long rollPosition;
-  private long lastLargeCommitNs;
 
   /** {@code checkpointWriter} writes the records with which each segment starts. */
   LogWriter(EventLoop loop, Disk disk, SegmentPool pool, Consumer<WireWriter> checkpointWriter) {
@@ -56,6 +61,8 @@ final class LogWriter {
     this.disk = disk;
     this.pool = pool;
     this.checkpointWriter = checkpointWriter;
+    openBatch = new Batch(disk);
+    submittedBatch = new Batch(disk);
     commitTimer = loop.createTimer(this::startCommit);
   }
 
@@ -67,7 +74,7 @@ final class LogWriter {
     FileOperations files = disk.getBlockingOperations();
     beginSegment(pool.addFirstSegment());
     closeBatch().accept(files);
-    submittedBatch.bytes.reset();
+    submittedBatch.bytes.reset(MAX_RETAINED_BUFFER_BYTES);
     files.syncDirectory();
   }
 
@@ -77,7 +84,7 @@ final class LogWriter {
   }
 
   /** Returns the buffer to which the caller writes one record. */
-  WireWriter getBuffer() {
+  CommitBuffer getBuffer() {
     int length = openBatch.bytes.getLength();
     if (length == 0 && position >= rollPosition && pool.hasSpare()) {
       // The last batch usually fits in the remaining sixteenth; otherwise the file grows.
@@ -107,17 +114,17 @@ final class LogWriter {
 
   private void beginSegment(long nextSequence) {
     salt = loop.getRandom().nextLong();
-    SegmentFormat.writeHeader(openBatch.bytes, nextSequence, salt, sequence, position);
+    SegmentFormat.writeHeader(openBatch.bytes.getWriter(), nextSequence, salt, sequence, position);
     sequence = nextSequence;
     fileName = SegmentFormat.getName(sequence);
     position = 0;
     beginBatch();
-    checkpointWriter.accept(openBatch.bytes);
+    checkpointWriter.accept(openBatch.bytes.getWriter());
   }
 
   private void beginBatch() {
     openBatch.headerOffset = openBatch.bytes.getLength();
-    SegmentFormat.beginBatch(openBatch.bytes, salt);
+    SegmentFormat.beginBatch(openBatch.bytes.getWriter(), salt);
   }
 
   private Batch closeBatch() {
@@ -153,13 +160,7 @@ final class LogWriter {
   private void finishCommit() {
     Batch batch = submittedBatch;
     committing = false;
-    if (batch.bytes.getLength() > MAX_RETAINED_BUFFER_BYTES / 2) {
-      lastLargeCommitNs = loop.getNowNs();
-    }
-    boolean oversized =
-        batch.bytes.getArray().length > MAX_RETAINED_BUFFER_BYTES
-            && loop.getNowNs() - lastLargeCommitNs > LARGE_BUFFER_RETENTION_NS;
-    batch.bytes = oversized ? new WireWriter() : batch.bytes.reset();
+    batch.bytes.reset(MAX_RETAINED_BUFFER_BYTES);
     if (!openBatch.callbacks.isEmpty() || openBatch.bytes.getLength() > MAX_UNSYNCED_BYTES) {
       scheduleCommit();
     }

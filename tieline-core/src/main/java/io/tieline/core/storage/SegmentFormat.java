@@ -35,13 +35,10 @@ final class SegmentFormat {
   }
 
   /** Fills in the length and checksum of the batch that extends to the end of {@code output}. */
-  static void endBatch(WireWriter output, int batchOffset) {
-    output.setInt(
+  static void endBatch(CommitBuffer output, int batchOffset) {
+    output.getWriter().setInt(
         batchOffset + Integer.BYTES, output.getLength() - batchOffset - BATCH_HEADER_BYTES);
-    output.setInt(
-        batchOffset,
-        Envelope.computeChecksum(
-            output.getArray(), batchOffset + Integer.BYTES, output.getLength()));
+    output.getWriter().setInt(batchOffset, output.computeChecksum(batchOffset + Integer.BYTES));
   }
 
   static void writeState(WireWriter output, int groupId, GroupState state) {
@@ -49,9 +46,11 @@ final class SegmentFormat {
   }
 
   static void writeEntry(
-      WireWriter output, int groupId, long generation, long previousTerm, LogEntry entry) {
+      CommitBuffer buffer, int groupId, long generation, long previousTerm, LogEntry entry) {
+    WireWriter output = buffer.getWriter();
     output.writeByte(ENTRY_RECORD).writeInt(groupId).writeVarLong(generation);
     output.writeVarLong(previousTerm).writeVarLong(entry.index()).writeVarLong(entry.term());
-    output.writeByte(entry.kind()).writeBytes(entry.payload());
+    output.writeByte(entry.kind()).writeVarLong(entry.payload().length);
+    buffer.addPayload(entry.payload());
   }
 }

@@ -96,7 +96,7 @@ final class SegmentPool {
   private static void writeZeros(FileOperations files, String name, int length) {
     byte[] zeros = new byte[Math.min(length, ZERO_CHUNK_BYTES)];
     for (int position = 0; position < length; position += zeros.length) {
-      files.writeFile(name, position, zeros, zeros.length);
+      files.writeFile(name, position, zeros, 0, zeros.length);
     }
     files.syncFile(name);
   }

@@ -84,7 +84,7 @@ final class SegmentReader {
   void rewriteLastBatch(FileOperations files) {
     String name = SegmentFormat.getName(sequence);
     byte[] bytes = Arrays.copyOfRange(content, lastWriteOffset, validLength);
-    files.writeFile(name, lastWriteOffset, bytes, bytes.length);
+    files.writeFile(name, lastWriteOffset, bytes, 0, bytes.length);
     files.syncFile(name);
   }
 

@@ -44,8 +44,8 @@ record SnapshotFile(int groupId, GroupState state, Snapshot snapshot) {
         files,
         getName(groupId),
         name -> {
-          files.writeFile(name, 0, header.getArray(), header.getLength());
-          files.writeFile(name, header.getLength(), snapshot.data(), snapshot.length());
+          files.writeFile(name, 0, header.getArray(), 0, header.getLength());
+          files.writeFile(name, header.getLength(), snapshot.data(), 0, snapshot.length());
         });
   }
 }

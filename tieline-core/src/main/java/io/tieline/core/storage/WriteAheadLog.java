@@ -136,7 +136,7 @@ public final class WriteAheadLog implements LogStore {
   private void saveState(int groupId, long generation, byte[] metadata) {
     GroupIndex group = getGroup(groupId);
     group.state = new GroupState(group.state.revision() + 1, generation, metadata);
-    SegmentFormat.writeState(writer.getBuffer(), groupId, group.state);
+    SegmentFormat.writeState(writer.getBuffer().getWriter(), groupId, group.state);
   }
 
   private void writeCheckpoint(WireWriter output) {

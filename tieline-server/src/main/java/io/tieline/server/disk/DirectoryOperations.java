@@ -63,7 +63,7 @@ final class DirectoryOperations implements FileOperations {
   }
 
   @Override
-  public void writeFile(String name, long position, byte[] data, int length) {
+  public void writeFile(String name, long position, byte[] data, int dataOffset, int length) {
     try {
       FileChannel channel = openFile(name);
       for (int offset = 0; offset < length; ) {
@@ -72,7 +72,7 @@ final class DirectoryOperations implements FileOperations {
         }
         int count =
             channel.write(
-                ByteBuffer.wrap(data, offset, Math.min(length - offset, MAX_CALL_BYTES)),
+                ByteBuffer.wrap(data, dataOffset + offset, Math.min(length - offset, MAX_CALL_BYTES)),
                 position + offset);
         offset += count;
         unsyncedBytes += count;

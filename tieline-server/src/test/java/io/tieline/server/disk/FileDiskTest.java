@@ -29,7 +29,7 @@ class FileDiskTest {
       disk.submit(
           JobQueue.BACKGROUND,
           files -> {
-            files.writeFile("first", 0, data, data.length);
+            files.writeFile("first", 0, data, 0, data.length);
             files.syncFile("first");
             files.renameFile("first", "second");
             files.syncDirectory();
@@ -57,7 +57,7 @@ class FileDiskTest {
   void failedWriteIsThrownOnTheLoopAndEndsAllJobs() throws Exception {
     Files.createDirectory(directory.resolve("log"));
     try (FileDisk disk = new FileDisk(directory, loopTasks::add)) {
-      disk.submit(JobQueue.LOG, files -> files.writeFile("log", 0, new byte[1], 1), () -> {});
+      disk.submit(JobQueue.LOG, files -> files.writeFile("log", 0, new byte[1], 0, 1), () -> {});
       disk.submit(JobQueue.LOG, files -> {}, () -> {});
       assertThatThrownBy(takeLoopTask()::run)
           .isInstanceOf(StorageException.class)

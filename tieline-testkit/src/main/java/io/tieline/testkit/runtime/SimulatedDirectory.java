@@ -32,17 +32,17 @@ final class SimulatedDirectory implements FileOperations {
   }
 
   @Override
-  public void writeFile(String name, long position, byte[] data, int length) {
+  public void writeFile(String name, long position, byte[] data, int offset, int length) {
     if (!files.containsKey(name)) {
       SimulatedFile created = new SimulatedFile();
       changeEntries(entries -> entries.put(name, created));
     }
     SimulatedFile file = getFile(name);
     if (full && position + length > file.getLength()) {
-      file.write((int) position, Arrays.copyOf(data, length / 2));
+      file.write((int) position, Arrays.copyOfRange(data, offset, offset + length / 2));
       throw new StorageException("cannot write " + name + ": no space left on device");
     }
-    file.write((int) position, length == data.length ? data : Arrays.copyOf(data, length));
+    file.write((int) position, length == data.length ? data : Arrays.copyOfRange(data, offset, offset + length));
   }
 
   @Override

@@ -96,7 +96,7 @@ public final class SimulatedDisk {
   public void restoreImage(Map<String, byte[]> image) {
     directory = new SimulatedDirectory();
     image.forEach((name, content) -> {
-      directory.writeFile(name, 0, content, content.length);
+      directory.writeFile(name, 0, content, 0, content.length);
       directory.syncFile(name);
     });
     directory.syncDirectory();

@@ -81,9 +81,9 @@ final class SimulatedJobQueue implements FileOperations {
   }
 
   @Override
-  public void writeFile(String name, long position, byte[] data, int length) {
-    byte[] copy = Arrays.copyOf(data, length);
-    steps.add(new Step(false, () -> directory.writeFile(name, position, copy, length)));
+  public void writeFile(String name, long position, byte[] data, int offset, int length) {
+    byte[] copy = Arrays.copyOfRange(data, offset, offset + length);
+    steps.add(new Step(false, () -> directory.writeFile(name, position, copy, 0, length)));
   }
 
   @Override
