@@ -73,7 +73,7 @@ final class BatchBuilder {
             lane.queue.createBatchNumber(),
             oldestNs,
             feedNs,
-            encoded.toByteArray(),
+            fits ? encoded.toByteArray() : new byte[0],
             Arrays.copyOf(sources, columns.getCount()),
             Arrays.copyOf(tags, columns.getCount()));
     return fits ? List.of(batch) : batch.split(columns);

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures the engine alone, without sockets or disks. Not a test; see docs/development.md.
  *
- * <p>Arguments: {@code readings random|ordered READINGS_PER_ROUND}, or {@code inputs INPUT_COUNT
+ * <p>Arguments: {@code readings random|ordered|timestamps READINGS_PER_ROUND}, or {@code inputs INPUT_COUNT
  * CHANGED_PERCENT}. Each figure is thread CPU time, over the cycles after the warm-up: the median
  * for the owner, and the mean for the follower, which works in long runs.
  */
@@ -70,8 +70,7 @@ final class PartitionBenchmark {
     PartitionBenchmark benchmark = new PartitionBenchmark();
     String details =
         arguments[0].equals("readings")
-            ? benchmark.measureReadings(
-                arguments[1].equals("random"), Integer.parseInt(arguments[2]))
+            ? benchmark.measureReadings(arguments[1], Integer.parseInt(arguments[2]))
             : benchmark.measureInputs(
                 Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
     System.out.printf(
@@ -86,8 +85,12 @@ final class PartitionBenchmark {
         details);
   }
 
-  /** Each meter reports once in a cycle. The costs are per reading. */
-  private String measureReadings(boolean shuffled, int roundSize) {
+  /**
+   * Each meter reports once in a cycle. The costs are per reading. The mode {@code timestamps} is
+   * like {@code random}, but every sequence leaves a gap.
+   */
+  private String measureReadings(String mode, int roundSize) {
+    int sequenceStep = mode.equals("timestamps") ? 2_000 : 1;
     int batchSize = Math.min(roundSize, EventBatchCodec.MAX_EVENT_COUNT);
     int roundBatchCount = Math.ceilDiv(roundSize, batchSize);
     List<ViewDefinition> views =
@@ -100,7 +103,7 @@ final class PartitionBenchmark {
     cluster.define(Collections.nCopies(PARTITION_COUNT, views));
     List<Integer> order =
         new ArrayList<>(IntStream.range(0, METERS_PER_PARTITION).boxed().toList());
-    if (shuffled) {
+    if (!mode.equals("ordered")) {
       Collections.shuffle(order, random);
     }
     long powerW = 0;
@@ -112,7 +115,7 @@ final class PartitionBenchmark {
       List<byte[]> batches = new ArrayList<>();
       for (int start = 0; start < order.size(); start += batchSize) {
         EventColumns events =
-            createEvents(order.subList(start, Math.min(order.size(), start + batchSize)), cycle);
+            createEvents(order.subList(start, Math.min(order.size(), start + batchSize)), cycle * sequenceStep);
         powerW += Arrays.stream(events.getField(0), 0, events.getCount()).sum();
         WireWriter batch = new WireWriter();
         EventBatchCodec.encode(events, batch);
@@ -153,13 +156,13 @@ final class PartitionBenchmark {
             snapshotNs / 1e6);
   }
 
-  private EventColumns createEvents(List<Integer> handles, int cycle) {
+  private EventColumns createEvents(List<Integer> handles, int sequence) {
     EventColumns events = new EventColumns().reset(0, 3, 0);
     for (int handle : handles) {
       long[] fields = {
-        random.nextInt(-500, 3_000), random.nextInt(222_000, 238_000), handle + cycle
+        random.nextInt(-500, 3_000), random.nextInt(222_000, 238_000), handle + sequence
       };
-      events.addEvent(handle, 0, cycle, cycle, fields, 0);
+      events.addEvent(handle, 0, sequence, sequence, fields, 0);
     }
     return events;
   }
