@@ -46,6 +46,10 @@ public final class SequenceTracker {
   /** The sum of the block bytes above {@link #BASE_BLOCK_BYTES}. */
   private long extraBytes;
 
+  /** Keeps the compiler from removing the loads of {@link #loadSources}. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedSum;
+
   public SequenceTracker() {
     this(DEFAULT_BUDGET_BYTES);
   }
@@ -78,6 +82,26 @@ public final class SequenceTracker {
   public static void recordNextEvent(long[] row, int offset, long timestampMs) {
     row[offset + NEXT_SEQUENCE]++;
     row[offset + MAX_TIMESTAMP_MS] = Math.max(row[offset + MAX_TIMESTAMP_MS], timestampMs);
+  }
+
+  /**
+   * Brings the gaps of sources into the cache, so that their misses overlap. Handles may be invalid.
+   */
+  public void loadSources(long[] handles, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      if (handles[index] >= 0 && handles[index] < blocks.length) {
+        int handle = (int) handles[index];
+        sum += runStarts[handle] + usedLengths[handle] + (blocks[handle] == null ? 0 : 1);
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      if (handles[index] >= 0 && handles[index] < blocks.length) {
+        byte[] block = blocks[(int) handles[index]];
+        sum += block == null ? 0 : block[Math.max(0, usedLengths[(int) handles[index]] - 1)];
+      }
+    }
+    loadedSum = sum;
   }
 
   private SequenceOutcome recordOutOfOrder(

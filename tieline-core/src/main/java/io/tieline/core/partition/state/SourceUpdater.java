@@ -36,6 +36,9 @@ final class SourceUpdater {
   private int selectedView = NO_VIEW;
   private boolean dense;
 
+  /** Whether the last stage had many rare events, as in backfill or with timestamps as sequences. */
+  private boolean outOfOrder;
+
   SourceUpdater(ActorGraph graph) {
     this.graph = graph;
     sources = graph.getSources();
@@ -63,6 +66,10 @@ final class SourceUpdater {
     if (!dense) {
       loadViews(count);
     }
+    if (outOfOrder) {
+      sources.sequences.loadSources(handles, count);
+    }
+    int rareCount = 0;
     SourceType type = graph.types.getSourceType(events.getTypeIndex());
     boolean allSaved = true;
     for (int index = 0; index < count; ) {
@@ -80,8 +87,10 @@ final class SourceUpdater {
                 : applyRunInView(type, index, count);
       } else {
         allSaved &= applyRareEvent(type, index++);
+        rareCount++;
       }
     }
+    outOfOrder = rareCount > count / 4;
     if (graph.observer.observesSources()) {
       notifyObserver(count);
     }
