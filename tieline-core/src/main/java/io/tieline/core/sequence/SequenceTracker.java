@@ -85,7 +85,8 @@ public final class SequenceTracker {
   }
 
   /**
-   * Brings the gaps of sources into the cache, so that their misses overlap. Handles may be invalid.
+   * Brings the gaps of sources into the cache, so that their misses overlap. Handles may be
+   * invalid.
    */
   public void loadSources(long[] handles, int count) {
     long sum = 0;

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * The bytes of one commit. A large payload is not copied here: it is immutable, so the disk's thread
- * reads it where it is.
+ * The bytes of one commit. A large payload is not copied here: it is immutable, so the disk's
+ * thread reads it where it is.
  */
 final class CommitBuffer {
   /** A payload that belongs at {@code offset} of the copied bytes. */
@@ -53,10 +53,12 @@ final class CommitBuffer {
 
   void writeTo(FileOperations files, String fileName, long position) {
     long[] nextPosition = {position};
-    forEachPart(0, (bytes, offset, length) -> {
-      files.writeFile(fileName, nextPosition[0], bytes, offset, length);
-      nextPosition[0] += length;
-    });
+    forEachPart(
+        0,
+        (bytes, offset, length) -> {
+          files.writeFile(fileName, nextPosition[0], bytes, offset, length);
+          nextPosition[0] += length;
+        });
   }
 
   private void forEachPart(int startOffset, PartConsumer consumer) {
@@ -73,7 +75,8 @@ final class CommitBuffer {
 
   /** Empties the buffer, and frees its array if that is longer than {@code maxRetainedBytes}. */
   void reset(int maxRetainedBytes) {
-    copiedBytes = copiedBytes.getArray().length > maxRetainedBytes ? new WireWriter() : copiedBytes.reset();
+    copiedBytes =
+        copiedBytes.getArray().length > maxRetainedBytes ? new WireWriter() : copiedBytes.reset();
     attachments.clear();
     attachedLength = 0;
   }

@@ -36,8 +36,9 @@ final class SegmentFormat {
 
   /** Fills in the length and checksum of the batch that extends to the end of {@code output}. */
   static void endBatch(CommitBuffer output, int batchOffset) {
-    output.getWriter().setInt(
-        batchOffset + Integer.BYTES, output.getLength() - batchOffset - BATCH_HEADER_BYTES);
+    output
+        .getWriter()
+        .setInt(batchOffset + Integer.BYTES, output.getLength() - batchOffset - BATCH_HEADER_BYTES);
     output.getWriter().setInt(batchOffset, output.computeChecksum(batchOffset + Integer.BYTES));
   }
 

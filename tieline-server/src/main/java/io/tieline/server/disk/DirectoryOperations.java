@@ -72,7 +72,8 @@ final class DirectoryOperations implements FileOperations {
         }
         int count =
             channel.write(
-                ByteBuffer.wrap(data, dataOffset + offset, Math.min(length - offset, MAX_CALL_BYTES)),
+                ByteBuffer.wrap(
+                    data, dataOffset + offset, Math.min(length - offset, MAX_CALL_BYTES)),
                 position + offset);
         offset += count;
         unsyncedBytes += count;

@@ -42,7 +42,9 @@ final class SimulatedDirectory implements FileOperations {
       file.write((int) position, Arrays.copyOfRange(data, offset, offset + length / 2));
       throw new StorageException("cannot write " + name + ": no space left on device");
     }
-    file.write((int) position, length == data.length ? data : Arrays.copyOfRange(data, offset, offset + length));
+    file.write(
+        (int) position,
+        length == data.length ? data : Arrays.copyOfRange(data, offset, offset + length));
   }
 
   @Override

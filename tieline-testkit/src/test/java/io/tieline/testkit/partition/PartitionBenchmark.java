@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures the engine alone, without sockets or disks. Not a test; see docs/development.md.
  *
- * <p>Arguments: {@code readings random|ordered|timestamps READINGS_PER_ROUND}, or {@code inputs INPUT_COUNT
- * CHANGED_PERCENT}. Each figure is thread CPU time, over the cycles after the warm-up: the median
- * for the owner, and the mean for the follower, which works in long runs.
+ * <p>Arguments: {@code readings random|ordered|timestamps READINGS_PER_ROUND}, or {@code inputs
+ * INPUT_COUNT CHANGED_PERCENT}. Each figure is thread CPU time, over the cycles after the warm-up:
+ * the median for the owner, and the mean for the follower, which works in long runs.
  */
 final class PartitionBenchmark {
   /** One node of the default fleet holds six replicas of this size. */
@@ -115,7 +115,9 @@ final class PartitionBenchmark {
       List<byte[]> batches = new ArrayList<>();
       for (int start = 0; start < order.size(); start += batchSize) {
         EventColumns events =
-            createEvents(order.subList(start, Math.min(order.size(), start + batchSize)), cycle * sequenceStep);
+            createEvents(
+                order.subList(start, Math.min(order.size(), start + batchSize)),
+                cycle * sequenceStep);
         powerW += Arrays.stream(events.getField(0), 0, events.getCount()).sum();
         WireWriter batch = new WireWriter();
         EventBatchCodec.encode(events, batch);

@@ -36,7 +36,9 @@ final class SourceUpdater {
   private int selectedView = NO_VIEW;
   private boolean dense;
 
-  /** Whether the last stage had many rare events, as in backfill or with timestamps as sequences. */
+  /**
+   * Whether the last stage had many rare events, as in backfill or with timestamps as sequences.
+   */
   private boolean outOfOrder;
 
   SourceUpdater(ActorGraph graph) {

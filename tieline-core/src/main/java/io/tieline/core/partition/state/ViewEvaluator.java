@@ -111,8 +111,8 @@ final class ViewEvaluator {
 
   /**
    * Retracts a source from the selected view. Change the source, then call {@link #addSource}.
-   * Neither may be called while evaluation is suspended. They do not test that, because the compiler
-   * moves no check out of a loop from behind a branch that other callers take both ways.
+   * Neither may be called while evaluation is suspended. They do not test that, because the
+   * compiler moves no check out of a loop from behind a branch that other callers take both ways.
    */
   void retractSource(SourceCursor source) {
     cursor.getType().addInput(source, cursor.startInput(RETRACT, source.isStale()));
