@@ -27,11 +27,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Hysteresis: a partition moves only if the gap between the two nodes exceeds both 1.5 times its
  * load and 30% of the mean. The move leaves at most half of its load as the opposite gap, so noise
  * cannot move it back. A real change of load can, but only after two minutes.
+ *
+ * <p>Load starts and stops at different times on different nodes, so nothing is balanced while the
+ * site's total changes, and no node takes part while its own load does.
  */
 final class MovePlanner {
   private static final double MIN_GAP_PER_LOAD = 1.5;
   private static final double MIN_GAP_PER_MEAN = 0.3;
   private static final int NODES_PER_MOVE = 10;
+  private static final double MAX_SITE_LOAD_CHANGE = 0.05;
+  private static final double MAX_NODE_LOAD_CHANGE = 0.25;
 
   /** A new pair of peers costs as much as this share of the moved partition's load. */
   private static final double NEW_PEER_COST = 0.4;
@@ -79,6 +84,7 @@ final class MovePlanner {
   List<Move> planMoves() {
     site.listGroups().forEach(this::planRepair);
     if (moves.isEmpty() && site.topologyStable() && isSettled()) {
+      usableNodes.stream().filter(this::hasChangingLoad).forEach(busyNodes::add);
       for (Step step : Step.values()) {
         if (moves.isEmpty()) {
           planBalancing(step);
@@ -146,8 +152,28 @@ final class MovePlanner {
 
   private boolean isSettled() {
     return observer.hasLoadHistory()
+        && !isLoadChanging(group -> true, MAX_SITE_LOAD_CHANGE)
         && usableNodes.stream().allMatch(observer::isStable)
         && site.listGroups().stream().allMatch(observer::hasMappedVoters);
+  }
+
+  private boolean hasChangingLoad(String nodeName) {
+    return isLoadChanging(group -> group.replicas().contains(nodeName), MAX_NODE_LOAD_CHANGE)
+        || isLoadChanging(
+            group -> group.replicas().getFirst().equals(nodeName), MAX_NODE_LOAD_CHANGE);
+  }
+
+  /** Returns whether the selected partitions' load has just changed by over {@code maxShare}. */
+  private boolean isLoadChanging(Predicate<PartitionInfo> selector, double maxShare) {
+    double load = 0;
+    double change = 0;
+    for (PartitionInfo group : site.partitions()) {
+      if (selector.test(group)) {
+        load += observer.getLoad(group.id());
+        change += observer.getLoadChange(group.id());
+      }
+    }
+    return Math.abs(change) > maxShare * load;
   }
 
   private void planBalancing(Step step) {

@@ -64,7 +64,13 @@ final class SiteObserver {
             .filter(ReplicaStatus::owner)
             .forEach(replica -> newOwners.put(replica.groupId(), new Owner(name, replica))));
     for (PartitionInfo partition : site.partitions()) {
-      recordRate(owners.get(partition.id()), newOwners.get(partition.id()), nowNs);
+      SustainedRate rate = eventRates.computeIfAbsent(partition.id(), id -> new SustainedRate());
+      Owner owner = newOwners.get(partition.id());
+      if (owner == null) {
+        rate.addMissedRound();
+      } else {
+        rate.addReport(owner.nodeName(), owner.replica().eventCount(), nowNs);
+      }
     }
     ownerMoveTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= OWNER_MOVE_INTERVAL_NS);
     statuses = newStatuses;
@@ -119,23 +125,14 @@ final class SiteObserver {
     return PartitionInfo.isCatalog(groupId) ? 0 : BASE_LOAD + (rate == null ? 0 : rate.getRate());
   }
 
+  /** Returns by how much the group's load of the last seconds is above {@link #getLoad}. */
+  double getLoadChange(int groupId) {
+    SustainedRate rate = eventRates.get(groupId);
+    return rate == null ? 0 : rate.getLatestRate() - rate.getRate();
+  }
+
   /** Returns whether this leader has seen enough rounds to know the loads. */
   boolean hasLoadHistory() {
     return roundCount > SustainedRate.MIN_SAMPLE_COUNT;
-  }
-
-  private void recordRate(@Nullable Owner previous, @Nullable Owner current, long nowNs) {
-    if (previous == null
-        || current == null
-        || !previous.nodeName().equals(current.nodeName())
-        || nowNs <= roundTimeNs) {
-      return;
-    }
-    long eventCount = current.replica().eventCount() - previous.replica().eventCount();
-    if (eventCount >= 0) {
-      eventRates
-          .computeIfAbsent(current.replica().groupId(), id -> new SustainedRate())
-          .addSample(eventCount * 1e9 / (nowNs - roundTimeNs));
-    }
   }
 }

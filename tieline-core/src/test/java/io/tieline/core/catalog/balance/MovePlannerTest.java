@@ -78,6 +78,43 @@ class MovePlannerTest {
     }
   }
 
+  /** Gateways start or stop {@code gapMs} apart, and each writes to one partition. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 2_000, 5_000})
+  void startingAndStoppingTheWholeLoadMovesNothing(int gapMs) {
+    SiteObserver observer = new SiteObserver(30 * SECOND);
+    for (int second = 0; second < 300; second++) {
+      for (int id = 1; id <= PARTITION_COUNT; id++) {
+        // The partitions of one owner start one after the other.
+        long delayMs = (id % 3 * 4L + (id - 1) / 3) * gapMs;
+        long activeMs = Math.clamp(second * 1_000L - 40_000 - delayMs, 0, 120_000);
+        eventCounts[id] = activeMs * 50;
+      }
+      Map<String, NodeStatus> statuses = createStatuses();
+      if (second >= 43 && second < 47) {
+        statuses.remove("a");
+      }
+      observer.recordRound(site, statuses, second * SECOND);
+      assertThat(new MovePlanner(site, observer).planMoves()).as("second %d", second).isEmpty();
+    }
+  }
+
+  @Test
+  void lastingImbalanceIsCorrectedWithinTwentySeconds() {
+    SiteObserver observer = new SiteObserver(30 * SECOND);
+    List<Integer> moveSeconds = new ArrayList<>();
+    for (int second = 0; second <= 60; second++) {
+      for (int id = 1; id <= PARTITION_COUNT; id++) {
+        eventCounts[id] += id % 3 == 0 && second > 40 ? 50_000 : 10_000;
+      }
+      observer.recordRound(site, createStatuses(), second * SECOND);
+      if (!new MovePlanner(site, observer).planMoves().isEmpty()) {
+        moveSeconds.add(second);
+      }
+    }
+    assertThat(moveSeconds).isNotEmpty().allMatch(second -> second > 52);
+  }
+
   /** Reports each group as owned by its preferred owner. */
   private Map<String, NodeStatus> createStatuses() {
     Map<String, NodeStatus> statuses = new HashMap<>();
