@@ -13,6 +13,9 @@ public final class LookupCodec {
    */
   public static final String LOCATE_METHOD = "site.locate";
 
+  /** Request: empty. Reply: whether the node is working through look-ups, and will answer them. */
+  public static final String PROBE_METHOD = "site.probe";
+
   /** Request: type index, the id to start above, limit. Reply: the ids, in order. */
   public static final String LIST_METHOD = "site.list";
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * the first reply wins. Silence is measured since the last reply of any kind, so a long queue at a
  * healthy node causes neither duplicates nor failures. While the whole site is silent only one bulk
  * request is duplicated, because the cause may be overload.
+ *
+ * <p>A contact that stays silent for a third of the hedge timeout is probed. If it replies that it
+ * is busy with look-ups, that ends its silence, and the probe's latency lengthens the timeouts.
  */
 final class SiteChannel {
   /** The silence after which a request fails. */
@@ -32,8 +35,16 @@ final class SiteChannel {
 
   private static final long HOME_HEDGE_TIMEOUT_NS = 150_000_000;
 
-  /** Longer than the failure timeout, so that a dial over a slow path completes for later use. */
-  private static final long CALL_TIMEOUT_NS = 2_000_000_000L;
+  /**
+   * A probe that times out replaces the connection. This is longer than the failure timeout, so
+   * that a dial over a slow path completes for later use.
+   */
+  private static final long PROBE_TIMEOUT_NS = 2_000_000_000L;
+
+  /** How long a request can wait at a busy node. */
+  private static final long CALL_TIMEOUT_NS = 15_000_000_000L;
+
+  private static final int PROBES_PER_HEDGE_TIMEOUT = 3;
 
   private static final int MAX_OPEN_REQUEST_COUNT = 16;
   private static final int MAX_ATTEMPT_COUNT = 5;
@@ -64,6 +75,13 @@ final class SiteChannel {
   private final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
   private final List<Call> openCalls = new ArrayList<>();
   private final Map<String, Long> lastRepliesNs = new HashMap<>();
+
+  /** By node: when its next probe may be sent; the maximum while one is open. */
+  private final Map<String, Long> nextProbesNs = new HashMap<>();
+
+  /** The latency of the latest probe of a busy node, while requests are open. */
+  private long busyLatencyNs;
+
   private int contactIndex;
   private long lastReplyNs;
 
@@ -104,7 +122,7 @@ final class SiteChannel {
 
   private void processCalls() {
     long nowNs = loop.getNowNs();
-    if (nowNs - lastReplyNs >= FAILURE_TIMEOUT_NS) {
+    if (nowNs - lastReplyNs >= getFailureTimeoutNs()) {
       List<Call> expired = queuedCalls.stream().filter(Call::isExpired).toList();
       queuedCalls.removeIf(Call::isExpired);
       expired.forEach(call -> call.request.onFailure());
@@ -114,6 +132,8 @@ final class SiteChannel {
         call.fail();
       } else if (nowNs >= call.getHedgeTimeNs()) {
         call.retry();
+      } else if (nowNs >= call.getProbeTimeNs()) {
+        probeNode(call.getLastNode());
       }
     }
     while (openCalls.size() < MAX_OPEN_REQUEST_COUNT && !queuedCalls.isEmpty()) {
@@ -121,7 +141,51 @@ final class SiteChannel {
     }
     for (Call call : openCalls) {
       timer.scheduleBy(Math.min(call.getHedgeTimeNs(), call.getDeadlineNs()));
+      timer.scheduleBy(call.getProbeTimeNs());
     }
+    if (openCalls.isEmpty()) {
+      busyLatencyNs = 0;
+    }
+  }
+
+  private long getHedgeTimeoutNs() {
+    return Math.max(
+        home ? HOME_HEDGE_TIMEOUT_NS : REMOTE_HEDGE_TIMEOUT_NS,
+        PROBES_PER_HEDGE_TIMEOUT * busyLatencyNs);
+  }
+
+  private long getFailureTimeoutNs() {
+    return Math.max(FAILURE_TIMEOUT_NS, 2 * getHedgeTimeoutNs());
+  }
+
+  private void probeNode(NodeInfo node) {
+    long sendNs = loop.getNowNs();
+    nextProbesNs.put(node.name(), Long.MAX_VALUE);
+    control.call(
+        node.endpoint(),
+        LookupCodec.PROBE_METHOD,
+        new WireWriter(0),
+        PROBE_TIMEOUT_NS,
+        ControlCallback.of(
+            reply -> {
+              finishProbe(node);
+              if (reply.readBoolean()) {
+                busyLatencyNs = loop.getNowNs() - sendNs;
+                recordReply(node);
+              }
+            },
+            message -> finishProbe(node)));
+  }
+
+  private void finishProbe(NodeInfo node) {
+    nextProbesNs.put(node.name(), loop.getNowNs() + getHedgeTimeoutNs() / PROBES_PER_HEDGE_TIMEOUT);
+    timer.scheduleBy(loop.getNowNs());
+  }
+
+  private void recordReply(NodeInfo node) {
+    lastReplyNs = loop.getNowNs();
+    lastRepliesNs.put(node.name(), lastReplyNs);
+    timer.scheduleBy(lastReplyNs);
   }
 
   private final class Call {
@@ -139,7 +203,7 @@ final class SiteChannel {
     }
 
     long getDeadlineNs() {
-      return Math.max(creationNs, lastReplyNs) + FAILURE_TIMEOUT_NS;
+      return Math.max(creationNs, lastReplyNs) + getFailureTimeoutNs();
     }
 
     boolean isExpired() {
@@ -150,10 +214,21 @@ final class SiteChannel {
       if (!canRetry() || !(urgent || openCalls.get(0) == this || lastReplyNs > sendTimeNs)) {
         return Long.MAX_VALUE;
       }
-      long nodeReplyNs =
-          lastRepliesNs.getOrDefault(askedNodes.get(askedNodes.size() - 1).name(), 0L);
-      return Math.max(sendTimeNs, nodeReplyNs)
-          + (home ? HOME_HEDGE_TIMEOUT_NS : REMOTE_HEDGE_TIMEOUT_NS);
+      return getSilenceStartNs() + getHedgeTimeoutNs();
+    }
+
+    long getProbeTimeNs() {
+      return Math.max(
+          getSilenceStartNs() + getHedgeTimeoutNs() / PROBES_PER_HEDGE_TIMEOUT,
+          nextProbesNs.getOrDefault(getLastNode().name(), 0L));
+    }
+
+    private long getSilenceStartNs() {
+      return Math.max(sendTimeNs, lastRepliesNs.getOrDefault(getLastNode().name(), 0L));
+    }
+
+    NodeInfo getLastNode() {
+      return askedNodes.get(askedNodes.size() - 1);
     }
 
     void start() {
@@ -166,7 +241,7 @@ final class SiteChannel {
     }
 
     void retry() {
-      reportFailure(askedNodes.get(askedNodes.size() - 1));
+      reportFailure(getLastNode());
       int index = contactIndex;
       List<NodeInfo> candidates = nodes.get();
       while (askedNodes.contains(candidates.get(Math.floorMod(index, candidates.size())))) {
@@ -196,9 +271,7 @@ final class SiteChannel {
     }
 
     private void handleReply(NodeInfo node, WireReader reply) {
-      lastReplyNs = loop.getNowNs();
-      lastRepliesNs.put(node.name(), lastReplyNs);
-      timer.scheduleBy(lastReplyNs);
+      recordReply(node);
       if (openCalls.contains(this)) {
         // If the reply is malformed, the call stays open and times out.
         boolean complete = request.onReply(reply);

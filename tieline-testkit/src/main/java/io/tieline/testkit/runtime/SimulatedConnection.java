@@ -130,6 +130,9 @@ final class SimulatedConnection implements Connection {
   }
 
   private void receive(byte[] frame) {
+    if (service == Service.CONTROL) {
+      local.chargeControlFrame(frame.length);
+    }
     if (!closed && listener != null) {
       try {
         listener.onFrame(this, new WireReader(frame));

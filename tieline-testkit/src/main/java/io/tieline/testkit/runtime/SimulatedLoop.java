@@ -53,6 +53,9 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   private boolean sleptSinceClockRead;
   private boolean steppedBackSinceClockRead;
   private long resumeTimeNs = -1;
+  private long controlFrameCostNs;
+  private long controlByteCostNs;
+  private long busyNs;
 
   SimulatedLoop(SimulatedWorld world, String host, Peer identity, RandomGenerator random) {
     this.world = world;
@@ -109,6 +112,29 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
       task.run();
     } catch (StorageException exception) {
       stopAfterFailure(exception);
+    }
+  }
+
+  /**
+   * Makes each control frame that this process receives occupy it for a time, in which it runs no
+   * other callback. All other work takes no time. Do not combine this with {@link #pause}.
+   */
+  public void setControlCost(long frameCostNs, long byteCostNs) {
+    controlFrameCostNs = frameCostNs;
+    controlByteCostNs = byteCostNs;
+  }
+
+  /** Returns the total time that control frames have occupied this process. */
+  public long getBusyNs() {
+    return busyNs;
+  }
+
+  void chargeControlFrame(int length) {
+    long costNs = controlFrameCostNs + length * controlByteCostNs;
+    if (costNs > 0) {
+      busyNs += costNs;
+      pause();
+      world.schedule(costNs, this::resume);
     }
   }
 

@@ -27,7 +27,15 @@ final class IndexShard {
   private static final long RETRY_DELAY_NS = 1_000_000_000;
 
   /** What a shard's content depends on. */
-  record Key(int shard, int shardCount, long topologyVersion) {}
+  record Key(int shard, int shardCount, long topologyVersion) {
+    static Key read(WireReader input) {
+      return new Key(input.readVarInt(), input.readVarInt(), input.readVarLong());
+    }
+
+    WireWriter write(WireWriter output) {
+      return output.writeVarLong(shard).writeVarLong(shardCount).writeVarLong(topologyVersion);
+    }
+  }
 
   private final Key key;
   private final SitePeers peers;

@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Answers the look-ups of {@link LookupCodec} for this node's whole site.
@@ -37,7 +38,10 @@ public final class LookupService {
    */
   private static final int MAX_IMMEDIATE_ID_COUNT = 256;
 
-  private static final int MAX_QUEUED_SEARCH_COUNT = 64;
+  /** The open searches at which a large request is refused, and a small one. */
+  private static final int MAX_BULK_SEARCH_COUNT = 256;
+
+  private static final int MAX_SEARCH_COUNT = 4096;
 
   private final NodeDirectory directory;
   private final SitePeers peers;
@@ -45,6 +49,8 @@ public final class LookupService {
   private final PartitionHost partitions;
   private final ArrayDeque<Runnable> queuedSearches = new ArrayDeque<>();
   private final Timer queueTimer;
+  private final FanOutQueue fanOutQueue = new FanOutQueue();
+  private int openSearchCount;
 
   public LookupService(
       EventLoop loop,
@@ -61,6 +67,9 @@ public final class LookupService {
     index = new IdIndex(directory, server, peers);
     new ReplicaQueryServer(directory, server, replication, partitions, proofWaiter);
     server.register(LookupCodec.LOCATE_METHOD, requireMap(this::handleLocate));
+    server.register(
+        LookupCodec.PROBE_METHOD,
+        requireMap((request, reply) -> reply.onSuccess(new WireWriter().writeBoolean(isBusy()))));
     server.register(LookupCodec.LIST_METHOD, Role.VIEWER, requireMap(this::handleList));
   }
 
@@ -82,14 +91,31 @@ public final class LookupService {
       throw new MalformedDataException(
           "expected 1 to " + LookupCodec.MAX_ID_COUNT + " ids, got " + ids.size());
     }
-    if (ids.size() <= MAX_IMMEDIATE_ID_COUNT) {
-      startSearch(typeIndex, ids, confirming, reply);
-    } else if (queuedSearches.size() < MAX_QUEUED_SEARCH_COUNT) {
-      queuedSearches.add(() -> startSearch(typeIndex, ids, confirming, reply));
+    boolean bulk = ids.size() > MAX_IMMEDIATE_ID_COUNT;
+    if (openSearchCount >= (bulk ? MAX_BULK_SEARCH_COUNT : MAX_SEARCH_COUNT)) {
+      reply.onFailure(
+          "node " + directory.getSelf().name() + " has " + openSearchCount + " open look-ups");
+      return;
+    }
+    openSearchCount++;
+    Consumer<WireWriter> resultHandler =
+        result -> {
+          openSearchCount--;
+          reply.onSuccess(result);
+        };
+    if (bulk) {
+      queuedSearches.add(() -> startSearch(typeIndex, ids, confirming, resultHandler));
       queueTimer.scheduleBy(peers.getLoop().getNowNs());
     } else {
-      reply.onFailure("node " + directory.getSelf().name() + " has too many queued look-ups");
+      startSearch(typeIndex, ids, confirming, resultHandler);
     }
+  }
+
+  /** A node that hears none of its peers is not busy, so that its clients try another. */
+  private boolean isBusy() {
+    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    return !queuedSearches.isEmpty()
+        || (openSearchCount > 0 && IndexLayout.countShards(site) > 0 && peers.hasRecentReply());
   }
 
   private void startQueuedSearch() {
@@ -100,9 +126,10 @@ public final class LookupService {
   }
 
   private void startSearch(
-      int typeIndex, List<String> ids, boolean confirming, ControlCallback reply) {
+      int typeIndex, List<String> ids, boolean confirming, Consumer<WireWriter> resultHandler) {
     SiteMap site = Objects.requireNonNull(directory.getOwnSite());
-    SiteSearch search = new SiteSearch(peers, site, typeIndex, ids, confirming, reply);
+    SiteSearch search =
+        new SiteSearch(peers, fanOutQueue, site, typeIndex, ids, confirming, resultHandler);
     // The confirmed version lets a router cache the unknown ids of a bulk look-up.
     if (confirming && (index.getShardCount() > 0 || ids.size() > MAX_IMMEDIATE_ID_COUNT)) {
       searchAfterCatalogCheck(site, search);

@@ -2,7 +2,6 @@ package io.tieline.core.catalog.lookup;
 
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.control.ControlCallback;
-import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
@@ -24,8 +23,10 @@ final class ReplicaQuery {
   /** The value of {@code requiredVersion} for which any replica that has joined may answer. */
   static final long ANY_VERSION = -1;
 
-  private static final long HEDGE_TIMEOUT_NS = 100_000_000;
-  private static final long TIMEOUT_NS = 600_000_000;
+  private static final long MIN_TIMEOUT_NS = 600_000_000;
+
+  /** The query waits this many hedge timeouts of its slowest awaited node, if that is longer. */
+  private static final int TIMEOUT_PER_HEDGE_TIMEOUT = 3;
 
   /** Creates the request to one node. */
   interface Encoder {
@@ -40,12 +41,13 @@ final class ReplicaQuery {
   private final Encoder encoder;
   private final Consumer<Boolean> completionHandler;
   private final Timer hedgeTimer;
-  private final long deadlineNs;
+  private final long startNs;
 
   /** By partition without an answer: the replicas that were not yet asked. */
   private final Map<Integer, ArrayDeque<String>> candidates = new LinkedHashMap<>();
 
   private final List<String> awaitedNodes = new ArrayList<>();
+  private long lastHedgeNs;
   private boolean finished;
 
   /**
@@ -67,14 +69,15 @@ final class ReplicaQuery {
     this.encoder = encoder;
     this.completionHandler = completionHandler;
     hedgeTimer = peers.getLoop().createTimer(this::hedgeRequests);
-    deadlineNs = peers.getLoop().getNowNs() + TIMEOUT_NS;
+    startNs = peers.getLoop().getNowNs();
+    lastHedgeNs = startNs;
   }
 
   void start(List<PartitionInfo> partitions) {
     partitions.forEach(partition ->
         candidates.put(partition.id(), new ArrayDeque<>(peers.rankNodes(partition.replicas()))));
-    hedgeTimer.scheduleBy(isCurrent() ? deadlineNs : peers.getLoop().getNowNs() + HEDGE_TIMEOUT_NS);
     askReplicas(List.copyOf(candidates.keySet()));
+    scheduleHedge();
   }
 
   private boolean isCurrent() {
@@ -140,14 +143,37 @@ final class ReplicaQuery {
   }
 
   private void hedgeRequests() {
-    EventLoop loop = peers.getLoop();
-    awaitedNodes.forEach(peers::suspectNode);
-    if (loop.getNowNs() >= deadlineNs) {
-      finishQuery();
-    } else {
-      hedgeTimer.scheduleBy(Math.min(deadlineNs, loop.getNowNs() + HEDGE_TIMEOUT_NS));
-      askReplicas(List.copyOf(candidates.keySet()));
+    long nowNs = peers.getLoop().getNowNs();
+    if (nowNs >= getHedgeTimeNs()) {
+      awaitedNodes.forEach(peers::suspectNode);
+      lastHedgeNs = nowNs;
+      if (nowNs >= getDeadlineNs()) {
+        finishQuery();
+      } else {
+        askReplicas(List.copyOf(candidates.keySet()));
+      }
     }
+    scheduleHedge();
+  }
+
+  private void scheduleHedge() {
+    if (!finished) {
+      hedgeTimer.scheduleBy(getHedgeTimeNs());
+    }
+  }
+
+  private long getHedgeTimeNs() {
+    return isCurrent()
+        ? getDeadlineNs()
+        : Math.min(getDeadlineNs(), lastHedgeNs + getHedgeTimeoutNs());
+  }
+
+  private long getDeadlineNs() {
+    return startNs + Math.max(MIN_TIMEOUT_NS, TIMEOUT_PER_HEDGE_TIMEOUT * getHedgeTimeoutNs());
+  }
+
+  private long getHedgeTimeoutNs() {
+    return awaitedNodes.stream().mapToLong(peers::getHedgeTimeoutNs).max().orElse(0);
   }
 
   private void finishQuery() {

@@ -8,18 +8,35 @@ import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Calls the nodes of this site by name, and remembers which of them were recently slow or down. */
+/**
+ * Calls the nodes of this site by name, and tells slow ones from dead ones: a slow node's replies
+ * arrive late, and each lengthens the time that the next request waits for that node.
+ */
 final class SitePeers {
-  private static final long CALL_TIMEOUT_NS = 1_000_000_000;
+  private static final long MIN_HEDGE_TIMEOUT_NS = 100_000_000;
+  private static final long MAX_HEDGE_TIMEOUT_NS = 1_000_000_000;
+  private static final int HEDGE_TIMEOUT_PER_LATENCY = 3;
+  private static final long CALL_TIMEOUT_NS = 2_000_000_000;
+  private static final long RECENT_REPLY_NS = 500_000_000;
   private static final long SUSPICION_DURATION_NS = 10_000_000_000L;
 
   private final EventLoop loop;
   private final ControlClient control;
   private final NodeDirectory directory;
   private final Map<String, Long> suspicionEndsNs = new HashMap<>();
+
+  /** By node: its latest reply, unless a call has failed since. */
+  private final Map<String, Reply> lastReplies = new HashMap<>();
+
+  private final Set<String> downNodes = new HashSet<>();
+  private long lastReplyNs;
+
+  private record Reply(long timeNs, long latencyNs) {}
 
   SitePeers(EventLoop loop, ControlClient control, NodeDirectory directory) {
     this.loop = loop;
@@ -51,6 +68,27 @@ final class SitePeers {
     suspicionEndsNs.put(nodeName, loop.getNowNs() + SUSPICION_DURATION_NS);
   }
 
+  /** Returns how long to wait for the node before another is asked too. */
+  long getHedgeTimeoutNs(String nodeName) {
+    Reply last = lastReplies.get(nodeName);
+    return last == null || loop.getNowNs() - last.timeNs() > SUSPICION_DURATION_NS
+        ? MIN_HEDGE_TIMEOUT_NS
+        : Math.clamp(
+            HEDGE_TIMEOUT_PER_LATENCY * last.latencyNs(),
+            MIN_HEDGE_TIMEOUT_NS,
+            MAX_HEDGE_TIMEOUT_NS);
+  }
+
+  /** Returns whether the latest call to the node that has ended has failed. */
+  boolean isDown(String nodeName) {
+    return downNodes.contains(nodeName);
+  }
+
+  /** Returns whether any other node has just replied. */
+  boolean hasRecentReply() {
+    return loop.getNowNs() - lastReplyNs < RECENT_REPLY_NS;
+  }
+
   /** Sends a request. The callback never runs before this method returns. */
   void call(String nodeName, String method, WireWriter body, ControlCallback callback) {
     Endpoint endpoint = directory.findEndpoint(nodeName);
@@ -58,7 +96,31 @@ final class SitePeers {
       loop.createTimer(() -> callback.onFailure("the map lacks the node " + nodeName))
           .scheduleBy(loop.getNowNs());
     } else {
-      control.call(endpoint, method, body, CALL_TIMEOUT_NS, callback);
+      long sendNs = loop.getNowNs();
+      control.call(
+          endpoint,
+          method,
+          body,
+          CALL_TIMEOUT_NS,
+          ControlCallback.of(
+              reply -> {
+                recordReply(nodeName, sendNs);
+                callback.onSuccess(reply);
+              },
+              message -> {
+                lastReplies.remove(nodeName);
+                downNodes.add(nodeName);
+                callback.onFailure(message);
+              }));
+    }
+  }
+
+  private void recordReply(String nodeName, long sendNs) {
+    long nowNs = loop.getNowNs();
+    lastReplies.put(nodeName, new Reply(nowNs, nowNs - sendNs));
+    downNodes.remove(nodeName);
+    if (!nodeName.equals(directory.getSelf().name())) {
+      lastReplyNs = nowNs;
     }
   }
 }

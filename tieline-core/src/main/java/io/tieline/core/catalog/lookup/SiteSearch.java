@@ -6,20 +6,19 @@ import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Searches this site for one batch of ids. The id index, where there is one, names a partition for
@@ -27,32 +26,43 @@ import org.jspecify.annotations.Nullable;
  * comes from a replica, so a hash collision cannot produce a wrong one.
  */
 final class SiteSearch {
+  /** A search that has waited this long for its turn replies that it is incomplete. */
+  private static final long MAX_QUEUE_TIME_NS = 5_000_000_000L;
+
+  private final FanOutQueue fanOutQueue;
   private final SitePeers peers;
   private final SiteMap site;
   private final int typeIndex;
   private final List<String> ids;
   private final boolean confirming;
-  private final ControlCallback reply;
+  private final Consumer<WireWriter> resultHandler;
   private final long[] locations;
-  private final Map<Integer, List<Integer>> hintedPositions = new HashMap<>();
+  private final Map<Integer, BitSet> hintedPositions = new HashMap<>();
+
+  /** The ids that any partition may have: their hash is ambiguous, or their shard is silent. */
+  private final BitSet unhintedPositions = new BitSet();
+
   private final Set<Integer> uncoveredPartitions = new HashSet<>();
   private int openShardCount;
+  private boolean replicasAsked;
   private long confirmedVersion;
 
   /** With {@code confirming}, only proven owners at the site's stable topology version answer. */
   SiteSearch(
       SitePeers peers,
+      FanOutQueue fanOutQueue,
       SiteMap site,
       int typeIndex,
       List<String> ids,
       boolean confirming,
-      ControlCallback reply) {
+      Consumer<WireWriter> resultHandler) {
     this.peers = peers;
+    this.fanOutQueue = fanOutQueue;
     this.site = site;
     this.typeIndex = typeIndex;
     this.ids = ids;
     this.confirming = confirming;
-    this.reply = reply;
+    this.resultHandler = resultHandler;
     locations = new long[ids.size()];
     Arrays.fill(locations, Directory.UNKNOWN);
   }
@@ -64,99 +74,147 @@ final class SiteSearch {
 
   /** Reads the replicas in {@code host}, and asks every other partition for the remaining ids. */
   void searchPartitions(PartitionHost host) {
-    List<PartitionInfo> remote = new ArrayList<>();
     for (PartitionInfo partition : site.partitions()) {
       ActorIndex index = confirming ? null : host.findRecentActorIndex(partition.id());
       if (index == null) {
-        remote.add(partition);
+        uncoveredPartitions.add(partition.id());
       } else {
         ReplicaQueryServer.findLocations(partition.id(), index, typeIndex, ids, locations);
       }
     }
-    List<Integer> positions =
-        remote.isEmpty()
-            ? List.of()
-            : IntStream.range(0, ids.size())
-                .filter(position -> locations[position] < 0)
-                .boxed()
-                .toList();
-    queryReplicas(positions.isEmpty() ? List.of() : remote, partitionIds -> positions);
+    startReplicaQuery();
   }
 
   /** Asks {@code index}, which must have shards, and then the partitions that it names. */
   void searchIndex(IdIndex index) {
-    long[] hashes = ids.stream().mapToLong(id -> IndexLayout.hashId(typeIndex, id)).toArray();
-    Map<Integer, List<Integer>> positionsByShard = new TreeMap<>();
-    for (int position = 0; position < hashes.length; position++) {
-      positionsByShard
-          .computeIfAbsent(
-              IndexLayout.getShard(hashes[position], index.getShardCount()),
-              shard -> new ArrayList<>())
-          .add(position);
+    Map<Integer, ShardQuery> queries = new TreeMap<>();
+    for (int position = 0; position < ids.size(); position++) {
+      long hash = IndexLayout.hashId(typeIndex, ids.get(position));
+      ShardQuery query =
+          queries.computeIfAbsent(
+              IndexLayout.getShard(hash, index.getShardCount()), shard -> new ShardQuery());
+      query.positions.addInt(position);
+      query.hashes.addLong(hash);
     }
-    openShardCount = positionsByShard.size();
-    positionsByShard.forEach((shard, positions) ->
-        index.requestHints(
-            shard,
-            site.topologyVersion(),
-            positions.stream().mapToLong(position -> hashes[position]).toArray(),
-            hints -> addHints(positions, hints)));
+    unhintedPositions.set(0, ids.size());
+    openShardCount = queries.size();
+    queries.forEach((shard, query) -> index.getChannel(shard).requestHints(query));
   }
 
-  private void addHints(List<Integer> positions, @Nullable WireReader hints) {
-    if (hints != null) {
-      uncoveredPartitions.addAll(hints.readList(WireReader::readVarInt));
+  private final class ShardQuery implements HintChannel.Query {
+    private final IntArrayList positions = new IntArrayList();
+    private final LongArrayList hashes = new LongArrayList();
+    private boolean awaited = true;
+
+    @Override
+    public long[] getHashes() {
+      return hashes.toLongArray();
     }
-    for (int position : positions) {
-      int hint = hints == null ? IndexShard.AMBIGUOUS : hints.readVarInt();
-      if (hint != IndexShard.ABSENT) {
-        hintedPositions.computeIfAbsent(hint, partitionId -> new ArrayList<>()).add(position);
+
+    @Override
+    public void onHints(List<Integer> missingPartitions, WireReader hints) {
+      uncoveredPartitions.addAll(missingPartitions);
+      for (int index = 0; index < positions.size(); index++) {
+        int hint = hints.readVarInt();
+        // A late hint narrows a search that still waits for its turn, and no other.
+        if (hint != IndexShard.AMBIGUOUS && !replicasAsked) {
+          unhintedPositions.clear(positions.getInt(index));
+          if (hint != IndexShard.ABSENT) {
+            hintedPositions.computeIfAbsent(hint, id -> new BitSet()).set(positions.getInt(index));
+          }
+        }
+      }
+      stopWaiting();
+    }
+
+    @Override
+    public void onOverdue() {
+      stopWaiting();
+    }
+
+    private void stopWaiting() {
+      if (awaited) {
+        awaited = false;
+        if (--openShardCount == 0) {
+          startReplicaQuery();
+        }
       }
     }
-    if (--openShardCount == 0) {
-      queryReplicas(
-          site.partitions().stream()
-              .filter(partition -> !listPositions(List.of(partition.id())).isEmpty())
-              .toList(),
-          this::listPositions);
-    }
   }
 
-  /** Returns the positions of the ids that one of the partitions may have. */
-  private List<Integer> listPositions(List<Integer> partitionIds) {
-    List<Integer> positions =
-        new ArrayList<>(hintedPositions.getOrDefault(IndexShard.AMBIGUOUS, List.of()));
-    partitionIds.forEach(
-        partitionId -> positions.addAll(hintedPositions.getOrDefault(partitionId, List.of())));
-    if (partitionIds.stream().anyMatch(uncoveredPartitions::contains)) {
-      return IntStream.range(0, ids.size()).boxed().toList();
+  /** Returns the positions of the ids without a location that one of the partitions may have. */
+  private int[] listPositions(List<Integer> partitionIds) {
+    BitSet positions = (BitSet) unhintedPositions.clone();
+    for (int partitionId : partitionIds) {
+      if (uncoveredPartitions.contains(partitionId)) {
+        positions.set(0, ids.size());
+      } else if (hintedPositions.containsKey(partitionId)) {
+        positions.or(hintedPositions.get(partitionId));
+      }
     }
-    return positions;
+    return positions.stream().filter(position -> locations[position] < 0).toArray();
   }
 
-  private void queryReplicas(
-      List<PartitionInfo> partitions, Function<List<Integer>, List<Integer>> positionSelector) {
-    long stableVersion = ReplicaQueryServer.getStableVersion(site);
+  private List<PartitionInfo> listCandidatePartitions() {
+    if (Arrays.stream(locations).allMatch(location -> location >= 0)) {
+      return List.of();
+    }
+    return site.partitions().stream()
+        .filter(partition ->
+            !unhintedPositions.isEmpty()
+                || uncoveredPartitions.contains(partition.id())
+                || hintedPositions.containsKey(partition.id()))
+        .toList();
+  }
+
+  private void startReplicaQuery() {
+    if (IndexLayout.countShards(site) == 0
+        || listCandidatePartitions().size() <= FanOutQueue.MAX_UNQUEUED_PARTITION_COUNT) {
+      queryReplicas(this::sendReply);
+      return;
+    }
+    long deadlineNs = peers.getLoop().getNowNs() + MAX_QUEUE_TIME_NS;
+    Consumer<Boolean> completionHandler =
+        complete -> {
+          sendReply(complete);
+          fanOutQueue.finishSearch();
+        };
+    fanOutQueue.addSearch(() -> {
+      if (peers.getLoop().getNowNs() < deadlineNs) {
+        queryReplicas(completionHandler);
+      } else {
+        completionHandler.accept(false);
+      }
+    });
+  }
+
+  private void queryReplicas(Consumer<Boolean> completionHandler) {
+    replicasAsked = true;
     new ReplicaQuery(
             peers,
             ReplicaQueryServer.FIND_METHOD,
-            confirming ? stableVersion : ReplicaQuery.ANY_VERSION,
+            confirming ? ReplicaQueryServer.getStableVersion(site) : ReplicaQuery.ANY_VERSION,
             (partitionIds, output) -> {
-              List<Integer> positions = positionSelector.apply(partitionIds);
-              LookupCodec.writeQuery(output, typeIndex, positions.stream().map(ids::get).toList());
+              int[] positions = listPositions(partitionIds);
+              LookupCodec.writeQuery(
+                  output, typeIndex, Arrays.stream(positions).mapToObj(ids::get).toList());
               return (covered, result) ->
                   LookupCodec.readMatches(
                       result,
-                      positions.size(),
-                      (index, location) -> locations[positions.get(index)] = location);
+                      positions.length,
+                      (index, location) -> locations[positions[index]] = location);
             },
-            complete ->
-                reply.onSuccess(
-                    LookupCodec.writeMatches(
-                        new WireWriter()
-                            .writeBoolean(complete && (!confirming || stableVersion > 0))
-                            .writeVarLong(confirmedVersion),
-                        locations)))
-        .start(partitions);
+            completionHandler)
+        .start(listCandidatePartitions());
+  }
+
+  private void sendReply(boolean complete) {
+    boolean stable = ReplicaQueryServer.getStableVersion(site) > 0;
+    resultHandler.accept(
+        LookupCodec.writeMatches(
+            new WireWriter()
+                .writeBoolean(complete && (!confirming || stable))
+                .writeVarLong(confirmedVersion),
+            locations));
   }
 }
