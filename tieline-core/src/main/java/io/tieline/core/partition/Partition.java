@@ -76,6 +76,11 @@ final class Partition implements StateMachine {
     return serving ? owner : null;
   }
 
+  /** Returns the owner once its first tick is in the log, so that batches share that commit. */
+  @Nullable PartitionOwner findIngestTarget() {
+    return owner != null && owner.proposeFirstTick() ? owner : null;
+  }
+
   void submitCommand(byte[] command, ControlCallback callback) {
     if (!PartitionState.isAdministrativeCommand(command)
         || command.length > Replica.MAX_COMMAND_BYTES) {

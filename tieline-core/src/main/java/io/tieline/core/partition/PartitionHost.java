@@ -207,7 +207,8 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
 
   @Override
   public @Nullable IngestTarget findIngestTarget(int partitionId) {
-    return findOwner(partitionId);
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.findIngestTarget();
   }
 
   @Override

@@ -9,6 +9,7 @@ import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static io.tieline.testkit.partition.ScriptedCluster.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.StaleReason;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -53,13 +54,7 @@ class SilenceAndFeedTest {
     partition.stalled = true;
     cluster.submit(0, "gateway", false, List.of(createReading("M1", 2, 200)));
     int proposalCount = partition.getReplica().proposals.size();
-    cluster.submit(
-        0,
-        "",
-        false,
-        LongStream.range(0, 20_000)
-            .mapToObj(index -> createReading("M2", index << 20, 1))
-            .toList());
+    submitBacklog();
     partition.commitProposals(proposalCount);
     cluster.getTarget(0).confirmFeed("gateway", token);
     cluster.runForMs(1);
@@ -93,6 +88,20 @@ class SilenceAndFeedTest {
     cluster.runForMs(7_000);
     electLeaderAndWait();
     assertThat(cluster.read("transformer/T1").status()).isEqualTo(DEGRADED);
+  }
+
+  @Test
+  void newOwnerAcceptsBatchesAtOnceAndPublishesItsFirstTickDespiteThem() {
+    cluster.save(createReading("M1", 1, 100));
+    partition.deposeLeader();
+    cluster.runForMs(7_000);
+    partition.electLeader();
+    List<EventResult> results = cluster.submit(0, "", false, List.of(createReading("M2", 1, 5)));
+    submitBacklog();
+    assertThat(partition.getHost().findOwnedTable(0)).isNull();
+    partition.commitProposals(2);
+    assertThat(results).containsExactly(EventResult.SAVED);
+    assertThat(cluster.read("transformer/T1").value()).containsEntry("silent_power_w", 100L);
   }
 
   @Test
@@ -197,5 +206,16 @@ class SilenceAndFeedTest {
             cluster.world.runUntil(
                 () -> partition.getHost().findOwnedTable(0) != null, 1_000_000_000))
         .isTrue();
+  }
+
+  /** Submits a batch that is large enough to defer publishing. */
+  private void submitBacklog() {
+    cluster.submit(
+        0,
+        "",
+        false,
+        LongStream.range(0, 20_000)
+            .mapToObj(index -> createReading("M2", index << 20, 1))
+            .toList());
   }
 }

@@ -128,7 +128,7 @@ public final class PartitionOwner implements IngestTarget {
     feeds.continueFrom(predecessor.feeds);
   }
 
-  /** Returns whether the first tick is applied, so that rows and ingest may be served. */
+  /** Returns whether the first tick is applied and published, so that rows may be served. */
   public boolean isReady() {
     return ready;
   }
@@ -204,7 +204,6 @@ public final class PartitionOwner implements IngestTarget {
   public void onApplied(long index) {
     log.onApplied(index);
     backfillWindow.onApplied(index, loop.getNowNs());
-    ready |= index == tickIndex;
     PendingBatch batch = pendingBatches.peek();
     if (batch != null && batch.index() == index) {
       pendingBatches.poll();
@@ -228,6 +227,7 @@ public final class PartitionOwner implements IngestTarget {
       }
     }
     publishDeadlineNs = Long.MAX_VALUE;
+    ready |= tickIndex > 0 && log.isApplied(tickIndex);
     graph.publishViews();
     groups.regroupViews(table::onViewPublished);
     feeds.onViewsPublished();
