@@ -30,8 +30,7 @@ import java.util.concurrent.TimeUnit;
 public final class Clients implements AutoCloseable {
 
   private static final int REFUSED_COMMAND_PERIOD = 7;
-  private static final int PAGE_INTERVAL_MS = 500;
-  private static final int PAGE_SIZE = 20;
+  private static final int PAGE_SIZE = 10;
   private static final int FINAL_PAGE_SIZE = 1_000;
 
   private interface Task {
@@ -96,7 +95,7 @@ public final class Clients implements AutoCloseable {
       }
     }
     MeterPageReader pageReader = new MeterPageReader(recorder, nodes, random.split());
-    repeatTask(PAGE_INTERVAL_MS, () -> pageReader.readPage(PAGE_SIZE, -1));
+    repeatTask(Workload.TICK_MS, () -> pageReader.readPage(PAGE_SIZE, -1));
     gateways.removeIf(gateway -> gateway.meters.isEmpty());
     for (Gateway gateway : gateways) {
       Thread.sleep(random.nextInt(20));
