@@ -26,6 +26,7 @@ final class SourceUpdater {
   private final SourceTable sources;
   private final ViewEvaluator evaluator;
   private final SourceCursor source;
+  private final RowStream stream;
   private final EventCursor event = new EventCursor();
   private final int[] stageViews = new int[EventApplier.STAGE_EVENT_COUNT];
 
@@ -46,6 +47,7 @@ final class SourceUpdater {
     sources = graph.getSources();
     evaluator = graph.evaluator;
     source = new SourceCursor(sources, graph.types);
+    stream = new RowStream(sources);
   }
 
   /** {@code status} is what a source gets with a newest event of the batch. */
@@ -64,8 +66,9 @@ final class SourceUpdater {
     handles = events.getHandles();
     event.bindColumns(events);
     int count = events.getCount();
-    dense = sources.loadRows(handles, count);
+    dense = stream.startStage(handles, count);
     if (!dense) {
+      sources.loadRows(handles, count);
       loadViews(count);
     }
     if (outOfOrder) {
@@ -161,6 +164,7 @@ final class SourceUpdater {
   }
 
   private void recordCommonEvent() {
+    stream.advance();
     SequenceTracker.recordNextEvent(
         sources.rows, source.getSequenceOffset(), event.getTimestampMs());
   }
