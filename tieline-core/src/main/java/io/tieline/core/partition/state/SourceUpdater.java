@@ -26,7 +26,6 @@ final class SourceUpdater {
   private final SourceTable sources;
   private final ViewEvaluator evaluator;
   private final SourceCursor source;
-  private final RowStream stream;
   private final EventCursor event = new EventCursor();
   private final int[] stageViews = new int[EventApplier.STAGE_EVENT_COUNT];
 
@@ -47,7 +46,6 @@ final class SourceUpdater {
     sources = graph.getSources();
     evaluator = graph.evaluator;
     source = new SourceCursor(sources, graph.types);
-    stream = new RowStream(sources);
   }
 
   /** {@code status} is what a source gets with a newest event of the batch. */
@@ -66,9 +64,8 @@ final class SourceUpdater {
     handles = events.getHandles();
     event.bindColumns(events);
     int count = events.getCount();
-    dense = stream.startStage(handles, count);
+    dense = sources.loadRows(handles, count);
     if (!dense) {
-      sources.loadRows(handles, count);
       loadViews(count);
     }
     if (outOfOrder) {
@@ -164,7 +161,6 @@ final class SourceUpdater {
   }
 
   private void recordCommonEvent() {
-    stream.advance();
     SequenceTracker.recordNextEvent(
         sources.rows, source.getSequenceOffset(), event.getTimestampMs());
   }
