@@ -135,23 +135,12 @@ final class Follower {
     if (leader != null
         && (matchIndex > acknowledgedIndex
             || (appendUnanswered && (matchIndex == verifiedIndex || answerOverdue)))) {
-      leader.deferring =
-          !answerOverdue && matchIndex > acknowledgedIndex && isSecondFollower(leader.getName());
       group.send(
           leader, new Message.AppendAccepted(leaderIncarnation, latestSendTimeNs, matchIndex));
-      leader.deferring = false;
       acknowledgedIndex = matchIndex;
       appendUnanswered = false;
       answerOverdue = false;
     }
-  }
-
-  /** Valid only for the node names of a local cluster with three nodes per site. */
-  private boolean isSecondFollower(String leaderName) {
-    String ownName = group.context.nodeName;
-    int distance =
-        ownName.charAt(ownName.length() - 1) - leaderName.charAt(leaderName.length() - 1);
-    return Math.floorMod(distance, 3) == 2;
   }
 
   private void recordLeader(PeerChannel peer, Header header) {

@@ -55,10 +55,6 @@ final class PeerChannel {
   private long firstUnansweredNs = Long.MAX_VALUE;
   private long allowanceNs;
   private boolean diskSlow;
-  private boolean flushRequested;
-
-  /** While set, a message waits for the next frame that another message causes. */
-  boolean deferring;
 
   PeerChannel(PeerNetwork network, TimeoutClock clock, String name) {
     this.network = network;
@@ -102,9 +98,6 @@ final class PeerChannel {
           .writeByte(FORMAT_VERSION)
           .writeVarLong(clock.getAllowanceNs() / 1_000_000)
           .writeBoolean(network.isDiskSlow());
-    }
-    if (!deferring && !flushRequested) {
-      flushRequested = true;
       network.requestFlush(this);
     }
     MessageCodec.write(frame, header, message);
@@ -114,7 +107,6 @@ final class PeerChannel {
   }
 
   void flush() {
-    flushRequested = false;
     if (frame.getLength() > 0
         && selected != null
         && selected.connection.getQueuedBytes() < MAX_QUEUE_BYTES) {
