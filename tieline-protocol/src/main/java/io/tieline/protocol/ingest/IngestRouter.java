@@ -132,7 +132,7 @@ public final class IngestRouter {
     nextFlushNs =
         unflushedChannels.isEmpty() && roundTasks.isEmpty() && unflushedQueues.isEmpty()
             ? 0
-            : (loop.getNowNs() + 2_500_000) / 10_000_000 * 10_000_000 + 8_500_000;
+            : loop.getNowNs() + lingerNs;
     unflushedChannels.forEach(NodeChannel::flushFrame);
     unflushedChannels.clear();
     flushTimer.cancel();
