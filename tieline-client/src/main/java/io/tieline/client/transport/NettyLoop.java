@@ -300,7 +300,8 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     }
     cyclePending = false;
     long deadlineNs = timers.getFirstDeadlineNs();
-    if (!stopped && deadlineNs < wakeUpNs) {
+    // A later deadline moves the wake-up too: most rounds cancel the timer of their sync gate.
+    if (!stopped && deadlineNs != wakeUpNs && deadlineNs != Long.MAX_VALUE) {
       scheduleWakeUp(deadlineNs);
     }
   }
