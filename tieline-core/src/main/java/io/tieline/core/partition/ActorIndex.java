@@ -1,5 +1,6 @@
 package io.tieline.core.partition;
 
+import io.tieline.core.partition.state.ActorKey;
 import io.tieline.api.ActorAddress;
 import io.tieline.core.partition.explain.InputList;
 import io.tieline.core.partition.state.ActorGraph;
@@ -25,6 +26,10 @@ public final class ActorIndex {
   /** Returns the handle of an actor that the partition owns, or -1. */
   public int findHandle(int typeIndex, String id) {
     return graph.findHandle(typeIndex, id);
+  }
+
+  public int findHandle(ActorKey key) {
+    return graph.findHandle(key);
   }
 
   /** Returns the lowest {@code limit} ids above {@code afterId}, in order. Reads every id. */

@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.wire.IdHash;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -15,9 +16,6 @@ final class SourceTable {
   static final long NO_ROUTE = -1;
 
   static final int PREFETCH_COUNT = 64;
-
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final long hashSeed;
   private final int[] staged = new int[PREFETCH_COUNT];
@@ -168,24 +166,6 @@ final class SourceTable {
   }
 
   private int computeHash(byte[] id, int offset, int length) {
-    long hash = hashSeed + length * 0x9E3779B97F4A7C15L;
-    int end = offset + length;
-    long lastWord = 0;
-    if (length >= Long.BYTES) {
-      for (int index = offset; index < end - Long.BYTES; index += Long.BYTES) {
-        hash = mixWord(hash, (long) WORDS.get(id, index));
-      }
-      lastWord = (long) WORDS.get(id, end - Long.BYTES);
-    } else {
-      for (int index = offset; index < end; index++) {
-        lastWord = lastWord << Byte.SIZE | (id[index] & 0xFF);
-      }
-    }
-    return (int) (mixWord(hash, lastWord) * 0xBF58476D1CE4E5B9L >>> 32);
-  }
-
-  private static long mixWord(long hash, long word) {
-    long product = (hash ^ word) * 0x9E3779B97F4A7C15L;
-    return product ^ product >>> 32;
+    return (int) (IdHash.computeHash(hashSeed, id, offset, length) >>> 32);
   }
 }

@@ -1,5 +1,6 @@
 package io.tieline.core.catalog.lookup;
 
+import io.tieline.core.partition.state.ActorKey;
 import io.tieline.core.catalog.NodeDirectory;
 import io.tieline.core.catalog.ProofWaiter;
 import io.tieline.core.partition.ActorIndex;
@@ -70,11 +71,15 @@ final class ReplicaQueryServer {
     return site.topologyStable() ? site.topologyVersion() : 0;
   }
 
-  /** Fills in the locations of those {@code ids} that have none yet and are in the partition. */
+  static ActorKey[] createKeys(int typeIndex, List<String> ids) {
+    return ids.stream().map(id -> new ActorKey(typeIndex, id)).toArray(ActorKey[]::new);
+  }
+
+  /** Fills in the locations of those {@code keys} that have none yet and are in the partition. */
   static void findLocations(
-      int partitionId, ActorIndex index, int typeIndex, List<String> ids, long[] locations) {
+      int partitionId, ActorIndex index, ActorKey[] keys, long[] locations) {
     for (int position = 0; position < locations.length; position++) {
-      int handle = locations[position] >= 0 ? -1 : index.findHandle(typeIndex, ids.get(position));
+      int handle = locations[position] >= 0 ? -1 : index.findHandle(keys[position]);
       if (handle >= 0) {
         locations[position] = Directory.createLocation(partitionId, handle);
       }
@@ -143,11 +148,11 @@ final class ReplicaQueryServer {
 
   private void findIds(Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result) {
     int typeIndex = arguments.readIndex(countTypes());
-    List<String> ids = arguments.readList(WireReader::readString);
-    long[] locations = new long[ids.size()];
+    ActorKey[] keys = createKeys(typeIndex, arguments.readList(WireReader::readString));
+    long[] locations = new long[keys.length];
     Arrays.fill(locations, Directory.UNKNOWN);
     indexes.forEach(
-        (partitionId, index) -> findLocations(partitionId, index, typeIndex, ids, locations));
+        (partitionId, index) -> findLocations(partitionId, index, keys, locations));
     LookupCodec.writeMatches(result, locations);
   }
 

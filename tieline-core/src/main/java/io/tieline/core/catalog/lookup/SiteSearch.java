@@ -1,5 +1,6 @@
 package io.tieline.core.catalog.lookup;
 
+import io.tieline.core.partition.state.ActorKey;
 import io.tieline.core.partition.ActorIndex;
 import io.tieline.core.partition.PartitionHost;
 import io.tieline.protocol.cluster.Directory;
@@ -74,12 +75,13 @@ final class SiteSearch {
 
   /** Reads the replicas in {@code host}, and asks every other partition for the remaining ids. */
   void searchPartitions(PartitionHost host) {
+    ActorKey[] keys = ReplicaQueryServer.createKeys(typeIndex, ids);
     for (PartitionInfo partition : site.partitions()) {
       ActorIndex index = confirming ? null : host.findRecentActorIndex(partition.id());
       if (index == null) {
         uncoveredPartitions.add(partition.id());
       } else {
-        ReplicaQueryServer.findLocations(partition.id(), index, typeIndex, ids, locations);
+        ReplicaQueryServer.findLocations(partition.id(), index, keys, locations);
       }
     }
     startReplicaQuery();

@@ -192,12 +192,17 @@ public final class ActorGraph {
 
   /** Returns the handle of a source, or the index of a view that this partition owns; or -1. */
   public int findHandle(int typeIndex, String id) {
+    return findHandle(new ActorKey(typeIndex, id));
+  }
+
+  public int findHandle(ActorKey key) {
+    int typeIndex = key.typeIndex;
     if (typeIndex < 0 || typeIndex >= types.getCount()) {
       return -1;
     }
     return types.isSource(typeIndex)
-        ? sources.findHandle(typeIndex, id)
-        : views.findOwnedView(new ActorAddress(types.getSchema(typeIndex).name(), id));
+        ? sources.findHandle(key)
+        : views.findOwnedView(new ActorAddress(types.getSchema(typeIndex).name(), key.id));
   }
 
   int findHandle(ActorAddress address) {

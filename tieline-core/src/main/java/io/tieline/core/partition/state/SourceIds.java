@@ -1,5 +1,6 @@
 package io.tieline.core.partition.state;
 
+import io.tieline.protocol.wire.IdHash;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
@@ -38,7 +39,8 @@ final class SourceIds {
       throw new IllegalArgumentException(
           "source id has " + length + " bytes; the limit is " + MAX_ID_BYTES);
     }
-    int bucket = findBucket(typeIndex, bytes, offset, length);
+    long hash = IdHash.computeHash(typeIndex, bytes, offset, length);
+    int bucket = findBucket(hash, typeIndex, bytes, offset, length);
     if (buckets[bucket] != 0) {
       throw new IllegalArgumentException(
           "source '" + getId(buckets[bucket] - 1) + "' is defined twice");
@@ -55,7 +57,7 @@ final class SourceIds {
     System.arraycopy(bytes, offset, keys, keysLength + HEADER_BYTES, length);
     keysLength += HEADER_BYTES + length;
     buckets[bucket] = ++count;
-    tags[bucket] = getTag(hashKey(typeIndex, bytes, offset, length));
+    tags[bucket] = getTag(hash);
     if (4L * count > 3L * buckets.length) {
       growBuckets();
     }
@@ -63,9 +65,8 @@ final class SourceIds {
   }
 
   /** Returns the handle, or -1. */
-  int findHandle(int typeIndex, String id) {
-    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    int bucket = findBucket(typeIndex, bytes, 0, bytes.length);
+  int findHandle(ActorKey key) {
+    int bucket = findBucket(key.hash, key.typeIndex, key.idBytes, 0, key.idBytes.length);
     return tags[bucket] == 0 ? -1 : buckets[bucket] - 1;
   }
 
@@ -149,8 +150,7 @@ final class SourceIds {
   }
 
   /** Returns the bucket that holds the key, or the empty one that would. */
-  private int findBucket(int typeIndex, byte[] bytes, int offset, int length) {
-    long hash = hashKey(typeIndex, bytes, offset, length);
+  private int findBucket(long hash, int typeIndex, byte[] bytes, int offset, int length) {
     int mask = buckets.length - 1;
     for (int bucket = (int) hash & mask; ; bucket = (bucket + 1) & mask) {
       if (tags[bucket] == 0) {
@@ -169,15 +169,6 @@ final class SourceIds {
     }
   }
 
-  private static long hashKey(int typeIndex, byte[] bytes, int offset, int length) {
-    long hash = typeIndex;
-    for (int index = offset; index < offset + length; index++) {
-      hash = (hash + bytes[index]) * 0x9E3779B97F4A7C15L;
-      hash ^= hash >>> 32;
-    }
-    return hash;
-  }
-
   private static byte getTag(long hash) {
     return (byte) (hash >>> 56 | 1);
   }
@@ -186,10 +177,11 @@ final class SourceIds {
     buckets = new int[2 * buckets.length];
     tags = new byte[buckets.length];
     for (int handle = 0; handle < count; handle++) {
-      int bucket = findBucket(getTypeIndex(handle), keys, getIdOffset(handle), getIdLength(handle));
+      int typeIndex = getTypeIndex(handle);
+      long hash = IdHash.computeHash(typeIndex, keys, getIdOffset(handle), getIdLength(handle));
+      int bucket = findBucket(hash, typeIndex, keys, getIdOffset(handle), getIdLength(handle));
       buckets[bucket] = handle + 1;
-      tags[bucket] =
-          getTag(hashKey(getTypeIndex(handle), keys, getIdOffset(handle), getIdLength(handle)));
+      tags[bucket] = getTag(hash);
     }
   }
 }

@@ -83,8 +83,8 @@ public final class SourceTable {
   }
 
   /** Returns the handle of a source that is not removed, or -1. */
-  int findHandle(int typeIndex, String id) {
-    int handle = ids.findHandle(typeIndex, id);
+  int findHandle(ActorKey key) {
+    int handle = ids.findHandle(key);
     return handle >= 0 && tombstoneCount > 0 && isRemoved(handle) ? -1 : handle;
   }
 
@@ -194,7 +194,7 @@ public final class SourceTable {
 
   /** Like {@link #addSource}, but an id that has a tombstone gets its former handle. */
   int addOrRestoreSource(int typeIndex, int view, String id) {
-    int handle = ids.findHandle(typeIndex, id);
+    int handle = ids.findHandle(new ActorKey(typeIndex, id));
     if (handle < 0) {
       return addSource(
           typeIndex, view, new WireReader(new WireWriter().writeString(id).toByteArray()));

@@ -23,7 +23,7 @@ class SourceIdsTest {
       String id = createId(random);
       int typeIndex = random.nextInt(2);
       byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-      if (ids.findHandle(typeIndex, id) < 0
+      if (ids.findHandle(new ActorKey(typeIndex, id)) < 0
           && isIncluded(ids.addId(typeIndex, bytes, 0, bytes.length))
           && typeIndex == 1) {
         expectedIds.add(id);
