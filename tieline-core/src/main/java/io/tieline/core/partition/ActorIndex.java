@@ -1,9 +1,9 @@
 package io.tieline.core.partition;
 
-import io.tieline.core.partition.state.ActorKey;
 import io.tieline.api.ActorAddress;
 import io.tieline.core.partition.explain.InputList;
 import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.ActorKey;
 import io.tieline.core.partition.state.SourceTable;
 import io.tieline.core.partition.state.ViewNode;
 import java.util.ArrayList;

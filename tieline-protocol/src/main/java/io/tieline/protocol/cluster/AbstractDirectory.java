@@ -66,7 +66,7 @@ public abstract class AbstractDirectory implements Directory {
   @Override
   public final void listIds(
       int typeIndex, String afterId, int limit, Consumer<@Nullable List<String>> callback) {
-    addLookup(new IdListing(typeIndex, afterId, limit, callback)::start);
+    addLookup(sites -> new IdListing(typeIndex, afterId, limit, callback).start(sites, map));
   }
 
   @Override

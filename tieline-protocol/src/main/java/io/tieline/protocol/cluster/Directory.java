@@ -42,7 +42,8 @@ public interface Directory {
 
   /**
    * Lists up to {@code limit} ids of one type above {@code afterId}, in order; null if a site did
-   * not answer. A page has at most {@link LookupCodec#MAX_ID_COUNT} ids.
+   * not answer or its topology is changing. A page has at most {@link LookupCodec#MAX_ID_COUNT}
+   * ids.
    */
   void listIds(int typeIndex, String afterId, int limit, Consumer<@Nullable List<String>> callback);
 

@@ -16,7 +16,10 @@ public final class LookupCodec {
   /** Request: empty. Reply: whether the node is working through look-ups, and will answer them. */
   public static final String PROBE_METHOD = "site.probe";
 
-  /** Request: type index, the id to start above, limit. Reply: the ids, in order. */
+  /**
+   * Request: type index, the id to start above, limit. Reply: the site's stable topology version,
+   * and the ids in order.
+   */
   public static final String LIST_METHOD = "site.list";
 
   /** The limit on the ids in one request or reply, which keeps a node's work near 2 ms. */

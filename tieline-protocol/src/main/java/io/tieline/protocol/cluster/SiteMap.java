@@ -124,6 +124,11 @@ public record SiteMap(
     });
   }
 
+  /** Returns the topology version if no change is in progress, otherwise 0. */
+  public long getStableVersion() {
+    return topologyStable ? topologyVersion : 0;
+  }
+
   public SiteMap withSummary(SiteSummary newSummary) {
     return copyMap(draft -> draft.summary = newSummary);
   }

@@ -1,9 +1,6 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.wire.IdHash;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

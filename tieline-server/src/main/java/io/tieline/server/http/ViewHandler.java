@@ -180,7 +180,7 @@ final class ViewHandler {
                 new HttpProblem(
                     503,
                     "owner_unreachable",
-                    "a site did not answer, so a list of type "
+                    "a site did not answer or its topology is changing, so a list of type "
                         + schema.name()
                         + " would be incomplete")));
   }

@@ -174,16 +174,22 @@ public final class LookupService {
     }
   }
 
+  /** A page states that no other id lies between its ids, so only proven owners answer. */
   private void handleList(WireReader request, ControlCallback reply) {
     int typeIndex = readTypeIndex(request);
     String afterId = request.readString();
     int limit = request.readIndex(LookupCodec.MAX_ID_COUNT + 1);
     SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    long version = site.getStableVersion();
+    if (version == 0) {
+      reply.onFailure("the topology of site " + site.name() + " is changing");
+      return;
+    }
     List<String> ids = new ArrayList<>();
     new ReplicaQuery(
             peers,
             ReplicaQueryServer.LIST_METHOD,
-            ReplicaQuery.ANY_VERSION,
+            version,
             (partitionIds, output) -> {
               output.writeVarLong(typeIndex).writeString(afterId).writeVarLong(limit);
               return (covered, result) -> {
@@ -195,7 +201,8 @@ public final class LookupService {
             },
             complete -> {
               if (complete) {
-                reply.onSuccess(new WireWriter().writeList(ids, WireWriter::writeString));
+                reply.onSuccess(
+                    new WireWriter().writeVarLong(version).writeList(ids, WireWriter::writeString));
               } else {
                 reply.onFailure("a partition of site " + site.name() + " did not answer");
               }

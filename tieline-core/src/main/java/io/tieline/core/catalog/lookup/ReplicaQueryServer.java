@@ -1,10 +1,10 @@
 package io.tieline.core.catalog.lookup;
 
-import io.tieline.core.partition.state.ActorKey;
 import io.tieline.core.catalog.NodeDirectory;
 import io.tieline.core.catalog.ProofWaiter;
 import io.tieline.core.partition.ActorIndex;
 import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.partition.state.ActorKey;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.ReplicationHost;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -66,18 +66,12 @@ final class ReplicaQueryServer {
         HASH_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::listHashes));
   }
 
-  /** Returns the topology version of {@code site} if no change is in progress, otherwise 0. */
-  static long getStableVersion(SiteMap site) {
-    return site.topologyStable() ? site.topologyVersion() : 0;
-  }
-
   static ActorKey[] createKeys(int typeIndex, List<String> ids) {
     return ids.stream().map(id -> new ActorKey(typeIndex, id)).toArray(ActorKey[]::new);
   }
 
   /** Fills in the locations of those {@code keys} that have none yet and are in the partition. */
-  static void findLocations(
-      int partitionId, ActorIndex index, ActorKey[] keys, long[] locations) {
+  static void findLocations(int partitionId, ActorIndex index, ActorKey[] keys, long[] locations) {
     for (int position = 0; position < locations.length; position++) {
       int handle = locations[position] >= 0 ? -1 : index.findHandle(keys[position]);
       if (handle >= 0) {
@@ -138,7 +132,7 @@ final class ReplicaQueryServer {
     }
     WireWriter body =
         new WireWriter()
-            .writeVarLong(getStableVersion(site))
+            .writeVarLong(site.getStableVersion())
             .writeList(indexes.keySet(), (writer, id) -> writer.writeVarLong(id));
     if (!indexes.isEmpty()) {
       evaluator.evaluate(indexes, arguments, body);
@@ -151,8 +145,7 @@ final class ReplicaQueryServer {
     ActorKey[] keys = createKeys(typeIndex, arguments.readList(WireReader::readString));
     long[] locations = new long[keys.length];
     Arrays.fill(locations, Directory.UNKNOWN);
-    indexes.forEach(
-        (partitionId, index) -> findLocations(partitionId, index, keys, locations));
+    indexes.forEach((partitionId, index) -> findLocations(partitionId, index, keys, locations));
     LookupCodec.writeMatches(result, locations);
   }
 

@@ -1,8 +1,8 @@
 package io.tieline.core.catalog.lookup;
 
-import io.tieline.core.partition.state.ActorKey;
 import io.tieline.core.partition.ActorIndex;
 import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.partition.state.ActorKey;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -195,7 +195,7 @@ final class SiteSearch {
     new ReplicaQuery(
             peers,
             ReplicaQueryServer.FIND_METHOD,
-            confirming ? ReplicaQueryServer.getStableVersion(site) : ReplicaQuery.ANY_VERSION,
+            confirming ? site.getStableVersion() : ReplicaQuery.ANY_VERSION,
             (partitionIds, output) -> {
               int[] positions = listPositions(partitionIds);
               LookupCodec.writeQuery(
@@ -211,7 +211,7 @@ final class SiteSearch {
   }
 
   private void sendReply(boolean complete) {
-    boolean stable = ReplicaQueryServer.getStableVersion(site) > 0;
+    boolean stable = site.getStableVersion() > 0;
     resultHandler.accept(
         LookupCodec.writeMatches(
             new WireWriter()
