@@ -70,6 +70,12 @@ final class CreditWindow {
     return oldest == null ? 0 : nowNs - oldest.sentNs();
   }
 
+  /** Returns whether the oldest request has waited longer than a busy subscriber would need. */
+  boolean isOverdue(long nowNs) {
+    long roundTripNs = baseRoundTripNs == Long.MAX_VALUE ? 0 : baseRoundTripNs;
+    return getUnansweredNs(nowNs) > roundTripNs + BURST_ALLOWANCE_NS;
+  }
+
   int getFrameLimitBytes() {
     return (int) Math.min(windowBytes / 4, 32 << 10);
   }

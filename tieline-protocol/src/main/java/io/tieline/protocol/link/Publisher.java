@@ -137,6 +137,10 @@ final class Publisher {
     }
   }
 
+  boolean isCreditOverdue() {
+    return window.isOverdue(loop.getNowNs());
+  }
+
   /** Sends heartbeats and delayed proofs, and detects a subscriber that has stopped. */
   void runTick(long nowNs) {
     if ((hasToken ? window.getUnansweredNs(nowNs) : nowNs - lastFrameNs) > limits.timeoutNs()) {

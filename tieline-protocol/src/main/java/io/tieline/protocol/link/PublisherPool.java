@@ -2,23 +2,18 @@ package io.tieline.protocol.link;
 
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Paces the publishers of one class of subscribers. A frame costs far more than its rows, so each
- * flush delays the next in proportion to the frames that it sent. An idle pool forwards at once,
- * and a busy one conflates.
+ * Paces the publishers of one class of subscribers. Those whose credit is overdue wait in a second
+ * {@link FlushQueue} with its own budget, so that stalled subscribers do not delay the others.
  *
  * <p>Late timers show that the machine is short of CPU. The pool then divides its budget by up to
  * three, because a saturated machine delays every frame by more than the lower budget does.
  */
 final class PublisherPool {
-  /** Bounds the time for which one flush occupies the event loop. */
-  private static final int MAX_PUBLISHERS_PER_FLUSH = 128;
-
   /** The mean lateness of ticks up to which the whole budget applies; see journal/scale-runs.md. */
   private static final long NORMAL_LATENESS_NS = 1_000_000;
 
@@ -34,10 +29,9 @@ final class PublisherPool {
   final PublisherLimits limits;
 
   private final Set<Publisher> publishers = new LinkedHashSet<>();
-  private final ArrayDeque<Publisher> waitingPublishers = new ArrayDeque<>();
-  private final Timer flushTimer;
+  private final FlushQueue responsiveQueue;
+  private final FlushQueue overdueQueue;
   private final Timer tickTimer;
-  private long nextFlushNs;
   private long sentRowCount;
   private long tickDueNs;
   private long meanLatenessNs;
@@ -45,7 +39,8 @@ final class PublisherPool {
   PublisherPool(EventLoop loop, PublisherLimits limits) {
     this.loop = loop;
     this.limits = limits;
-    flushTimer = loop.createTimer(this::flushPublishers);
+    responsiveQueue = new FlushQueue(loop, this::flushPublisher, this::computeFrameIntervalNs);
+    overdueQueue = new FlushQueue(loop, this::flushPublisher, this::computeFrameIntervalNs);
     tickTimer = loop.createTimer(this::runTick);
   }
 
@@ -68,25 +63,15 @@ final class PublisherPool {
 
   void requestFlush(Publisher publisher) {
     publisher.flushRequested = true;
-    waitingPublishers.add(publisher);
-    flushTimer.scheduleBy(nextFlushNs);
+    (publisher.isCreditOverdue() ? overdueQueue : responsiveQueue).addPublisher(publisher);
   }
 
-  private void flushPublishers() {
-    int frameCount = 0;
-    for (int count = Math.min(waitingPublishers.size(), MAX_PUBLISHERS_PER_FLUSH);
-        count > 0;
-        count--) {
-      Publisher publisher = waitingPublishers.remove();
-      publisher.flushRequested = false;
-      frameCount += publisher.flush() ? 1 : 0;
-      sentRowCount += publisher.sentRowCount;
-      publisher.sentRowCount = 0;
-    }
-    nextFlushNs = loop.getNowNs() + frameCount * computeFrameIntervalNs();
-    if (!waitingPublishers.isEmpty()) {
-      flushTimer.scheduleBy(nextFlushNs);
-    }
+  private boolean flushPublisher(Publisher publisher) {
+    publisher.flushRequested = false;
+    boolean sent = publisher.flush();
+    sentRowCount += publisher.sentRowCount;
+    publisher.sentRowCount = 0;
+    return sent;
   }
 
   private long computeFrameIntervalNs() {

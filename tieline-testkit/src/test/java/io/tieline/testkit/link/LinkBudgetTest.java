@@ -1,9 +1,11 @@
 package io.tieline.testkit.link;
 
 import static io.tieline.testkit.link.LinkTestCluster.MS;
+import static io.tieline.testkit.link.LinkTestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.testkit.runtime.SimulatedLoop;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,17 +18,53 @@ class LinkBudgetTest {
 
   @Test
   void lateTimersLowerTheFrameBudgetUntilTheyAreOnTimeAgain() {
-    ModelActor region = cluster.getRegion("a0");
-    for (int index = 0; index < CLIENT_COUNT; index++) {
-      LinkTestCluster.Client client = cluster.startClient("a", false);
-      client.loop().execute(() -> client.links().subscribe(region.address, subscription -> {}));
-    }
-    cluster.startTraffic(List.of(region), 1, () -> true);
+    startClients(CLIENT_COUNT);
+    cluster.startTraffic(List.of(cluster.getRegion("a0")), 1, () -> true);
 
     // The budget for clients is 400; the other nodes get a few frames too.
     assertThat(countFramesPerSecond(0)).isBetween(380L, 480L);
     assertThat(countFramesPerSecond(9 * MS)).isBetween(100L, 220L);
     assertThat(countFramesPerSecond(0)).isBetween(380L, 480L);
+  }
+
+  @Test
+  void stalledSubscribersDoNotDelayAResponsiveSubscriber() {
+    ModelActor region = cluster.getRegion("a0");
+    CheckedReader reader = cluster.subscribe(cluster.startClient("a", false), region);
+    cluster.startTraffic(List.of(region), 1, () -> true);
+    cluster.runFor(SECOND);
+    long expectedLagNs = measureMaxLagNs(reader);
+    List<LinkTestCluster.Client> clients = startClients(100);
+    cluster.runFor(SECOND);
+    assertThat(measureMaxLagNs(reader)).isGreaterThan(expectedLagNs + 30 * MS);
+
+    clients.forEach(client -> client.loop().pause());
+    cluster.runFor(800 * MS);
+    long startCount = owner.getSentFrameCount();
+    assertThat(measureMaxLagNs(reader)).isLessThanOrEqualTo(expectedLagNs + 3 * MS);
+    // The stalled subscribers were still being served during that second.
+    assertThat(owner.getSentFrameCount() - startCount).isGreaterThan(1_000);
+  }
+
+  private List<LinkTestCluster.Client> startClients(int clientCount) {
+    ModelActor region = cluster.getRegion("a0");
+    List<LinkTestCluster.Client> clients = new ArrayList<>();
+    for (int index = 0; index < clientCount; index++) {
+      LinkTestCluster.Client client = cluster.startClient("a", false);
+      client.loop().execute(() -> client.links().subscribe(region.address, subscription -> {}));
+      clients.add(client);
+    }
+    return clients;
+  }
+
+  /** Returns the highest lag of {@code reader} during the next second. */
+  private long measureMaxLagNs(CheckedReader reader) {
+    long maxLagNs = 0;
+    for (long elapsedNs = 0; elapsedNs < SECOND; elapsedNs += MS) {
+      cluster.world.runFor(MS);
+      maxLagNs = Math.max(maxLagNs, reader.getLagNs());
+    }
+    return maxLagNs;
   }
 
   /**

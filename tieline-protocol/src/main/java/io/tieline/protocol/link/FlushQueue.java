@@ -1,0 +1,50 @@
+package io.tieline.protocol.link;
+
+import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/**
+ * The publishers that wait for one frame budget. A frame costs far more than its rows, so each
+ * flush delays the next in proportion to the frames that it sent. An idle queue forwards at once,
+ * and a busy one conflates.
+ */
+final class FlushQueue {
+  /** Bounds the time for which one flush occupies the event loop. */
+  private static final int MAX_PUBLISHERS_PER_FLUSH = 128;
+
+  private final EventLoop loop;
+  private final Predicate<Publisher> flusher;
+  private final LongSupplier frameIntervalNs;
+  private final ArrayDeque<Publisher> waitingPublishers = new ArrayDeque<>();
+  private final Timer flushTimer;
+  private long nextFlushNs;
+
+  /** {@code flusher} flushes a publisher, and returns whether that sent a frame. */
+  FlushQueue(EventLoop loop, Predicate<Publisher> flusher, LongSupplier frameIntervalNs) {
+    this.loop = loop;
+    this.flusher = flusher;
+    this.frameIntervalNs = frameIntervalNs;
+    flushTimer = loop.createTimer(this::flushPublishers);
+  }
+
+  void addPublisher(Publisher publisher) {
+    waitingPublishers.add(publisher);
+    flushTimer.scheduleBy(nextFlushNs);
+  }
+
+  private void flushPublishers() {
+    int frameCount = 0;
+    for (int count = Math.min(waitingPublishers.size(), MAX_PUBLISHERS_PER_FLUSH);
+        count > 0;
+        count--) {
+      frameCount += flusher.test(waitingPublishers.remove()) ? 1 : 0;
+    }
+    nextFlushNs = loop.getNowNs() + frameCount * frameIntervalNs.getAsLong();
+    if (!waitingPublishers.isEmpty()) {
+      flushTimer.scheduleBy(nextFlushNs);
+    }
+  }
+}
