@@ -14,6 +14,16 @@ public non-sealed interface ViewType extends ActorType {
   List<Aggregation> getAggregations();
 
   /**
+   * Returns the inherited fields, with bit {@code n} for field {@code n}. The engine aggregates
+   * such a field from the field with the same index in every linked view, and only when that has
+   * changed, which costs less than {@link #addInput}. {@code addInput} must not add to it, and it
+   * cannot be {@link Aggregation#DERIVED}.
+   */
+  default long getInheritedFieldMask() {
+    return 0;
+  }
+
+  /**
    * Adds the contribution of {@code input}. The engine may call this any number of times for one
    * row, so the contribution must depend on {@code input} alone.
    */

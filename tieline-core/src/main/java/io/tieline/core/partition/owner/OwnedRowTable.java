@@ -172,7 +172,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   }
 
   @Override
-  public void onViewPublished(int view) {
+  public void onViewPublished(int view, long changedMask) {
     notifyIfAcquired(slotsByView[view]);
   }
 

@@ -229,7 +229,7 @@ public final class PartitionOwner implements IngestTarget {
     publishDeadlineNs = Long.MAX_VALUE;
     ready |= tickIndex > 0 && log.isApplied(tickIndex);
     graph.publishViews();
-    groups.regroupViews(table::onViewPublished);
+    groups.regroupViews(view -> table.onViewPublished(view, 0));
     feeds.onViewsPublished();
     inputs.onProgress();
     groups.renewProofs(createOwnerProof());

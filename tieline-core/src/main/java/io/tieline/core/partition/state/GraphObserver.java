@@ -13,8 +13,11 @@ public interface GraphObserver {
   /** The source has a new version. */
   default void onSourceChanged(int handle) {}
 
-  /** The published row of the view or remote input has a new version. */
-  default void onViewPublished(int view) {}
+  /**
+   * The published row of the view or remote input has a new version. {@code changedMask} has a bit
+   * for each index in {@code RowLayout} whose value changed.
+   */
+  default void onViewPublished(int view, long changedMask) {}
 
   /** {@link SourceTable#getProofFeedId} changed for one of the view's sources. */
   default void onFeedChanged(int view, int oldFeedId, int feedId) {}

@@ -2,6 +2,7 @@ package io.tieline.core.partition.state;
 
 import static io.tieline.core.partition.state.ViewTable.ROW;
 
+import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
@@ -28,6 +29,7 @@ public final class InputCodec {
   private final int[] headers = new int[2 * BLOCK_VIEW_COUNT];
 
   private final WireWriter payloads = new WireWriter();
+  private final long[] oldRow = new long[RowLayout.MAX_LENGTH];
   private int recordCount;
 
   public InputCodec(ViewTable views) {
@@ -38,11 +40,7 @@ public final class InputCodec {
   public void addRow(int view, long version, long[] row) {
     long[] rows = views.working;
     int offset = views.getOffset(view) + ROW;
-    long changedMask = 0;
-    for (int index = views.getRowLength(view) - 1; index >= 0; index--) {
-      long difference = row[index] - rows[offset + index];
-      changedMask = changedMask << 1 | (difference | -difference) >>> (Long.SIZE - 1);
-    }
+    long changedMask = views.compareRow(view, row, 0);
     addHeader(view, KIND_ROW);
     payloads.writeVarLong(version - views.remoteVersions[view]).writeVarLong(changedMask);
     for (long mask = changedMask; mask != 0; mask &= mask - 1) {
@@ -112,9 +110,9 @@ public final class InputCodec {
         int kind = headers[index] & ((1 << KIND_BITS) - 1);
         boolean retracted = evaluator.startInputChange(view, version);
         long topologyVersion = views.getRowTopologyVersion(view);
-        applyRecord(input, view, kind);
+        long changedMask = applyRecord(input, view, kind);
         if (retracted) {
-          evaluator.finishInputChange(view);
+          evaluator.finishInputChange(view, changedMask, oldRow);
         }
         topologyChanged |=
             kind == KIND_PROVEN || topologyVersion != views.getRowTopologyVersion(view);
@@ -125,13 +123,18 @@ public final class InputCodec {
     }
   }
 
-  private void applyRecord(WireReader input, int view, int kind) {
+  /** Returns the bit mask of the changed values of the row, and saves those in {@link #oldRow}. */
+  private long applyRecord(WireReader input, int view, int kind) {
+    long changedMask = 0;
     long[] rows = views.working;
     int offset = views.getOffset(view);
     if (kind == KIND_ROW) {
       views.remoteVersions[view] += input.readVarLong();
-      for (long mask = input.readVarLong(); mask != 0; mask &= mask - 1) {
-        rows[offset + ROW + Long.numberOfTrailingZeros(mask)] += input.readSignedVarLong();
+      changedMask = input.readVarLong();
+      for (long mask = changedMask; mask != 0; mask &= mask - 1) {
+        int index = Long.numberOfTrailingZeros(mask);
+        oldRow[index] = rows[offset + ROW + index];
+        rows[offset + ROW + index] += input.readSignedVarLong();
       }
     } else if (kind == KIND_PROVEN) {
       (views.unprovenViews.get(view) ? views.unprovenViews : views.arrivingViews).clear(view);
@@ -139,5 +142,6 @@ public final class InputCodec {
       rows[offset + ViewTable.STALE_COUNT] = kind == KIND_STALE ? 1 : 0;
       views.proofWallClocksMs[view] = kind == KIND_STALE ? input.readVarLong() : 0;
     }
+    return changedMask;
   }
 }

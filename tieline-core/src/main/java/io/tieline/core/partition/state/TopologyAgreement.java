@@ -29,8 +29,8 @@ final class TopologyAgreement {
       long topologyVersion =
           agrees ? sign * views.topologyVersions[view] : RowLayout.MIXED_TOPOLOGY;
       if (views.getRowTopologyVersion(view) != topologyVersion) {
-        views.setRowTopologyVersion(view, topologyVersion);
         evaluator.markDirty(view, version);
+        views.setRowTopologyVersion(view, topologyVersion);
       }
     }
   }

@@ -5,6 +5,7 @@ import static io.tieline.core.partition.state.ViewTable.FIRST_FIELD;
 
 import io.tieline.api.Accumulator;
 import io.tieline.api.ActorSchema;
+import io.tieline.api.Row;
 import io.tieline.api.ViewType;
 import java.util.Objects;
 
@@ -28,11 +29,13 @@ final class ViewCursor implements Accumulator {
   private long typeIndex = -1;
   private int view;
   private int offset;
-  private long sumMask;
   private long extremeMask;
+  private long sign;
+
+  // The fields that addInput may add to.
+  private long sumMask;
   private long minimumMask;
   private long maximumMask;
-  private long sign;
 
   ViewCursor(ViewTable views) {
     this.views = views;
@@ -45,10 +48,10 @@ final class ViewCursor implements Accumulator {
     if (views.working[offset + ViewTable.TYPE_INDEX] != typeIndex) {
       typeIndex = views.working[offset + ViewTable.TYPE_INDEX];
       layout = views.getLayout(view);
-      sumMask = layout.sumMask();
       extremeMask = layout.extremeMask();
-      minimumMask = layout.minimumMask();
-      maximumMask = extremeMask & ~minimumMask;
+      sumMask = layout.sumMask() & ~layout.inheritedMask();
+      minimumMask = layout.minimumMask() & ~layout.inheritedMask();
+      maximumMask = extremeMask & ~layout.minimumMask() & ~layout.inheritedMask();
     }
     return layout;
   }
@@ -94,6 +97,50 @@ final class ViewCursor implements Accumulator {
     }
   }
 
+  /** Adds the inherited fields of a linked view, among those in {@code fieldMask}. */
+  void addInheritedFields(Row input, long fieldMask) {
+    sign = ADD;
+    for (long mask = fieldMask & layout.inheritedMask(); mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      if ((extremeMask >>> field & 1) == 0) {
+        views.working[offset + FIRST_FIELD + field] += replaceNull(input.get(field));
+      } else {
+        addToInheritedExtreme(field, input.get(field));
+      }
+    }
+  }
+
+  /**
+   * Replaces the contribution of a linked view to the inherited fields in {@code changedFields}.
+   * Its old fields start at {@code oldOffset} of {@code oldRows}.
+   */
+  void replaceInheritedFields(long changedFields, long[] oldRows, int oldOffset, Row input) {
+    long fieldMask = changedFields & layout.inheritedMask();
+    for (long mask = fieldMask & ~extremeMask; mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      views.working[offset + FIRST_FIELD + field] +=
+          replaceNull(input.get(field)) - replaceNull(oldRows[oldOffset + field]);
+    }
+    for (long mask = fieldMask & extremeMask; mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      sign = RETRACT;
+      addToInheritedExtreme(field, oldRows[oldOffset + field]);
+      sign = ADD;
+      addToInheritedExtreme(field, input.get(field));
+    }
+  }
+
+  private static long replaceNull(long value) {
+    return value == NULL ? 0 : value;
+  }
+
+  private void addToInheritedExtreme(int field, long value) {
+    long extreme = views.working[offset + FIRST_FIELD + field];
+    if ((layout.minimumMask() >>> field & 1) != 0 ? value - 1 <= extreme - 1 : value >= extreme) {
+      updateExtreme(field, value);
+    }
+  }
+
   /** Records a value that is at or beyond the extreme. A retracted value is never beyond it. */
   private void updateExtreme(int field, long value) {
     long[] rows = views.working;
@@ -127,7 +174,7 @@ final class ViewCursor implements Accumulator {
 
   void clearSums() {
     views.working[offset + ViewTable.STALE_COUNT] = 0;
-    for (long mask = sumMask; mask != 0; mask &= mask - 1) {
+    for (long mask = layout.sumMask(); mask != 0; mask &= mask - 1) {
       views.working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = 0;
     }
   }
@@ -149,6 +196,6 @@ final class ViewCursor implements Accumulator {
             + field
             + " of "
             + views.getNode(view).address()
-            + " has another aggregation or does not exist");
+            + " has another aggregation, is inherited or does not exist");
   }
 }

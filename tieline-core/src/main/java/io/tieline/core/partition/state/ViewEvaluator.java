@@ -138,20 +138,37 @@ final class ViewEvaluator {
     }
     int versionOffset = views.getOffset(view) + ViewTable.VERSION;
     views.working[versionOffset] = Math.max(views.working[versionOffset], version);
-    accumulateInParents(view, newInput.moveToWorkingRow(view), RETRACT);
+    newInput.moveToWorkingRow(view);
+    retractFromParents(view, newInput);
     return true;
   }
 
-  void finishInputChange(int view) {
-    accumulateInParents(view, newInput, ADD);
+  /**
+   * Ends the change of a remote input. {@code oldRow} has the former values at the indexes in
+   * {@code changedMask}; both follow {@link RowLayout}.
+   */
+  void finishInputChange(int view, long changedMask, long[] oldRow) {
+    replaceInParents(view, changedMask, oldRow, 0);
   }
 
-  private void accumulateInParents(int view, ViewInput input, int sign) {
+  /** Retracts what {@code addInput} contributes. {@link #replaceInParents} must follow. */
+  private void retractFromParents(int view, ViewInput input) {
     long version = views.working[views.getOffset(view) + ViewTable.VERSION];
     for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
       int parent = links.getParent(link);
       markDirty(parent, version);
-      cursor.moveTo(parent).type().addInput(input, cursor.startInput(sign, input.isStale()));
+      cursor.moveTo(parent).type().addInput(input, cursor.startInput(RETRACT, input.isStale()));
+    }
+  }
+
+  /** Adds {@link #newInput}, whose old row in {@link RowLayout} starts at {@code oldOffset}. */
+  private void replaceInParents(int view, long changedMask, long[] oldRows, int oldOffset) {
+    long changedFields = changedMask >>> RowLayout.FIRST_FIELD;
+    for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
+      ViewType type = cursor.moveTo(links.getParent(link)).type();
+      type.addInput(newInput, cursor.startInput(ADD, newInput.isStale()));
+      cursor.replaceInheritedFields(
+          changedFields, oldRows, oldOffset + RowLayout.FIRST_FIELD, newInput);
     }
   }
 
@@ -182,15 +199,16 @@ final class ViewEvaluator {
   void publishViews(GraphObserver observer) {
     for (IntArrayList dirty : dirtyViews) {
       for (int index = 0; index < dirty.size(); index++) {
-        publishView(dirty.getInt(index));
-        observer.onViewPublished(dirty.getInt(index));
+        int view = dirty.getInt(index);
+        observer.onViewPublished(view, publishView(view));
       }
       dirty.clear();
     }
     views.clearCopies();
   }
 
-  private void publishView(int view) {
+  /** Returns the indexes in {@link RowLayout} whose values changed, as a bit mask. */
+  private long publishView(int view) {
     long[] rows = views.working;
     int offset = views.getOffset(view);
     newInput.moveToWorkingRow(view);
@@ -202,9 +220,13 @@ final class ViewEvaluator {
       rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
           cursor.getLayout().type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
     }
-    accumulateInParents(view, oldInput.moveToPublishedRow(view), RETRACT);
-    accumulateInParents(view, newInput, ADD);
+    long[] oldRows = views.getPublishedRows(view);
+    int oldOffset = views.getPublishedOffset(view) + ViewTable.ROW;
+    long changedMask = views.compareRow(view, oldRows, oldOffset);
+    retractFromParents(view, oldInput.moveToPublishedRow(view));
+    replaceInParents(view, changedMask, oldRows, oldOffset);
     views.markClean(view);
+    return changedMask;
   }
 
   /**
@@ -238,9 +260,20 @@ final class ViewEvaluator {
     for (int index = 0; index < handles.size(); index++) {
       type.addInput(scannedSource.moveTo(handles.getInt(index)), extremeAccumulator);
     }
-    for (int index = 0; index < node.inputs().size(); index++) {
-      type.addInput(
-          scannedInput.moveToPublishedRow(node.inputs().getInt(index)), extremeAccumulator);
+    if (!node.inputs().isEmpty()) {
+      scanLinkedViews(node.inputs());
+    }
+  }
+
+  private void scanLinkedViews(IntArrayList inputs) {
+    ViewLayout layout = cursor.getLayout();
+    boolean allInherited = (layout.extremeMask() & ~layout.inheritedMask()) == 0;
+    for (int index = 0; index < inputs.size(); index++) {
+      scannedInput.moveToPublishedRow(inputs.getInt(index));
+      cursor.addInheritedFields(scannedInput, layout.extremeMask());
+      if (!allInherited) {
+        layout.type().addInput(scannedInput, extremeAccumulator);
+      }
     }
   }
 
@@ -254,6 +287,7 @@ final class ViewEvaluator {
     for (int index = 0; index < node.inputs().size(); index++) {
       scannedInput.moveToPublishedRow(node.inputs().getInt(index));
       type.addInput(scannedInput, cursor.startInput(ADD, scannedInput.isStale()));
+      cursor.addInheritedFields(scannedInput, cursor.getLayout().fieldMask());
     }
   }
 

@@ -14,7 +14,8 @@ record ViewLayout(
     long sumMask,
     long extremeMask,
     long minimumMask,
-    long derivedMask) {
+    long derivedMask,
+    long inheritedMask) {
 
   static ViewLayout create(ViewType type) {
     List<Aggregation> aggregations = type.getAggregations();
@@ -30,13 +31,22 @@ record ViewLayout(
               + " aggregations");
     }
     long minimumMask = createMask(aggregations, Aggregation.MINIMUM);
+    long derivedMask = createMask(aggregations, Aggregation.DERIVED);
+    long inheritedMask = type.getInheritedFieldMask();
+    if (inheritedMask >>> fieldCount != 0 || (inheritedMask & derivedMask) != 0) {
+      throw new IllegalArgumentException(
+          String.format(
+              "inherited field mask 0x%x of type %s has a field that is derived or does not exist",
+              inheritedMask, type.getSchema().name()));
+    }
     return new ViewLayout(
         type,
         fieldCount,
         createMask(aggregations, Aggregation.SUM),
         minimumMask | createMask(aggregations, Aggregation.MAXIMUM),
         minimumMask,
-        createMask(aggregations, Aggregation.DERIVED));
+        derivedMask,
+        inheritedMask);
   }
 
   long fieldMask() {

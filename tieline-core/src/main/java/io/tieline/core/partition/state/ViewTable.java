@@ -172,6 +172,20 @@ public final class ViewTable {
     return RowLayout.FIRST_FIELD + getLayout(view).fieldCount();
   }
 
+  /**
+   * Returns a bit mask of the indexes in {@link RowLayout} at which the working row differs from
+   * the row at {@code otherOffset} of {@code otherRows}.
+   */
+  long compareRow(int view, long[] otherRows, int otherOffset) {
+    int offset = getOffset(view) + ROW;
+    long changedMask = 0;
+    for (int index = getRowLength(view) - 1; index >= 0; index--) {
+      long difference = working[offset + index] - otherRows[otherOffset + index];
+      changedMask = changedMask << 1 | (difference | -difference) >>> (Long.SIZE - 1);
+    }
+    return changedMask;
+  }
+
   long getParameter(int view, int parameter) {
     return parameter < parameters.length ? parameters[parameter][view] : NULL;
   }
