@@ -26,6 +26,13 @@ public abstract class ObservableRowTable implements RowTable {
     }
   }
 
+  /** Calls {@link Listener#onValuesChanged} of every listener. */
+  protected final void notifyValuesChanged(int slot, long changedMask) {
+    for (Listener listener : listeners) {
+      listener.onValuesChanged(slot, changedMask);
+    }
+  }
+
   /** Calls {@link Listener#onUpdate} of every listener. */
   public final void notifyUpdate() {
     for (Listener listener : listeners) {

@@ -65,7 +65,6 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   private final BitSet dueSlots = new BitSet();
 
   private final int[] batchSlots = new int[BATCH_ROW_COUNT];
-  private final int[] batchTableSlots = new int[BATCH_ROW_COUNT];
   private final int[] batchLengths = new int[BATCH_ROW_COUNT];
   private final long[][] batchRows = new long[BATCH_ROW_COUNT][RowLayout.MAX_LENGTH];
 
@@ -73,6 +72,10 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   private final BitSet acquiredSlots = new BitSet();
   private final BitSet laterHopSlots = new BitSet();
   private int[] tableSlots = new int[8];
+
+  /** The indexes at which the owner's row may differ from the copy, as a bit mask. */
+  private long[] changedMasks = new long[8];
+
   private @Nullable OwnerGroup[] groupsBySlot = new OwnerGroup[8];
 
   private long sweepNumber;
@@ -92,7 +95,9 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     if (slot >= tableSlots.length) {
       tableSlots = Arrays.copyOf(tableSlots, 2 * slot);
       groupsBySlot = Arrays.copyOf(groupsBySlot, 2 * slot);
+      changedMasks = Arrays.copyOf(changedMasks, 2 * slot);
     }
+    changedMasks[slot] = RowColumns.ALL_VALUES;
     tableSlots[slot] = copy.slot;
     copy.upstreamId = slot;
     acquiredSlots.set(slot);
@@ -117,6 +122,14 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   @Override
   public void onSlotChanged(int slot) {
+    onValuesChanged(slot, RowColumns.ALL_VALUES);
+  }
+
+  @Override
+  public void onValuesChanged(int slot, long changedMask) {
+    if (slot < changedMasks.length) {
+      changedMasks[slot] |= changedMask;
+    }
     getRowClass(slot).schedule().markChanged(slot);
   }
 
@@ -171,7 +184,6 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
         continue;
       }
       batchSlots[count] = slot;
-      batchTableSlots[count] = tableSlots[slot];
       batchLengths[count] = ownedTable.readRow(slot, batchRows[count]);
       if (++count == BATCH_ROW_COUNT) {
         applyBatch(count);
@@ -193,13 +205,13 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   }
 
   private void applyBatch(int count) {
-    table.rows.loadRows(batchTableSlots, count);
     for (int index = 0; index < count; index++) {
       int slot = batchSlots[index];
-      int tableSlot = batchTableSlots[index];
+      int tableSlot = tableSlots[slot];
       long version = ownedTable.getVersion(slot);
       if (version > table.rows.getVersion(tableSlot)) {
-        table.rows.setRow(tableSlot, version, batchRows[index], batchLengths[index]);
+        table.rows.setRow(tableSlot, version, batchRows[index], batchLengths[index], changedMasks[slot]);
+        changedMasks[slot] = 0;
         table.markChanged(tableSlot);
       }
       int number = ownedTable.getProofGroup(slot);

@@ -16,8 +16,8 @@ public final class RowColumns {
   /** A longer delta is not stored, because it saves little against the full row. */
   private static final int MAX_DELTA_BYTES = 32;
 
-  /** Never read. Storing it keeps the compiler from removing the loads of {@link #loadRows}. */
-  long loadedSum;
+  /** The mask for {@link #setRow} if the caller does not know which values changed. */
+  static final long ALL_VALUES = -1;
 
   private final RowDelta computedDelta = new RowDelta();
   private final WireWriter encodedDelta = new WireWriter(2 * MAX_DELTA_BYTES);
@@ -73,25 +73,20 @@ public final class RowColumns {
     return length;
   }
 
-  /** Brings the first {@code count} of {@code slots} into the cache, with overlapping misses. */
-  void loadRows(int[] slots, int count) {
-    long sum = 0;
-    for (long[] column : columns) {
-      for (int index = 0; index < count; index++) {
-        sum += column[slots[index]];
-      }
-    }
-    loadedSum += sum;
-  }
-
   /** Replaces the row with the first {@code length} values of {@code row}. */
   public void setRow(int slot, long version, long[] row, int length) {
+    setRow(slot, version, row, length, ALL_VALUES);
+  }
+
+  /** Reads {@code row} only at the indexes in {@code changedMask}; no other value may differ. */
+  void setRow(int slot, long version, long[] row, int length, long changedMask) {
     if (length != rowLengths[slot]) {
       setRowLength(slot, length);
     }
     RowDelta delta = computedDelta;
     long mask = 0;
-    for (int field = 0; field < length; field++) {
+    for (long bits = changedMask & ((1L << length) - 1); bits != 0; bits &= bits - 1) {
+      int field = Long.numberOfTrailingZeros(bits);
       long difference = row[field] - columns[field][slot];
       delta.differences[field] = difference;
       mask |= (difference | -difference) >>> (Long.SIZE - 1) << field;

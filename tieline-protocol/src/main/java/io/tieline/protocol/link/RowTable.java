@@ -36,6 +36,14 @@ public interface RowTable {
      */
     void onSlotChanged(int slot);
 
+    /**
+     * Replaces {@link #onSlotChanged} where the table knows that the row changed at most at the
+     * indexes in the bit mask {@code changedMask}.
+     */
+    default void onValuesChanged(int slot, long changedMask) {
+      onSlotChanged(slot);
+    }
+
     /** A batch of slot changes is complete, or proofs advanced. */
     void onUpdate();
   }

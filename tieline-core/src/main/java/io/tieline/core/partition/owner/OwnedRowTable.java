@@ -166,25 +166,22 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   @Override
   public void onSourceChanged(int handle) {
-    if (!slotsBySource.isEmpty()) {
-      notifyIfAcquired(slotsBySource.get(handle));
+    int number = slotsBySource.isEmpty() ? NONE : slotsBySource.get(handle);
+    if (number != NONE) {
+      notifySlotChanged(number);
     }
   }
 
   @Override
   public void onViewPublished(int view, long changedMask) {
-    notifyIfAcquired(slotsByView[view]);
+    if (slotsByView[view] != NONE) {
+      notifyValuesChanged(slotsByView[view], changedMask);
+    }
   }
 
   @Override
   public void onFeedChanged(int view, int oldFeedId, int feedId) {
     groups.onFeedChanged(view, oldFeedId, feedId);
-  }
-
-  private void notifyIfAcquired(int number) {
-    if (number != NONE) {
-      notifySlotChanged(number);
-    }
   }
 
   private Slot getSlot(int number) {
