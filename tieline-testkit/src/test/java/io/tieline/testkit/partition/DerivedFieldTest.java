@@ -4,6 +4,7 @@ import static io.tieline.api.Aggregation.DERIVED;
 import static io.tieline.api.Aggregation.MAXIMUM;
 import static io.tieline.testkit.partition.ScriptedCluster.createView;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.Accumulator;
 import io.tieline.api.ActorAddress;
@@ -29,7 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Derived fields that record every call and read an extreme, on views of sources and on a view of
@@ -38,13 +40,25 @@ import org.junit.jupiter.api.Test;
 class DerivedFieldTest {
   private static final int SENSOR_COUNT = 12;
 
-  private final ScriptedCluster cluster = new ScriptedCluster(new SensorApplication(), 1);
-  private final ScriptedPartition partition = cluster.getPartition(0);
-
-  @Test
-  void replicasAgreeOnDerivedFieldsAcrossFailoversAndSnapshots() {
+  private static ScriptedCluster createCluster(long inheritedFieldMask) {
+    ScriptedCluster cluster = new ScriptedCluster(new SensorApplication(inheritedFieldMask), 1);
     cluster.define(
         List.of(List.of(createRoom(0), createRoom(1), createView("floor/F", "room/0", "room/1"))));
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0b10, 0b1000})
+  void derivedOrUnknownFieldCannotBeInherited(long inheritedFieldMask) {
+    assertThatThrownBy(() -> createCluster(inheritedFieldMask))
+        .hasMessageContaining("of type floor has a field that is derived or does not exist");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void replicasAgreeOnDerivedFieldsAcrossFailoversAndSnapshots(long inheritedFieldMask) {
+    ScriptedCluster cluster = createCluster(inheritedFieldMask);
+    ScriptedPartition partition = cluster.getPartition(0);
     SplittableRandom random = new SplittableRandom(1);
     long[] levels = new long[SENSOR_COUNT];
     long highestLevel = 0;
@@ -101,7 +115,8 @@ class DerivedFieldTest {
         Map.of());
   }
 
-  private static final class SensorApplication implements Application {
+  /** {@code inheritedFieldMask} is that of the floor. */
+  private record SensorApplication(long inheritedFieldMask) implements Application {
     @Override
     public String getName() {
       return "sensors";
@@ -109,7 +124,7 @@ class DerivedFieldTest {
 
     @Override
     public List<ActorType> createTypes(Map<String, String> settings) {
-      return List.of(new SensorType(), new LevelType("room"), new LevelType("floor"));
+      return List.of(new SensorType(), new LevelType("room", 0), new LevelType("floor", inheritedFieldMask));
     }
 
     @Override
@@ -135,7 +150,7 @@ class DerivedFieldTest {
     public void applyLateEvent(Event event, MutableRow row) {}
   }
 
-  private record LevelType(String name) implements ViewType {
+  private record LevelType(String name, long inheritedFieldMask) implements ViewType {
     private static final int LEVEL = 0;
     private static final int HIGHEST_LEVEL = 1;
     private static final int HISTORY_HASH = 2;
@@ -156,8 +171,15 @@ class DerivedFieldTest {
     }
 
     @Override
+    public long getInheritedFieldMask() {
+      return inheritedFieldMask;
+    }
+
+    @Override
     public void addInput(Input input, Accumulator accumulator) {
-      accumulator.addToMaximum(LEVEL, input.get(LEVEL));
+      if (inheritedFieldMask == 0) {
+        accumulator.addToMaximum(LEVEL, input.get(LEVEL));
+      }
     }
 
     @Override
