@@ -210,7 +210,8 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
       int tableSlot = tableSlots[slot];
       long version = ownedTable.getVersion(slot);
       if (version > table.rows.getVersion(tableSlot)) {
-        table.rows.setRow(tableSlot, version, batchRows[index], batchLengths[index], changedMasks[slot]);
+        table.rows.setRow(
+            tableSlot, version, batchRows[index], batchLengths[index], changedMasks[slot]);
         changedMasks[slot] = 0;
         table.markChanged(tableSlot);
       }

@@ -124,7 +124,8 @@ class DerivedFieldTest {
 
     @Override
     public List<ActorType> createTypes(Map<String, String> settings) {
-      return List.of(new SensorType(), new LevelType("room", 0), new LevelType("floor", inheritedFieldMask));
+      return List.of(
+          new SensorType(), new LevelType("room", 0), new LevelType("floor", inheritedFieldMask));
     }
 
     @Override
