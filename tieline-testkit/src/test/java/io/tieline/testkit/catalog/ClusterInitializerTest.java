@@ -14,6 +14,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.runtime.PathConditions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,37 @@ final class ClusterInitializerTest {
       grid.cluster.waitForResult(startInitializer(grid, grid.createDefinition()));
       checkLoaded(grid);
     }
+  }
+
+  /** The first node gets the first run's map, passes it on, and loses it during the second run. */
+  @Test
+  void keepsOneClusterIdWhenTheFirstNodeLosesItsDiskDuringTheChecks() {
+    GridFixture grid = new GridFixture(1, 1, 3, 12);
+    SimulatedNode firstNode = grid.cluster.listNodes().getFirst();
+    SimulatedNode secondNode = grid.cluster.listNodes().get(1);
+    grid.cluster.getNetwork().setBaseConditions(PathConditions.withDelay(MS), PathConditions.LOCAL);
+    AdminClient interrupted = grid.cluster.createAdminClient(HOME);
+    AdminClient repeated = grid.cluster.createAdminClient(HOME);
+    SimulatedLoop repeatedLoop = (SimulatedLoop) repeated.getLoop();
+    CompletableFuture<ClusterMap> result =
+        new ClusterInitializer(repeated, grid.createDefinition(), message -> {}).start();
+    grid.cluster.waitUntil("the second check starts", SECOND, () -> repeatedLoop.getSentFrameCount() > 3);
+
+    // The second check gets the answers of all nodes but the first, whose connection breaks.
+    firstNode.kill();
+    firstNode.start();
+    grid.world.runFor(3 * MS);
+    repeatedLoop.pause();
+    new ClusterInitializer(interrupted, grid.createDefinition(), message -> {}).start();
+    grid.cluster.waitUntil("the map is passed on", SECOND, () -> secondNode.getNode().getDirectory().getMap() != null);
+    ((SimulatedLoop) interrupted.getLoop()).crash(true);
+    firstNode.kill();
+    firstNode.getDisk().erase();
+    firstNode.start();
+    repeatedLoop.resume();
+
+    grid.cluster.waitForResult(result);
+    checkLoaded(grid);
   }
 
   @Test

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import io.tieline.protocol.admin.AdminException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -46,6 +48,7 @@ import java.util.zip.CRC32C;
  */
 public final class ClusterInitializer {
   private static final long FIRST_TOPOLOGY_VERSION = 1;
+  private static final int MAX_CHECK_ROUND_COUNT = 20;
 
   /** A site loads this many partitions at once, and one more for every four of its nodes. */
   private static final int MIN_PARALLEL_PARTITION_COUNT = 8;
@@ -90,8 +93,8 @@ public final class ClusterInitializer {
   public CompletableFuture<ClusterMap> start() {
     List<NodeInfo> nodes = definition.nodes();
     // A map from an interrupted run may still be in flight, and only a second round sees it.
-    return AdminClient.runForEach(nodes, this::checkNode)
-        .thenCompose(ignored -> AdminClient.runForEach(nodes, this::checkNode))
+    return AdminClient.runForEach(nodes, node -> checkNode(node, () -> {}))
+        .thenCompose(ignored -> checkNodesTogether(MAX_CHECK_ROUND_COUNT))
         .thenCompose(statuses ->
             selectMap(statuses)
                 .thenCompose(map ->
@@ -104,9 +107,35 @@ public final class ClusterInitializer {
             admin.retryStep("read the map", attempt -> admin.getMap(nodes.getFirst().endpoint())));
   }
 
-  private CompletableFuture<NodeStatus> checkNode(NodeInfo node) {
+  /**
+   * Asks all nodes until each answers at its first attempt. While one is awaited the other answers
+   * become outdated: it may have passed a map on, and then lost its disk.
+   */
+  private CompletableFuture<List<NodeStatus>> checkNodesTogether(int maxRoundCount) {
+    AtomicBoolean retried = new AtomicBoolean();
+    return AdminClient.runForEach(definition.nodes(), node -> checkNode(node, () -> retried.set(true)))
+        .thenCompose(statuses -> {
+          if (!retried.get()) {
+            return CompletableFuture.completedFuture(statuses);
+          }
+          if (maxRoundCount == 1) {
+            throw new AdminException(
+                "a node failed to answer in each of " + MAX_CHECK_ROUND_COUNT + " checks of all nodes");
+          }
+          return checkNodesTogether(maxRoundCount - 1);
+        });
+  }
+
+  private CompletableFuture<NodeStatus> checkNode(NodeInfo node, Runnable retryListener) {
     return admin
-        .retryStep("reach node " + node.name(), attempt -> admin.getStatus(node.endpoint()))
+        .retryStep(
+            "reach node " + node.name(),
+            attempt -> {
+              if (attempt > 0) {
+                retryListener.run();
+              }
+              return admin.getStatus(node.endpoint());
+            })
         .thenApply(status -> {
           status.checkIdentity(node, definition.settings().application());
           return status;
