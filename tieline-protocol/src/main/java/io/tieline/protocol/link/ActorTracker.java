@@ -40,6 +40,9 @@ final class ActorTracker {
   /** Whether {@link SharedSnapshots} has the tracker in its list of changes. */
   boolean changed;
 
+  /** Whether one look-up is due although the copy's partition has not said that the actor left. */
+  boolean mayHaveMoved;
+
   private final ActorTrackers trackers;
   private volatile @Nullable Publication publication;
   private volatile boolean notFound;
@@ -50,7 +53,8 @@ final class ActorTracker {
   }
 
   boolean needsLocation() {
-    return !observers.isEmpty() && (copy == null || copy.state == RowTable.State.GONE);
+    return !observers.isEmpty()
+        && (copy == null || copy.state == RowTable.State.GONE || mayHaveMoved);
   }
 
   boolean isNotFound() {

@@ -4,9 +4,10 @@ import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Timer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,24 +24,57 @@ final class ActorTrackers {
   /** A topology change also changes the map, which repeats every look-up at once. */
   private static final long NOT_FOUND_RETRY_INTERVAL_NS = 5_000_000_000L;
 
+  /** How long after a topology change a copy may lack a later proof before it is located again. */
+  private static final long MOVE_CHECK_DELAY_NS = 500_000_000L;
+
   private static final int MAX_LOCATE_BATCH = 4_096;
 
   private final LinkCache cache;
   private final Timer workTimer;
+  private final Timer moveCheckTimer;
   private final RetryQueue unreachableTrackers;
   private final RetryQueue notFoundTrackers;
-  private final Map<ActorAddress, ActorTracker> trackers = new HashMap<>();
+  private final Map<ActorAddress, ActorTracker> trackers = new LinkedHashMap<>();
   private final Set<ActorTracker> trackersToRefresh = new LinkedHashSet<>();
   private final Set<ActorTracker> trackersToLocate = new LinkedHashSet<>();
 
   private final Set<ActorTracker> trackersInLookup = new LinkedHashSet<>();
   private final Set<Subscription> newSubscriptions = new LinkedHashSet<>();
+  private List<Long> stableVersions = List.of();
+  private long topologyChangeNs;
 
   ActorTrackers(LinkCache cache) {
     this.cache = cache;
     workTimer = cache.loop.createTimer(this::runWork);
     unreachableTrackers = new RetryQueue(RETRY_INTERVAL_NS);
     notFoundTrackers = new RetryQueue(NOT_FOUND_RETRY_INTERVAL_NS);
+    moveCheckTimer = cache.loop.createTimer(this::checkMoves);
+    cache.directory.addMapListener(this::detectTopologyChange);
+  }
+
+  private void detectTopologyChange() {
+    List<Long> versions =
+        cache.getMap().getSites().stream().map(SiteMap::getStableVersion).toList();
+    if (!versions.equals(stableVersions) && !trackers.isEmpty()) {
+      topologyChangeNs = cache.loop.getNowNs();
+      moveCheckTimer.cancel();
+      moveCheckTimer.scheduleBy(topologyChangeNs + MOVE_CHECK_DELAY_NS);
+    }
+    stableVersions = versions;
+  }
+
+  /**
+   * A former owner that is cut off cannot say that an actor has left, so each actor without a proof
+   * from after the change is looked up once.
+   */
+  private void checkMoves() {
+    for (ActorTracker tracker : trackers.values()) {
+      ProofGroup group = tracker.copy == null ? null : tracker.copy.getGroup();
+      if (tracker.copy != null && (group == null || group.proof.timeNs() < topologyChangeNs)) {
+        tracker.mayHaveMoved = true;
+        requestLocation(tracker);
+      }
+    }
   }
 
   ActorTracker addObserver(ActorAddress address, ActorTracker.Observer observer) {
@@ -148,9 +182,13 @@ final class ActorTrackers {
     if (!tracker.needsLocation()) {
       return;
     }
+    tracker.mayHaveMoved = false;
     int partitionId = Directory.getPartitionId(location);
     if (location >= 0 && (tracker.copy == null || tracker.copy.table.partitionId != partitionId)) {
       tracker.moveToTable(cache.openTable(partitionId));
+      return;
+    }
+    if (!tracker.needsLocation()) {
       return;
     }
     if (location == Directory.UNKNOWN) {

@@ -12,9 +12,9 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
+import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
-import io.tieline.testkit.runtime.PathConditions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -66,7 +66,8 @@ final class ClusterInitializerTest {
     SimulatedLoop repeatedLoop = (SimulatedLoop) repeated.getLoop();
     CompletableFuture<ClusterMap> result =
         new ClusterInitializer(repeated, grid.createDefinition(), message -> {}).start();
-    grid.cluster.waitUntil("the second check starts", SECOND, () -> repeatedLoop.getSentFrameCount() > 3);
+    grid.cluster.waitUntil(
+        "the second check starts", SECOND, () -> repeatedLoop.getSentFrameCount() > 3);
 
     // The second check gets the answers of all nodes but the first, whose connection breaks.
     firstNode.kill();
@@ -74,7 +75,8 @@ final class ClusterInitializerTest {
     grid.world.runFor(3 * MS);
     repeatedLoop.pause();
     new ClusterInitializer(interrupted, grid.createDefinition(), message -> {}).start();
-    grid.cluster.waitUntil("the map is passed on", SECOND, () -> secondNode.getNode().getDirectory().getMap() != null);
+    grid.cluster.waitUntil(
+        "the map is passed on", SECOND, () -> secondNode.getNode().getDirectory().getMap() != null);
     ((SimulatedLoop) interrupted.getLoop()).crash(true);
     firstNode.kill();
     firstNode.getDisk().erase();

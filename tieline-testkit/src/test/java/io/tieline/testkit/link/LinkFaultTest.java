@@ -240,6 +240,17 @@ class LinkFaultTest {
   }
 
   @Test
+  void subscriptionFollowsAnActorIntoItsOwnSiteWhileTheFormerOwnerIsCutOff() {
+    ModelActor transformer = cluster.addActors("transformer", "a0", 1).getFirst();
+    subscribeFromOtherSite(transformer);
+    cluster.blocked = LinkTestCluster::isCrossSite;
+    cluster.runFor(2 * SECOND);
+    transformer.partitionId = getPartitionId("b1");
+    cluster.finishTopologyChange("b");
+    cluster.waitUntilCurrent(SECOND);
+  }
+
+  @Test
   void linksOpenOverAPathWithALongRoundTrip() {
     cluster.crossSite = PathConditions.withDelay(200 * MS);
     CheckedReader reader = cluster.subscribe("b2", region);

@@ -43,6 +43,7 @@ final class LinkTestCluster {
 
   final SimulatedWorld world;
   final List<CheckedReader> readers = new ArrayList<>();
+  final List<Runnable> mapListeners = new ArrayList<>();
 
   /** By partition: turns the time of a round into its proof time. */
   final Map<Integer, LongUnaryOperator> proofTimes = new HashMap<>();
@@ -124,6 +125,12 @@ final class LinkTestCluster {
     map =
         map.withSite(
             map.getHomeSite(partitionId).withGroup(new PartitionInfo(partitionId, replicas)));
+  }
+
+  void finishTopologyChange(String siteName) {
+    SiteMap site = Objects.requireNonNull(map.findSite(siteName));
+    map = map.withSite(site.withTopology(site.topologyVersion() + 1, true));
+    mapListeners.forEach(Runnable::run);
   }
 
   ModelNode getNode(String name) {

@@ -25,7 +25,9 @@ final class ModelDirectory implements Directory {
   }
 
   @Override
-  public void addMapListener(Runnable listener) {}
+  public void addMapListener(Runnable listener) {
+    cluster.mapListeners.add(() -> loop.execute(listener));
+  }
 
   @Override
   public void locate(int typeIndex, List<String> ids, LocationListener listener) {

@@ -7,6 +7,7 @@ import io.tieline.core.catalog.placement.PlacementPlanner;
 import io.tieline.core.partition.TopologyCommands;
 import io.tieline.core.partition.change.SiteLink;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import io.tieline.protocol.admin.AdminException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -113,14 +113,17 @@ public final class ClusterInitializer {
    */
   private CompletableFuture<List<NodeStatus>> checkNodesTogether(int maxRoundCount) {
     AtomicBoolean retried = new AtomicBoolean();
-    return AdminClient.runForEach(definition.nodes(), node -> checkNode(node, () -> retried.set(true)))
+    return AdminClient.runForEach(
+            definition.nodes(), node -> checkNode(node, () -> retried.set(true)))
         .thenCompose(statuses -> {
           if (!retried.get()) {
             return CompletableFuture.completedFuture(statuses);
           }
           if (maxRoundCount == 1) {
             throw new AdminException(
-                "a node failed to answer in each of " + MAX_CHECK_ROUND_COUNT + " checks of all nodes");
+                "a node failed to answer in each of "
+                    + MAX_CHECK_ROUND_COUNT
+                    + " checks of all nodes");
           }
           return checkNodesTogether(maxRoundCount - 1);
         });
