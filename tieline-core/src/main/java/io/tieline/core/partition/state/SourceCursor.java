@@ -9,12 +9,36 @@ import io.tieline.api.MutableRow;
 import java.util.Objects;
 
 /** A flyweight that shows one source row to the application. */
-final class SourceCursor implements Input, MutableRow {
+sealed class SourceCursor implements Input, MutableRow {
+  /**
+   * For sources that are neither silent nor stale. The compiler drops the application's code for
+   * the other statuses, with which a loop over events is too large to be inlined and optimized.
+   */
+  static final class Healthy extends SourceCursor {
+    Healthy(SourceTable sources, ActorTypes types) {
+      super(sources, types);
+    }
+
+    @Override
+    public boolean isSilent() {
+      return false;
+    }
+
+    @Override
+    public boolean isUnreachable() {
+      return false;
+    }
+
+    @Override
+    public boolean isStale() {
+      return false;
+    }
+  }
+
   private final SourceTable sources;
   private final ActorTypes types;
   private final int fieldCapacity;
   private int offset;
-  private long metadata;
 
   SourceCursor(SourceTable sources, ActorTypes types) {
     this.sources = sources;
@@ -22,20 +46,9 @@ final class SourceCursor implements Input, MutableRow {
     fieldCapacity = sources.stride - SourceTable.FIRST_FIELD;
   }
 
-  /** Call this again after the status of the source changed. */
   SourceCursor moveTo(int handle) {
     offset = handle * sources.stride;
-    metadata = sources.getMetadata(handle);
     return this;
-  }
-
-  /**
-   * Moves to {@code handle}, and returns whether the bits of {@code metadataMask} are the same
-   * there. The cursor keeps its metadata, which is thus invariant in the caller's loop.
-   */
-  boolean moveToSimilar(int handle, long metadataMask) {
-    offset = handle * sources.stride;
-    return ((sources.getMetadata(handle) ^ metadata) & metadataMask) == 0;
   }
 
   @Override
@@ -81,7 +94,7 @@ final class SourceCursor implements Input, MutableRow {
   }
 
   long getMetadata() {
-    return metadata;
+    return sources.rows[offset + SourceTable.METADATA];
   }
 
   private int getFieldOffset(int field) {

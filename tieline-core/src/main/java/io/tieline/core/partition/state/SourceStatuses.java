@@ -124,7 +124,7 @@ final class SourceStatuses {
     setStatus(handle, (metadata ^ flag) & STATUS_MASK);
     source.setVersion(version);
     if (!graph.evaluator.isSuspended()) {
-      graph.evaluator.addSource(source.moveTo(handle));
+      graph.evaluator.addSource(source);
     }
     graph.observer.onSourceChanged(handle);
   }

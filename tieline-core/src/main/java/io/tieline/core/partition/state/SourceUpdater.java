@@ -26,6 +26,7 @@ final class SourceUpdater {
   private final SourceTable sources;
   private final ViewEvaluator evaluator;
   private final SourceCursor source;
+  private final SourceCursor.Healthy healthySource;
   private final EventCursor event = new EventCursor();
   private final int[] stageViews = new int[EventApplier.STAGE_EVENT_COUNT];
 
@@ -46,6 +47,7 @@ final class SourceUpdater {
     sources = graph.getSources();
     evaluator = graph.evaluator;
     source = new SourceCursor(sources, graph.types);
+    healthySource = new SourceCursor.Healthy(sources, graph.types);
   }
 
   /** {@code status} is what a source gets with a newest event of the batch. */
@@ -81,12 +83,8 @@ final class SourceUpdater {
         allSaved = false;
         results[index++] = (byte) EventResult.MOVED.ordinal();
       } else if ((source.moveTo((int) handles[index]).getMetadata() & STATUS_MASK) == status
-          && isNextInSequence(index)) {
-        selectView();
-        index =
-            evaluator.isSuspended()
-                ? applyRun(type, index, count)
-                : applyRunInView(type, index, count);
+          && isNextInSequence(source, index)) {
+        index = applyCommonEvents(type, index, count);
       } else {
         allSaved &= applyRareEvent(type, index++);
         rareCount++;
@@ -123,52 +121,74 @@ final class SourceUpdater {
         && SourceTable.acceptsEvents(sources.getMetadata((int) handle), typeIndex);
   }
 
-  /** The source cursor must be on the event's source. */
-  private boolean isNextInSequence(int index) {
+  private boolean isNextInSequence(SourceCursor cursor, int index) {
     event.index = index;
     return SequenceTracker.isNextEvent(
-        sources.rows, source.getSequenceOffset(), event.getGeneration(), event.getSequence());
+        sources.rows, cursor.getSequenceOffset(), event.getGeneration(), event.getSequence());
   }
 
-  /** Applies common events from {@code start} on, and returns the index of the first other one. */
+  /** Applies common events from {@code start} on, at least one, and returns the next index. */
+  private int applyCommonEvents(SourceType type, int start, int end) {
+    if (evaluator.isSuspended()) {
+      return applyRun(type, start, end);
+    }
+    selectView();
+    if (dense && !source.isStale()) {
+      return applyRunInView(type, start, end);
+    }
+    // The compiler moves nothing out of a loop that it has seen end after one iteration.
+    evaluateCommonEvent(type, source);
+    return start + 1;
+  }
+
   private int applyRun(SourceType type, int start, int end) {
+    long metadata = source.getMetadata();
     int index = start;
-    for (; index < end && moveToCommonEvent(index, ALL_BUT_VIEW_MASK); index++) {
-      recordCommonEvent();
-      applyNewestEvent(type);
+    for (; index < end && moveToCommonEvent(source, index, metadata, ALL_BUT_VIEW_MASK); index++) {
+      recordCommonEvent(source);
+      applyNewestEvent(type, source);
     }
     return index;
   }
 
   /** Like {@link #applyRun}; a source of another view also ends the run. */
   private int applyRunInView(SourceType type, int start, int end) {
+    long metadata = source.getMetadata();
     int index = start;
-    for (; index < end && moveToCommonEvent(index, -1L); index++) {
-      recordCommonEvent();
-      evaluator.retractSource(source);
-      applyNewestEvent(type);
-      evaluator.addSource(source);
+    for (; index < end && moveToCommonEvent(healthySource, index, metadata, -1L); index++) {
+      evaluateCommonEvent(type, healthySource);
     }
     return index;
   }
 
-  /** Returns false if the event is rare, or its source differs in a bit of {@code metadataMask}. */
-  private boolean moveToCommonEvent(int index, long metadataMask) {
+  private void evaluateCommonEvent(SourceType type, SourceCursor cursor) {
+    recordCommonEvent(cursor);
+    evaluator.retractSource(cursor);
+    applyNewestEvent(type, cursor);
+    evaluator.addSource(cursor);
+  }
+
+  /**
+   * Returns false if the event is rare, or its source differs from {@code metadata} within the
+   * mask.
+   */
+  private boolean moveToCommonEvent(
+      SourceCursor cursor, int index, long metadata, long metadataMask) {
     return results[index] == SAVED
         && sources.hasHandle(handles[index])
-        && source.moveToSimilar((int) handles[index], metadataMask)
-        && isNextInSequence(index);
+        && ((cursor.moveTo((int) handles[index]).getMetadata() ^ metadata) & metadataMask) == 0
+        && isNextInSequence(cursor, index);
   }
 
-  private void recordCommonEvent() {
+  private void recordCommonEvent(SourceCursor cursor) {
     SequenceTracker.recordNextEvent(
-        sources.rows, source.getSequenceOffset(), event.getTimestampMs());
+        sources.rows, cursor.getSequenceOffset(), event.getTimestampMs());
   }
 
-  private void applyNewestEvent(SourceType type) {
-    source.setActivityMs(graph.getTimeMs());
-    source.setVersion(version);
-    type.applyEvent(event, source);
+  private void applyNewestEvent(SourceType type, SourceCursor cursor) {
+    cursor.setActivityMs(graph.getTimeMs());
+    cursor.setVersion(version);
+    type.applyEvent(event, cursor);
   }
 
   /** Applies an event of the cursor's source and returns true, or sets the event's result. */
@@ -195,10 +215,9 @@ final class SourceUpdater {
       source.setVersion(version);
       type.applyLateEvent(event, source);
     } else {
-      applyNewestEvent(type);
+      applyNewestEvent(type, source);
       if ((source.getMetadata() & STATUS_MASK) != status) {
         graph.statuses.setStatus(handle, status);
-        source.moveTo(handle);
       }
     }
     if (!evaluator.isSuspended()) {
