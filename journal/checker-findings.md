@@ -37,6 +37,9 @@ Seeds refer to the commit before each fix.
 | Review of the simulator's allowances | A move that waits for a cut site would make all views of an HTTP feed stale | A request with a frozen meter waited for its whole timeout, and so did its token. `RequestIngestTest` covers it; no seed did, because the cut excuses those views | A feed's request waits 100 ms for moving meters |
 | 1 of 14,000 seeds with only topology changes, transfers and HTTP feeds | After a split, a view was stale until a dark meter turned silent | A regression from the fix of seed 8004798: the feed asked the new partition once, between the new map and the activation | A partition also reports the feeds of its staged imports |
 | Seed 910013395, on 2452350 | A dark meter was flagged silent 1.4 s late | A transfer waited 1.4 s for a restarting node, and the leader logged no tick meanwhile. The target, with only a snapshot, counted owner time from the transfer request | The request carries the age of the leader's last command |
+| Seed 900007526 on b513346, and 4 of 12,000 focused seeds | A planned change of owner made an HTTP feed's views stale | [Five delays](feeds.md#the-age-at-a-change-of-owner) in the router, the links and the catalog | Each is removed |
+| Seed 28313628 | A view that had moved into the reader's own site stayed stale until a cut healed | Only the former owner tells a subscriber that an actor has left, and it was cut off | 500 ms after a topology change, each copy without a later proof is looked up once |
+| Seed 27302734 | A repeated `cluster init` left two cluster ids | While the second check waited for the first node, that node passed an interrupted run's map on and lost its disk, so the other answers were outdated | The check is repeated until every node answers at its first attempt |
 
 ### Limits of the design that it showed
 
@@ -50,10 +53,8 @@ Seeds refer to the commit before each fix.
 - **A moving meter is outside its feed's proof** (5 of 1,000 seeds). Its unacknowledged readings do not
   hold back the feed, on purpose: a move can wait for a cut site. Acknowledged readings are unaffected.
   Its silence is also flagged late by the time that its state took to travel (1 of 100,000 seeds).
-- **An HTTP feed that writes across sites has little margin** (seed 900007526, and 2 of 14,400 focused
-  seeds). With 80 ms round trips, a view that crosses again and a planned change of owner, the age
-  reached 1,016 ms for a moment, and was flagged correctly. Connections to all replicas and a token
-  that comes with the owner's claim [about halved the tail](simulation.md#focused-runs); they do not remove it.
+- **An HTTP feed that writes across sites has little margin.** With 80 ms round trips and a planned
+  change of owner its age still passes 900 ms in 1 of 10,000 focused seeds; [Feeds](feeds.md#the-age-at-a-change-of-owner) has the figures.
 - **Without a boot clock, a sleep and a backward step of the wall clock between the same two
   readings** offset each other. The two clocks give only their difference, so the fault model
   excludes exactly that. Voiding all proofs at every jump of the wall clock would cover all but an

@@ -33,3 +33,33 @@ now reports each site that denies having the id, and an event holds back exactly
 | Java feed, simulator, own site; across 80 ms | under 170 ms; under 350 ms |
 | Java feed, real processes, transformer read by a client | 150-250 ms |
 | HTTP feed, a request 250 ms after each reply, rotating over three nodes | 709 ms; stale 700 ms after the last request |
+
+## The age at a change of owner
+
+About 1 simulated seed in 100,000 found an HTTP feed's view stale without a fault. Two earlier fixes had each halved that, and
+a failure is too rare to compare versions by. A temporary scenario therefore had two or three sites 72 to 80 ms apart, slow
+disks, an HTTP feed in each site and only planned operations, and reported each seed's highest age that no fault excused.
+Traces of the highest showed five causes:
+
+1. **Links left a working upstream.** A former owner reports an empty path for some 50 ms, and forwards afterward. Its
+   subscribers switched to relays that had not yet heard, which closed the only channel across the sites. Dialling, probing
+   and subscribing again took four round trips. For 200 ms, a responsive upstream is now left only for the owner itself.
+2. **A token was confirmed a round trip after its batch.** It now travels with the batch, if that is the request's only one
+   for the partition and no source that could be there is being located. The owner confirms it when it applies the batch.
+3. **The next token took another round trip, and so did the search for the new owner,** at every node that the gateway
+   posted to. The token now comes with the acknowledgement, and the route follows the former owner's hint while it searches.
+4. **An owner that the map listed only as a relay was held down for 400 ms,** during a move of replicas.
+5. **A drain moved a partition again 165 ms after a transfer.** A new owner now keeps it for 1.5 s in a drain too.
+
+| Fixes | Seeds | From 850 ms | From 900 ms | Stale | Highest |
+|---|---|---|---|---|---|
+| None | 12,000 | 47 | 16 | 4 | 1,041 ms |
+| 1 | 12,000 | 38 | 13 | 2 | 1,041 ms |
+| 1 and 2 | 12,000 | 18 | 9 | 1 | 1,031 ms |
+| 1 to 4 | 12,000 | 10 | 2 | 0 | 976 ms, from cause 5 |
+| 1 to 4, other seeds | 28,000 | 22 | 2 | 0 | 928 ms |
+
+The first guess was that the links' search for the owner was the whole cause; alone it changed little. `FeedTest`,
+`LinkFaultTest` and `MembershipTest` have a test for each cause. The age is still a sum of delays: two request intervals, up to
+three crossings, and a node's first dial and look-up. Letting the gateway state how long it has held its token would remove
+one interval. That changes the HTTP interface and helps no gateway that omits it, so it was not built.

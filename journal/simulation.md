@@ -76,7 +76,13 @@ three crossings, and the links' own search for a new owner, which took up to 0.5
 
 A review found a proof that ran ahead of a deferred publication. No seed could: the simulated backlog
 never reaches the 128 KiB at which an owner defers. With that threshold at 1 byte in a temporary
-copy, 2,950 seeds passed after the fix. The threshold should become a limit that the seed picks.
+copy, 2,950 seeds passed after the fix. A third of the seeds now pick a threshold of 8 to 128 bytes.
+That alone did not catch the planted bug in 1,200 seeds: the check of feeds counted a reading from its
+first request, which is always after the token that the request confirms. It now counts from when the
+gateway had the reading, and knows which readings are withheld as backfill. 7 of 10,000 seeds catch the
+bug, and none reports it on the correct code.
+
+The stale HTTP feed has its own [entry](feeds.md#the-age-at-a-change-of-owner).
 
 Most bugs needed thousands of seeds, so the 40 in the test suite only guard against gross mistakes.
 [checker-findings.md](checker-findings.md) has each cause.
