@@ -69,6 +69,37 @@ with no failure; the first includes JIT compilation. The first three changes wer
 Reading that code again found one more bug: silence was measured per site, so while a second node answered, requests to a
 paused one were never hedged. It is now measured per node.
 
+### Gateways that start together
+
+On 1,000 machines, 320 gateways [never finished](scale-runs.md#look-ups-collapsed). The simulator can now charge a time for each
+control frame, and `LookupOverloadTest` starts 60 gateways against 30 such nodes. On real processes, 120 Java clients located 4M
+meters from 36 nodes, all on one 8-core machine, with ids that were contiguous and then scattered over the partitions.
+
+| Build | Real processes, three runs of each order of ids |
+|---|---|
+| Before | None finished in 50 s; 0 to 69,000 meters located |
+| First fix | One of six finished, in 18 s; the others located 63,000 to 241,000 |
+| Second fix | All finished: 15, 24 and 30 s contiguous; 18, 29 and 17 s scattered |
+
+The first fix removed the amplifiers that the code showed, and passed in the simulator:
+
+- A node has one hint request open per shard, and the searches that arrive meanwhile share the next.
+- A peer's timeout is three times its latest reply's latency, late replies included. A dead node sends none, and keeps 100 ms.
+  The catalog's statuses were not used: they are a second old, and are themselves late under overload.
+- A client probes a silent contact, and repeats nothing while that node says that it is busy.
+- A node ran at most two searches that ask many partitions.
+
+Two such searches per node were still too many, because the simulator's costs were too low. One takes 4,096 ids to 40
+partitions, 160,000 probes in code that is not compiled yet, and replies then took longer than the calls' 2 s. The second fix:
+
+- A node runs one step of one such search at a time. Ids with a hint go first, and the others 256 at a time, so late hints
+  shorten the rest.
+- Calls in a site with an index wait 8 s. Loading a shard waits as long; it used to discard a scan that took over 600 ms.
+- A client starts with 2 open bulk requests per site, adds one for each reply, and starts again after a timeout.
+
+The changes within each fix were not measured separately. Owners still change while the machine is saturated, 10 to 160 times
+in a run. `bench` no longer staggers its shards; the run on 1,000 machines was not repeated.
+
 ## Balancing
 
 The first balancer had two steps: move ownership among a partition's replicas, then move replicas by replica load. The

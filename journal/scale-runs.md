@@ -75,9 +75,12 @@ An owner also moves at most once in two minutes. Each move used to make every fe
 topology change does, and beyond 64 partitions at 40 a second.
 
 That was not enough. On 1,000 machines the catalogs assigned 674 moves in 14 minutes: 222 around the overload below, and most
-others when the whole load started or stopped. None fell in a measured window. The likely cause is that a missed status shifts
-one partition's windows against the others, so that their medians step in different rounds. The next thing to try is to
-balance only while the site's total load is steady.
+others when the whole load started or stopped. None fell in a measured window. `MovePlannerTest` reproduces two causes. A missed status shifted
+one partition's windows against the others, so that their medians stepped in different rounds. Every round now adds a sample,
+and the next report fills the gap. Gateways that start one after the other also make a real imbalance, which ends by itself.
+Balancing now waits while the site's newest window is over 5% from its medians. That misses the end of a ramp, where the last
+nodes still look idle, so a node also takes no part while its own load is over 25% from them. A lasting imbalance is still
+corrected within 20 s. This was not run again on 1,000 machines.
 
 ## 1,000 machines
 
@@ -88,12 +91,12 @@ links cost its owner about 0.17 cores, so 63,000 cannot fit one core, and the re
 
 All generators started at once. Each server then had 360 peers, sent 1.9 MB/s and was saturated, and after 75 s 61 of
 the generators had given up. The cluster recovered within 25 s of stopping them. Started 300 ms apart, all 320 located their
-meters in 106 s, and `bench` now does that.
+meters in 106 s.
 
 The cause was read from the code, not isolated. A search waits 100 ms for each holder of an index shard, and then sends the ids to
 every partition. A slow holder thus turns one request into 57, which slows more holders. Waiting for the call's whole 1 s
-timeout was written and dropped: with both holders dead it outlasts the client's 900 ms, and no look-up would succeed. A fix must
-tell a slow holder from a dead one, for example from the catalog's statuses.
+timeout was written and dropped: with both holders dead it outlasts the client's 900 ms, and no look-up would succeed. [The fix](catalog.md#gateways-that-start-together)
+tells a slow holder from a dead one by its late replies.
 
 Each feed's first question to every partition also leaves a server with 200 idle connections for a minute.
 

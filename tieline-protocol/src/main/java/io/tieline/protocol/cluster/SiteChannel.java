@@ -42,11 +42,17 @@ final class SiteChannel {
   private static final long PROBE_TIMEOUT_NS = 2_000_000_000L;
 
   /** How long a request can wait at a busy node. */
-  private static final long CALL_TIMEOUT_NS = 15_000_000_000L;
+  private static final long CALL_TIMEOUT_NS = 30_000_000_000L;
 
   private static final int PROBES_PER_HEDGE_TIMEOUT = 3;
 
+  private static final long MAX_BUSY_LATENCY_NS = 1_000_000_000;
+  private static final long BUSY_LATENCY_LIFETIME_NS = 5_000_000_000L;
   private static final int MAX_OPEN_REQUEST_COUNT = 16;
+
+  /** Bulk requests start with this window, and return to it after a timeout. */
+  private static final int MIN_BULK_WINDOW = 2;
+
   private static final int MAX_ATTEMPT_COUNT = 5;
 
   /** A request to the site. Exactly one of the callbacks runs, unless the body is null. */
@@ -79,8 +85,11 @@ final class SiteChannel {
   /** By node: when its next probe may be sent; the maximum while one is open. */
   private final Map<String, Long> nextProbesNs = new HashMap<>();
 
-  /** The latency of the latest probe of a busy node, while requests are open. */
+  /** The latency of the latest probe of a busy node, until {@link #busyLatencyExpiryNs}. */
   private long busyLatencyNs;
+
+  private long busyLatencyExpiryNs;
+  private int bulkWindow = MIN_BULK_WINDOW;
 
   private int contactIndex;
   private long lastReplyNs;
@@ -122,6 +131,9 @@ final class SiteChannel {
 
   private void processCalls() {
     long nowNs = loop.getNowNs();
+    if (nowNs >= busyLatencyExpiryNs) {
+      busyLatencyNs = 0;
+    }
     if (nowNs - lastReplyNs >= getFailureTimeoutNs()) {
       List<Call> expired = queuedCalls.stream().filter(Call::isExpired).toList();
       queuedCalls.removeIf(Call::isExpired);
@@ -129,6 +141,7 @@ final class SiteChannel {
     }
     for (Call call : List.copyOf(openCalls)) {
       if (call.isExpired()) {
+        bulkWindow = MIN_BULK_WINDOW;
         call.fail();
       } else if (nowNs >= call.getHedgeTimeNs()) {
         call.retry();
@@ -136,15 +149,14 @@ final class SiteChannel {
         probeNode(call.getLastNode());
       }
     }
-    while (openCalls.size() < MAX_OPEN_REQUEST_COUNT && !queuedCalls.isEmpty()) {
+    while (!queuedCalls.isEmpty()
+        && openCalls.size()
+            < (queuedCalls.element().urgent ? MAX_OPEN_REQUEST_COUNT : bulkWindow)) {
       queuedCalls.remove().start();
     }
     for (Call call : openCalls) {
       timer.scheduleBy(Math.min(call.getHedgeTimeNs(), call.getDeadlineNs()));
       timer.scheduleBy(call.getProbeTimeNs());
-    }
-    if (openCalls.isEmpty()) {
-      busyLatencyNs = 0;
     }
   }
 
@@ -170,7 +182,8 @@ final class SiteChannel {
             reply -> {
               finishProbe(node);
               if (reply.readBoolean()) {
-                busyLatencyNs = loop.getNowNs() - sendNs;
+                busyLatencyNs = Math.min(MAX_BUSY_LATENCY_NS, loop.getNowNs() - sendNs);
+                busyLatencyExpiryNs = loop.getNowNs() + BUSY_LATENCY_LIFETIME_NS;
                 recordReply(node);
               }
             },
@@ -278,7 +291,9 @@ final class SiteChannel {
         openCalls.remove(this);
         int nodeIndex = nodes.get().indexOf(node);
         contactIndex = askedNodes.size() > 1 && nodeIndex >= 0 ? nodeIndex : contactIndex;
-        if (!complete) {
+        if (complete) {
+          bulkWindow = Math.min(MAX_OPEN_REQUEST_COUNT, bulkWindow + 1);
+        } else {
           reportFailure(node);
         }
       }

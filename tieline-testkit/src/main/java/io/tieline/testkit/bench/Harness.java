@@ -33,9 +33,6 @@ public final class Harness implements AutoCloseable {
 
   static final Duration CHECK_TIMEOUT = Duration.ofSeconds(60);
 
-  /** Shards locate their meters in turn; journal/scale-runs.md has the run with all at once. */
-  private static final Duration SHARD_START_INTERVAL = Duration.ofMillis(300);
-
   private final BenchOptions options;
   private final Topology topology;
 
@@ -85,7 +82,6 @@ public final class Harness implements AutoCloseable {
         access = remote.access();
       }
     }
-    TimeUnit.NANOSECONDS.sleep(load.shard().index() * SHARD_START_INTERVAL.toNanos());
     try (TielineClient client = access.connect(sites.getFirst())) {
       nodes = client.getMap().listNodes();
     }

@@ -95,6 +95,7 @@ final class IndexShard {
                 loadTimer.scheduleBy(
                     peers.getLoop().getNowNs()
                         + (missingPartitions.containsAll(selected) ? RETRY_DELAY_NS : 0)))
+        .withMinTimeout(SitePeers.INDEXED_CALL_TIMEOUT_NS)
         .start(partitions);
   }
 

@@ -47,6 +47,7 @@ final class ReplicaQuery {
   private final Map<Integer, ArrayDeque<String>> candidates = new LinkedHashMap<>();
 
   private final List<String> awaitedNodes = new ArrayList<>();
+  private long minTimeoutNs = MIN_TIMEOUT_NS;
   private long lastHedgeNs;
   private boolean finished;
 
@@ -71,6 +72,12 @@ final class ReplicaQuery {
     hedgeTimer = peers.getLoop().createTimer(this::hedgeRequests);
     startNs = peers.getLoop().getNowNs();
     lastHedgeNs = startNs;
+  }
+
+  /** Makes the query wait for at least {@code timeoutNs}, because its answers are costly. */
+  ReplicaQuery withMinTimeout(long timeoutNs) {
+    minTimeoutNs = timeoutNs;
+    return this;
   }
 
   void start(List<PartitionInfo> partitions) {
@@ -169,7 +176,7 @@ final class ReplicaQuery {
   }
 
   private long getDeadlineNs() {
-    return startNs + Math.max(MIN_TIMEOUT_NS, TIMEOUT_PER_HEDGE_TIMEOUT * getHedgeTimeoutNs());
+    return startNs + Math.max(minTimeoutNs, TIMEOUT_PER_HEDGE_TIMEOUT * getHedgeTimeoutNs());
   }
 
   private long getHedgeTimeoutNs() {

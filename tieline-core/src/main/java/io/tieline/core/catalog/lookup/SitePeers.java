@@ -1,6 +1,7 @@
 package io.tieline.core.catalog.lookup;
 
 import io.tieline.core.catalog.NodeDirectory;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.runtime.Endpoint;
@@ -19,9 +20,13 @@ import java.util.Set;
  */
 final class SitePeers {
   private static final long MIN_HEDGE_TIMEOUT_NS = 100_000_000;
-  private static final long MAX_HEDGE_TIMEOUT_NS = 1_000_000_000;
+  private static final long MAX_HEDGE_TIMEOUT_NS = 2_500_000_000L;
   private static final int HEDGE_TIMEOUT_PER_LATENCY = 3;
-  private static final long CALL_TIMEOUT_NS = 2_000_000_000;
+  private static final long CALL_TIMEOUT_NS = 1_000_000_000;
+
+  /** In a site with an id index, many nodes can ask the same one at once. */
+  static final long INDEXED_CALL_TIMEOUT_NS = 8_000_000_000L;
+
   private static final long RECENT_REPLY_NS = 500_000_000;
   private static final long SUSPICION_DURATION_NS = 10_000_000_000L;
 
@@ -97,11 +102,14 @@ final class SitePeers {
           .scheduleBy(loop.getNowNs());
     } else {
       long sendNs = loop.getNowNs();
+      SiteMap site = directory.getOwnSite();
       control.call(
           endpoint,
           method,
           body,
-          CALL_TIMEOUT_NS,
+          site == null || IndexLayout.countShards(site) == 0
+              ? CALL_TIMEOUT_NS
+              : INDEXED_CALL_TIMEOUT_NS,
           ControlCallback.of(
               reply -> {
                 recordReply(nodeName, sendNs);

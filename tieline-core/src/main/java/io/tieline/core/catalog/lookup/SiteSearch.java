@@ -27,8 +27,11 @@ import org.agrona.collections.LongArrayList;
  * comes from a replica, so a hash collision cannot produce a wrong one.
  */
 final class SiteSearch {
-  /** A search that has waited this long for its turn replies that it is incomplete. */
-  private static final long MAX_QUEUE_TIME_NS = 5_000_000_000L;
+  /** A queued search starts no step after this time, and replies that it is incomplete. */
+  private static final long MAX_DURATION_NS = 10_000_000_000L;
+
+  /** The ids that go to many partitions in one step, so that other requests pass between steps. */
+  private static final int MAX_STEP_ID_COUNT = 256;
 
   private final FanOutQueue fanOutQueue;
   private final SitePeers peers;
@@ -45,7 +48,12 @@ final class SiteSearch {
 
   private final Set<Integer> uncoveredPartitions = new HashSet<>();
   private int openShardCount;
-  private boolean replicasAsked;
+  private long deadlineNs;
+
+  /** The ids below this position have gone to every partition that may have them without a hint. */
+  private int nextPosition;
+
+  private boolean stepsComplete = true;
   private long confirmedVersion;
 
   /** With {@code confirming}, only proven owners at the site's stable topology version answer. */
@@ -118,8 +126,8 @@ final class SiteSearch {
       uncoveredPartitions.addAll(missingPartitions);
       for (int index = 0; index < positions.size(); index++) {
         int hint = hints.readVarInt();
-        // A late hint narrows a search that still waits for its turn, and no other.
-        if (hint != IndexShard.AMBIGUOUS && !replicasAsked) {
+        // A late hint narrows the steps that have not started.
+        if (hint != IndexShard.AMBIGUOUS && positions.getInt(index) >= nextPosition) {
           unhintedPositions.clear(positions.getInt(index));
           if (hint != IndexShard.ABSENT) {
             hintedPositions.computeIfAbsent(hint, id -> new BitSet()).set(positions.getInt(index));
@@ -144,60 +152,77 @@ final class SiteSearch {
     }
   }
 
-  /** Returns the positions of the ids without a location that one of the partitions may have. */
-  private int[] listPositions(List<Integer> partitionIds) {
-    BitSet positions = (BitSet) unhintedPositions.clone();
-    for (int partitionId : partitionIds) {
-      if (uncoveredPartitions.contains(partitionId)) {
-        positions.set(0, ids.size());
-      } else if (hintedPositions.containsKey(partitionId)) {
-        positions.or(hintedPositions.get(partitionId));
-      }
-    }
-    return positions.stream().filter(position -> locations[position] < 0).toArray();
-  }
-
-  private List<PartitionInfo> listCandidatePartitions() {
-    if (Arrays.stream(locations).allMatch(location -> location >= 0)) {
-      return List.of();
-    }
-    return site.partitions().stream()
-        .filter(partition ->
-            !unhintedPositions.isEmpty()
-                || uncoveredPartitions.contains(partition.id())
-                || hintedPositions.containsKey(partition.id()))
-        .toList();
-  }
-
   private void startReplicaQuery() {
-    if (IndexLayout.countShards(site) == 0
-        || listCandidatePartitions().size() <= FanOutQueue.MAX_UNQUEUED_PARTITION_COUNT) {
-      queryReplicas(this::sendReply);
-      return;
+    deadlineNs = peers.getLoop().getNowNs() + MAX_DURATION_NS;
+    if (IndexLayout.countShards(site) == 0) {
+      queryReplicas(selectUnhintedStep(ids.size()), this::sendReply);
+    } else if (unhintedPositions.isEmpty()
+        && uncoveredPartitions.isEmpty()
+        && hintedPositions.size() <= FanOutQueue.MAX_UNQUEUED_PARTITION_COUNT) {
+      queryReplicas(selectStep(), this::sendReply);
+    } else {
+      fanOutQueue.addSearch(this::runStep, ids.size() <= MAX_STEP_ID_COUNT);
     }
-    long deadlineNs = peers.getLoop().getNowNs() + MAX_QUEUE_TIME_NS;
-    Consumer<Boolean> completionHandler =
-        complete -> {
-          sendReply(complete);
-          fanOutQueue.finishSearch();
-        };
-    fanOutQueue.addSearch(() -> {
-      if (peers.getLoop().getNowNs() < deadlineNs) {
-        queryReplicas(completionHandler);
-      } else {
-        completionHandler.accept(false);
-      }
-    });
   }
 
-  private void queryReplicas(Consumer<Boolean> completionHandler) {
-    replicasAsked = true;
+  private void runStep() {
+    Map<Integer, BitSet> step = selectStep();
+    if (step.isEmpty() || peers.getLoop().getNowNs() >= deadlineNs) {
+      sendReply(step.isEmpty() && stepsComplete);
+      fanOutQueue.finishStep(null);
+    } else {
+      queryReplicas(
+          step,
+          complete -> {
+            stepsComplete &= complete;
+            fanOutQueue.finishStep(this::runStep);
+          });
+    }
+  }
+
+  /** Returns the positions to ask for next, by partition. Hinted ids come first, being cheap. */
+  private Map<Integer, BitSet> selectStep() {
+    if (hintedPositions.isEmpty()) {
+      return selectUnhintedStep(MAX_STEP_ID_COUNT);
+    }
+    Map<Integer, BitSet> step = Map.copyOf(hintedPositions);
+    hintedPositions.clear();
+    return step;
+  }
+
+  /**
+   * Selects up to {@code maxCount} ids without a location for the partitions that may have them.
+   */
+  private Map<Integer, BitSet> selectUnhintedStep(int maxCount) {
+    BitSet forUncovered = new BitSet();
+    BitSet forAll = new BitSet();
+    for (int count = 0; count < maxCount && nextPosition < ids.size(); nextPosition++) {
+      boolean unhinted = unhintedPositions.get(nextPosition);
+      if (locations[nextPosition] < 0 && (unhinted || !uncoveredPartitions.isEmpty())) {
+        forUncovered.set(nextPosition);
+        forAll.set(nextPosition, unhinted);
+        count++;
+      }
+    }
+    Map<Integer, BitSet> step = new HashMap<>();
+    for (PartitionInfo partition : site.partitions()) {
+      BitSet positions = uncoveredPartitions.contains(partition.id()) ? forUncovered : forAll;
+      if (!positions.isEmpty()) {
+        step.put(partition.id(), positions);
+      }
+    }
+    return step;
+  }
+
+  private void queryReplicas(Map<Integer, BitSet> step, Consumer<Boolean> completionHandler) {
     new ReplicaQuery(
             peers,
             ReplicaQueryServer.FIND_METHOD,
             confirming ? site.getStableVersion() : ReplicaQuery.ANY_VERSION,
             (partitionIds, output) -> {
-              int[] positions = listPositions(partitionIds);
+              BitSet selected = new BitSet();
+              partitionIds.forEach(partitionId -> selected.or(step.get(partitionId)));
+              int[] positions = selected.stream().toArray();
               LookupCodec.writeQuery(
                   output, typeIndex, Arrays.stream(positions).mapToObj(ids::get).toList());
               return (covered, result) ->
@@ -207,7 +232,10 @@ final class SiteSearch {
                       (index, location) -> locations[positions[index]] = location);
             },
             completionHandler)
-        .start(listCandidatePartitions());
+        .start(
+            site.partitions().stream()
+                .filter(partition -> step.containsKey(partition.id()))
+                .toList());
   }
 
   private void sendReply(boolean complete) {
