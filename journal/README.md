@@ -17,6 +17,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | Views | [Engine state](engine-state.md) | The view API, versions, silence and proof groups |
 | | [Engine speed](engine-speed.md) | The roofline per reading, and each change's gain |
 | | [Large batches](large-batches.md) | Batches that grow under load, sorting, call-free loops, and why followers still apply |
+| | [Apply loop](apply-loop.md) | The profile at capacity, the fused loop, and why twice Flink's rate is out of reach |
 | | [Remote inputs](view-inputs.md) | View inputs in the log or beside it, and fan-in |
 | | [Region inputs](region-inputs.md) | A region that links transformers against one that links substations |
 | | [Links](links.md) | Conflation, resume, proofs, credit and routes |

@@ -107,22 +107,7 @@ threshold. The chosen 20% and 72% cannot do that, since they add up to less than
 - That a test's 100,000 unsaved readings showed a congestion collapse. They were duplicates: the abandoned connection had
   delivered them. The limit on unanswered events was tightened before that was noticed, and stayed.
 
-## What is left
+## What was left
 
-Capacity is 2.76M readings per CPU-second, or 360 ns, level with Flink. These parts are estimates, scaled from profiles of
-overloaded clusters on a Zen 3 virtual machine and of one near capacity on a busy machine; 45 ns of collection, compilation and
-small items are not listed:
-
-| ns | Where |
-|---|---|
-| 50 | Loading 96 B rows on three replicas |
-| 55 | Decoding and duplicate detection on three replicas |
-| 75 | The owner: retract, apply, add and derive, rescans of extremes, and the sort |
-| 55 | Copies and checksums in the JVM: each 16 B reading is copied about 16 times |
-| 55 | The kernel: sockets, page cache and fsync |
-| 25 | Transformer rows to regions, snapshots, and the rest of the engine |
-
-Flink applies a reading once, and its brokers only copy bytes; Tieline applies it three times so that a failover takes
-under half a second. Ideas not built, with estimates: direct I/O for the log (15 to 20 ns); frame-of-reference coding per
-128 sorted events, for 12 B instead of 16 (about 15 ns net); entries that stay in direct buffers from socket to disk (30 ns).
-Together they would not reach twice Flink's figure.
+Capacity was 2.76M readings per CPU-second, level with Flink. [The loop that applies events](apply-loop.md) continues from there, with a
+measured profile.
