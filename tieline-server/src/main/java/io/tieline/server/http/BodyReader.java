@@ -41,8 +41,9 @@ final class BodyReader {
     int countCharacter(char character) {
       int count = 0;
       for (Buffer chunk : chunks) {
-        for (int index = 0; index < chunk.length(); index++) {
-          count += chunk.getByte(index) == character ? 1 : 0;
+        // Buffer.getByte costs more than parsing the byte, so each chunk is copied.
+        for (byte value : chunk.getBytes()) {
+          count += value == character ? 1 : 0;
         }
       }
       return count;
