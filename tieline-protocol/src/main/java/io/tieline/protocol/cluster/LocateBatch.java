@@ -24,11 +24,16 @@ final class LocateBatch {
   private record Segment(int offset, int idIndex, LocationListener listener) {}
 
   private final int typeIndex;
-  private final List<String> ids = new ArrayList<>();
+
+  /** The ids, encoded once for all sites and rounds. */
+  private final WireWriter encodedIds = new WireWriter();
+
   private final List<Segment> segments = new ArrayList<>();
   private final BitSet openPositions = new BitSet();
   private List<SiteChannel> sites = List.of();
   private long[] topologyVersions = {};
+  private int[] idOffsets = {0};
+  private int idCount;
   private int openRequestCount;
   private boolean confirming;
   private boolean incomplete;
@@ -42,13 +47,18 @@ final class LocateBatch {
   }
 
   int getFreeCount() {
-    return LookupCodec.MAX_ID_COUNT - ids.size();
+    return LookupCodec.MAX_ID_COUNT - idCount;
   }
 
   void addIds(List<String> newIds, int firstIdIndex, LocationListener listener) {
-    segments.add(new Segment(ids.size(), firstIdIndex, listener));
-    openPositions.set(ids.size(), ids.size() + newIds.size());
-    ids.addAll(newIds);
+    segments.add(new Segment(idCount, firstIdIndex, listener));
+    openPositions.set(idCount, idCount + newIds.size());
+    if (idCount + newIds.size() >= idOffsets.length) {
+      idOffsets = Arrays.copyOf(idOffsets, 2 * idCount + newIds.size() + 1);
+    }
+    for (String id : newIds) {
+      idOffsets[++idCount] = encodedIds.writeString(id).getLength();
+    }
   }
 
   /** Starts the first round, which fails at once if there is no site. */
@@ -65,7 +75,7 @@ final class LocateBatch {
     openRequestCount = sites.size();
     topologyVersions = new long[sites.size()];
     for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
-      sites.get(siteIndex).send(new SiteRequest(siteIndex), ids.size() <= MAX_URGENT_ID_COUNT);
+      sites.get(siteIndex).send(new SiteRequest(siteIndex), idCount <= MAX_URGENT_ID_COUNT);
     }
   }
 
@@ -145,12 +155,13 @@ final class LocateBatch {
       if (positions.length == 0) {
         return null;
       }
-      List<String> openIds = new ArrayList<>(positions.length);
-      for (int position : positions) {
-        openIds.add(ids.get(position));
-      }
-      return LookupCodec.writeQuery(
-          new WireWriter(16 * positions.length).writeBoolean(confirming), typeIndex, openIds);
+      int expectedLength = (encodedIds.getLength() / idCount + 1) * positions.length;
+      return LookupCodec.writeEncodedQuery(
+          new WireWriter(expectedLength).writeBoolean(confirming),
+          typeIndex,
+          encodedIds.getArray(),
+          idOffsets,
+          positions);
     }
 
     @Override

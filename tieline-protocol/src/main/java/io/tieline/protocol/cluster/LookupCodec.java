@@ -31,6 +31,21 @@ public final class LookupCodec {
     return output.writeVarLong(typeIndex).writeList(ids, WireWriter::writeString);
   }
 
+  /**
+   * Like {@link #writeQuery}, for the ids at {@code positions} of a sequence of encoded strings.
+   *
+   * @param idOffsets where each id starts in {@code encodedIds}, and where the last one ends
+   */
+  static WireWriter writeEncodedQuery(
+      WireWriter output, int typeIndex, byte[] encodedIds, int[] idOffsets, int[] positions) {
+    output.writeVarLong(typeIndex).writeVarLong(positions.length);
+    for (int position : positions) {
+      int offset = idOffsets[position];
+      output.writeRaw(encodedIds, offset, idOffsets[position + 1] - offset);
+    }
+    return output;
+  }
+
   /** Writes the position and location of each element of {@code locations} that is not negative. */
   public static WireWriter writeMatches(WireWriter output, long[] locations) {
     for (int position = 0; position < locations.length; position++) {
