@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +47,7 @@ final class SourceLocator {
     boolean unreachable;
 
     long retryNs;
+    WaitingTimes.@Nullable Group timeGroup;
 
     Lookup(String id) {
       this.id = id;
@@ -61,8 +62,8 @@ final class SourceLocator {
   private final ArrayDeque<Lookup> newLookups = new ArrayDeque<>();
   private final ArrayDeque<Lookup> delayedLookups = new ArrayDeque<>();
 
-  /** By {@code absentSites}: the multiset of {@code oldestNs} of the lookups that have events. */
-  private final Map<Long, TreeMap<Long, Integer>> oldestTimes = new HashMap<>();
+  /** The {@code absentSites} and {@code oldestNs} of the lookups that have events. */
+  private final WaitingTimes oldestTimes = new WaitingTimes();
 
   private int waitingCount;
   private int unreachableCount;
@@ -163,13 +164,7 @@ final class SourceLocator {
 
   /** Returns when the oldest event was accepted whose source may be in the site. */
   long findOldestNs(int siteIndex) {
-    long oldestNs = Long.MAX_VALUE;
-    for (Map.Entry<Long, TreeMap<Long, Integer>> times : oldestTimes.entrySet()) {
-      if ((times.getKey() & getSiteBit(siteIndex)) == 0 && !times.getValue().isEmpty()) {
-        oldestNs = Math.min(oldestNs, times.getValue().firstKey());
-      }
-    }
-    return oldestNs;
+    return oldestTimes.findOldestNs(getSiteBit(siteIndex));
   }
 
   private static long getSiteBit(int siteIndex) {
@@ -227,10 +222,11 @@ final class SourceLocator {
     if (lookup.eventCount == 0) {
       return;
     }
-    oldestTimes
-        .computeIfAbsent(lookup.absentSites, key -> new TreeMap<>())
-        .merge(
-            lookup.oldestNs, sign, (first, second) -> first + second == 0 ? null : first + second);
+    if (sign > 0) {
+      lookup.timeGroup = oldestTimes.addTime(lookup.absentSites, lookup.oldestNs);
+    } else {
+      oldestTimes.removeTime(Objects.requireNonNull(lookup.timeGroup));
+    }
     unreachableCount += lookup.unreachable ? sign * lookup.eventCount : 0;
     waitingCount += lookup.unreachable ? 0 : sign * lookup.eventCount;
     router.addBufferedEvents(sign * lookup.eventCount);
