@@ -20,9 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Writes a file's events in windows, and waits for each window's results, so memory is bounded and
- * a retry never falls far behind its successors. Once a window times out it stops waiting, so that
- * the reachable owners still get theirs.
+ * Writes a file's events in windows. It waits for all results after a failure, or when one is two
+ * windows late, so memory is bounded and a retry never falls far behind its successors. Once a wait
+ * times out it stops waiting, so that the reachable owners still get their events.
  */
 final class Upload {
   private static final int WINDOW_EVENT_COUNT = 100_000;
@@ -109,9 +109,14 @@ final class Upload {
     } else {
       reportError(eventCount, reader.getLineNumber(), EventResult.INVALID_FIELD, error);
     }
-    if (++eventCount % WINDOW_EVENT_COUNT == 0) {
+    if (++eventCount % WINDOW_EVENT_COUNT == 0 && isBehind()) {
       waitForWindow();
     }
+  }
+
+  private boolean isBehind() {
+    long minIndex = eventCount - 2L * WINDOW_EVENT_COUNT;
+    return !failures.isEmpty() || pendingRows.keySet().stream().anyMatch(index -> index < minIndex);
   }
 
   Result finishUpload() throws InterruptedException {
