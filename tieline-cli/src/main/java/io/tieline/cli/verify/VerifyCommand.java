@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "verify",
     description = "Check the promises under random faults.",
-    subcommands = {SimulationCommand.class, ClusterCommand.class, HistoryCommand.class})
+    subcommands = {SimulationCommand.class, VerifyClusterCommand.class, HistoryCommand.class})
 public final class VerifyCommand {}

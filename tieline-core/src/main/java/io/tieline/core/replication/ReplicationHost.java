@@ -52,15 +52,6 @@ public final class ReplicationHost {
       String nodeName,
       LogStore store,
       Function<String, @Nullable Endpoint> resolver,
-      StateMachineFactory factory) {
-    this(loop, nodeName, store, resolver, factory, ReplicationLimits.DEFAULT);
-  }
-
-  public ReplicationHost(
-      EventLoop loop,
-      String nodeName,
-      LogStore store,
-      Function<String, @Nullable Endpoint> resolver,
       StateMachineFactory factory,
       ReplicationLimits limits) {
     this.factory = factory;

@@ -28,14 +28,10 @@ public final class LinkClient extends LinkCache {
         public void addOwnershipListener(IntConsumer listener) {}
       };
 
-  /** Creates a client that subscribes at owners, and at any site's relays while it cannot. */
-  public LinkClient(EventLoop loop, Directory directory) {
-    this(loop, directory, "");
-  }
-
   /**
    * Creates a client that subscribes only at the nodes of {@code site}, so that a row from another
-   * site crosses once for all of them. A name that is not a site selects owners.
+   * site crosses once for all of them. With a name that is not a site, it subscribes at owners, and
+   * at any site's relays while it cannot.
    */
   public LinkClient(EventLoop loop, Directory directory, String site) {
     super(loop, directory, "", createPolicy(site, loop.getRandom().nextInt()), NO_OWNED_TABLES);

@@ -179,7 +179,7 @@ class DerivedFieldTest {
     @Override
     public void addInput(Input input, Accumulator accumulator) {
       if (inheritedFieldMask == 0) {
-        accumulator.addToMaximum(LEVEL, input.get(LEVEL));
+        accumulator.addToMaximum(LEVEL, input.get(input.getSchema().fields().indexOf("level")));
       }
     }
 

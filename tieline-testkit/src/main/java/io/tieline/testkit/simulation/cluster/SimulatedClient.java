@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The I/O-free parts of the Java client. The getters return those of the latest process. */
 public final class SimulatedClient extends SimulatedHost {
-  private record Components(
-      ControlClient control, Directory directory, IngestRouter router, LinkClient links) {}
+  private record Components(Directory directory, IngestRouter router, LinkClient links) {}
 
   private final List<Endpoint> seeds;
   private final String linkSite;
@@ -32,10 +31,6 @@ public final class SimulatedClient extends SimulatedHost {
     super(world, name, new Peer("", site, Role.ADMIN));
     this.seeds = seeds;
     linkSite = readsFromOwners ? "" : site;
-  }
-
-  public ControlClient getControlClient() {
-    return getComponents().control();
   }
 
   public Directory getDirectory() {
@@ -56,7 +51,6 @@ public final class SimulatedClient extends SimulatedHost {
     Directory directory = new RemoteDirectory(process, control, seeds, getSite());
     components =
         new Components(
-            control,
             directory,
             new IngestRouter(process, directory),
             new LinkClient(process, directory, linkSite));

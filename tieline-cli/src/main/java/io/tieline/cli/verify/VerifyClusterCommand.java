@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
     description =
         "Record real clients while nodes fail under load, and check the record. Without --url it"
             + " starts a local cluster and injects the faults.")
-final class ClusterCommand implements Callable<Integer> {
+final class VerifyClusterCommand implements Callable<Integer> {
   private static final int SITE_COUNT = 4;
   private static final int MIN_METER_COUNT = 1_000;
 
