@@ -204,6 +204,9 @@ Each was replaced by a check that is as strict about what the cluster did.
   now says when it turned stale.
 - One thread per node read all views, and waited a second for each view across a cut. After a restart during a partition
   it reached the node's own views 10 s late. There is now one thread for each set of input sites.
+- The simulator reported lost readings in seed 941006937 of a94f4a6, for a meter that had rightly moved away. A site that was
+  cut off numbered its change 3, since it had not heard of another site's version 5, and the oracle expected the new meters
+  only from version 6 on. It now counts from the version of each view's own site.
 - A fault whose recovery failed was neither recorded nor undone, so one cause gave thousands of violations.
 - The verifier's garbage collector is part of the measurement, since its process holds the feeds. The parallel collector
   paused for 150 ms on average. ZGC was the wrong guess: all clients stalled for 2 to 3 s at 58 s and at 117 s, while a

@@ -64,13 +64,11 @@ final class TwoSidedChange {
     if (context.random.nextInt(4) == 0) {
       grid.moveRandomActors(context.random, context.cluster.listSites(), true);
     }
+    // A site that is cut off numbers its change without the other sites' newest versions.
     grid.recordPartialTopologies(
-        context.cluster.listSites().stream()
-            .mapToLong(site ->
-                Objects.requireNonNull(context.cluster.getNewestMap(site).findSite(site))
-                    .topologyVersion())
-            .max()
-            .orElseThrow(),
+        site ->
+            Objects.requireNonNull(context.cluster.getNewestMap(site).findSite(site))
+                .topologyVersion(),
         former);
     TopologyEditor editor = new TopologyEditor(admin, map);
     return AdminClient.runForEach(sides, side -> applyFile(side.getFirst()))

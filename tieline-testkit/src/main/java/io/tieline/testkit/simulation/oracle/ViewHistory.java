@@ -89,6 +89,15 @@ public final class ViewHistory {
     metersByTopologyVersion.put(topologyVersion, new ArrayList<>(List.of(List.copyOf(meters))));
   }
 
+  /**
+   * Like {@link #recordMeters}, for a version that the owner's site has not reached. Entries of
+   * higher versions stem from changes of other sites, and are dropped.
+   */
+  public void replaceMetersFrom(long topologyVersion, List<MeterHistory> meters) {
+    metersByTopologyVersion.tailMap(topologyVersion).clear();
+    recordMeters(topologyVersion, meters);
+  }
+
   /** Lets rows of the newest recorded versions count exactly {@code meters} instead. */
   public void addAlternative(List<MeterHistory> meters) {
     metersByTopologyVersion.lastEntry().getValue().add(List.copyOf(meters));

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -117,12 +118,13 @@ public final class GridModel {
   }
 
   /**
-   * Records that the sites go from {@code former} to the present graph at different times, in
-   * changes above {@code topologyVersion}. Until {@link ViewHistory#recordMeters}, a row may show
-   * each site before or after, in any combination that has every meter exactly once.
+   * Records that the sites go from {@code former} to the present graph at different times, each in
+   * changes above its own version in {@code siteVersions}. Until {@link ViewHistory#recordMeters},
+   * a row may show each site before or after, in any combination that has every meter exactly once.
    */
-  public void recordPartialTopologies(long topologyVersion, List<Transformer> former) {
-    recordTopology(topologyVersion + 1);
+  public void recordPartialTopologies(
+      ToLongFunction<String> siteVersions, List<Transformer> former) {
+    recordTopology(site -> siteVersions.applyAsLong(site) + 1);
     List<String> sites = former.stream().map(Transformer::site).distinct().toList();
     for (int mask = 0; mask < 1 << sites.size(); mask++) {
       List<Transformer> mixed = new ArrayList<>();
@@ -160,6 +162,10 @@ public final class GridModel {
 
   /** Records that the present graph is being applied as {@code topologyVersion}. */
   public void recordTopology(long topologyVersion) {
+    recordTopology(site -> topologyVersion);
+  }
+
+  private void recordTopology(ToLongFunction<String> firstVersionsBySite) {
     Set<MeterHistory> movedMeters = new LinkedHashSet<>();
     for (ViewDefinition definition : graph.views()) {
       ViewHistory view = getView(definition.address());
@@ -170,7 +176,8 @@ public final class GridModel {
             movedMeters.add(meter);
             view.beginChange();
           });
-      view.recordMeters(topologyVersion, viewMeters);
+      String ownerSite = Objects.requireNonNull(ownerSites.get(definition.address()));
+      view.replaceMetersFrom(firstVersionsBySite.applyAsLong(ownerSite), viewMeters);
       ViewDefinition previous = Objects.requireNonNull(appliedViews.get(definition.address()));
       if (!Set.copyOf(previous.inputs()).equals(Set.copyOf(definition.inputs()))) {
         view.beginChange();
