@@ -36,7 +36,7 @@ now reports each site that denies having the id, and an event holds back exactly
 
 ## The age at a change of owner
 
-About 1 simulated seed in 100,000 found an HTTP feed's view stale without a fault. Two earlier fixes had each halved that, and
+About 1 simulated seed in 100,000 found an HTTP feed's view stale without a fault. Earlier fixes had about halved that, and
 a failure is too rare to compare versions by. A temporary scenario therefore had two or three sites 72 to 80 ms apart, slow
 disks, an HTTP feed in each site and only planned operations, and reported each seed's highest age that no fault excused.
 Traces of the highest showed five causes:
@@ -55,7 +55,7 @@ Traces of the highest showed five causes:
 |---|---|---|---|---|---|
 | None | 12,000 | 47 | 16 | 4 | 1,041 ms |
 | 1 | 12,000 | 38 | 13 | 2 | 1,041 ms |
-| 1 and 2 | 12,000 | 18 | 9 | 1 | 1,031 ms |
+| 1 and 2 | 12,000 | 17 | 8 | 1 | 1,031 ms |
 | 1 to 4 | 12,000 | 10 | 2 | 0 | 976 ms, from cause 5 |
 | 1 to 4, other seeds | 28,000 | 22 | 2 | 0 | 928 ms |
 
