@@ -80,6 +80,7 @@ meters from 36 nodes, all on one 8-core machine, with ids that were contiguous a
 | Before | None finished in 50 s; 0 to 69,000 meters located |
 | First fix | One of six finished, in 18 s; the others located 63,000 to 241,000 |
 | Second fix | All finished: 15, 24 and 30 s contiguous; 18, 29 and 17 s scattered |
+| Second fix, and each id hashed once per search (a6c5c99) | All finished: 25, 25 and 15 s; 30, 17 and 30 s |
 
 The first fix removed the amplifiers that the code showed, and passed in the simulator:
 
@@ -97,7 +98,7 @@ partitions, 160,000 probes in code that is not compiled yet, and replies then to
 - Calls in a site with an index wait 8 s. Loading a shard waits as long; it used to discard a scan that took over 600 ms.
 - A client starts with 2 open bulk requests per site, adds one for each reply, and starts again after a timeout.
 
-The changes within each fix were not measured separately. Owners still change while the machine is saturated, 10 to 160 times
+The changes within each fix were not measured separately. Owners still change while the machine is saturated, 10 to 180 times
 in a run. `bench` no longer staggers its shards; the run on 1,000 machines was not repeated.
 
 ## Balancing

@@ -40,6 +40,7 @@ Seeds refer to the commit before each fix.
 | Seed 900007526 on b513346, and 4 of 12,000 focused seeds | A planned change of owner made an HTTP feed's views stale | [Five delays](feeds.md#the-age-at-a-change-of-owner) in the router, the links and the catalog | Each is removed |
 | Seed 28313628 | A view that had moved into the reader's own site stayed stale until a cut healed | Only the former owner tells a subscriber that an actor has left, and it was cut off | 500 ms after a topology change, each copy without a later proof is looked up once |
 | Seed 27302734 | A repeated `cluster init` left two cluster ids | While the second check waited for the first node, that node passed an interrupted run's map on and lost its disk, so the other answers were outdated | The check is repeated until every node answers at its first attempt |
+| Seed 29510697 | **A fresh region counted a moved meter twice**, with `region_inputs=substations` | The change skipped a site that had just come back. A substation there kept its version and its old row until its transformer's site activated, while the region already had the meter from another substation. The region's new proof needed to be later only than its own activation | A view expects no existing version of a skipped input that links a changed view, so it is stale until the repair |
 
 ### Limits of the design that it showed
 

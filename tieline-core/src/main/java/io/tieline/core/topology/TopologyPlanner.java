@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * one of its inputs gets it. Every other view keeps its version, and so stays fresh throughout.
  */
 public final class TopologyPlanner {
+  /** No row has this version, so a view that expects it is stale until it has been relinked. */
+  private static final long UNMATCHED_VERSION = Long.MAX_VALUE;
+
   private final ClusterTopology current;
   private final long version;
   private final Map<ActorAddress, Integer> oldPartitionIds;
@@ -43,6 +47,8 @@ public final class TopologyPlanner {
   /** The views that depend on an unreachable site. */
   private final Set<ActorAddress> cutViews = new HashSet<>();
 
+  private final Map<ActorAddress, List<SiteLink>> cutLinksByParent;
+  private final int lowestCutParentTypeIndex;
   private final UnlistedSources sources;
   private @Nullable ActorAddress addedActor;
 
@@ -53,6 +59,13 @@ public final class TopologyPlanner {
     version = current.getNextVersion();
     oldPartitionIds = current.locateViews();
     cutChecker = new CutChecker(current, oldPartitionIds);
+    cutLinksByParent =
+        cutChecker.listCutLinks().stream().collect(Collectors.groupingBy(SiteLink::parent));
+    lowestCutParentTypeIndex =
+        cutLinksByParent.keySet().stream()
+            .mapToInt(this::getTypeIndex)
+            .min()
+            .orElse(Integer.MAX_VALUE);
     assembler = new PlanAssembler(current, version);
     sources = new UnlistedSources(current, target, partitionIds);
   }
@@ -216,12 +229,31 @@ public final class TopologyPlanner {
     if (inputPartitionId == null) {
       ViewEntry old = Objects.requireNonNull(oldBuilder.findOldEntry(input));
       return getBuilder(partitionId)
-          .linkInput(input, old.remotePartitionId(), old.topologyVersion());
+          .linkInput(
+              input,
+              old.remotePartitionId(),
+              missesChange(input) ? UNMATCHED_VERSION : old.topologyVersion());
     }
     if (PartitionInfo.getSiteIndex(inputPartitionId) != PartitionInfo.getSiteIndex(partitionId)) {
       getBuilder(inputPartitionId).addSiteLink(new SiteLink(input, parent));
     }
     return getBuilder(partitionId).linkInput(input, inputPartitionId, getVersion(input));
+  }
+
+  /**
+   * Returns whether an unreachable view may link one that changes. Until it sees that input's new
+   * version, its row has the old content and the version that its parents expect. Its links within
+   * the unreachable sites are unknown, so it may also link any parent of a lower type there.
+   */
+  private boolean missesChange(ActorAddress unreachableView) {
+    return getTypeIndex(unreachableView) > lowestCutParentTypeIndex
+        || cutLinksByParent.getOrDefault(unreachableView, List.of()).stream()
+            .map(SiteLink::input)
+            .anyMatch(input -> versions.getOrDefault(input, version) == version);
+  }
+
+  private int getTypeIndex(ActorAddress view) {
+    return current.map().getSettings().findTypeIndex(view.type());
   }
 
   private boolean hasOtherVersion(EditBuilder builder, ActorAddress input) {

@@ -10,8 +10,11 @@ import io.tieline.core.topology.PartitionSplitter;
 import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlan;
 import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,33 @@ final class CutChangeTest {
     fixture.world.runFor(1_500 * MS);
     assertThat(fixture.getSnapshot("c", "region_local/R0@c").getField("meter_count")).isEqualTo(4);
     checkRepair();
+  }
+
+  /** The fixture checks that no fresh copy of R0 has M18 in both S0 and S2. */
+  @Test
+  void aRegionDistrustsASubstationThatTheChangeSkipsAlthoughItsSiteIsBack() {
+    GridDraft spanning = new GridDraft();
+    // S2 is owned in site b and links T6 of site c. R0 is owned in site a.
+    spanning.substations[4] = 2;
+    spanning.substations[5] = 2;
+    TopologyFixture grid =
+        new TopologyFixture(1, Map.of("region_inputs", "substations"), false, spanning);
+    grid.cluster.getNetwork().isolate("b");
+    spanning.transformers[18] = 0;
+    TopologyEditor editor = grid.createEditor("a");
+    TopologyPlan plan = grid.planDraft(editor);
+    grid.cluster.getNetwork().heal();
+    grid.world.runFor(2_000 * MS);
+
+    // Site c activates later than site a, and until then T6 has M18 and a valid proof.
+    grid.cluster
+        .getNetwork()
+        .addRule(
+            SimulatedNetwork.selectPaths(List.of("c"), List.of("c")),
+            conditions -> PathConditions.withDelay(40 * MS));
+    grid.cluster.waitForResult(editor.applyPlan(plan));
+    grid.healAndWaitForRepair();
+    grid.checkConvergence();
   }
 
   @Test
