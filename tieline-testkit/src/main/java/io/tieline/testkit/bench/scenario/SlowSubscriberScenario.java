@@ -10,6 +10,7 @@ import io.tieline.testkit.bench.Measurement;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.SubscriberGroup;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +28,12 @@ import java.util.Random;
 final class SlowSubscriberScenario implements Scenario {
   private static final int DEFAULT_SUBSCRIBER_COUNT = 1_000;
   private static final int SUBSTATIONS_PER_SUBSCRIBER = 14;
+
+  /** A forced full collection raises the lag for about 3 s, with or without slow subscribers. */
+  private static final Duration COLLECTION_RECOVERY = Duration.ofSeconds(5);
+
+  /** Until a credit request is overdue, a node serves a stalled subscriber as one that reads. */
+  private static final Duration STALL_DETECTION = Duration.ofSeconds(1);
 
   @Override
   public Report run(BenchOptions options) throws IOException, InterruptedException {
@@ -51,14 +58,17 @@ final class SlowSubscriberScenario implements Scenario {
           addSubscribers(
               groups, subscriberCount, harness.getTopology(), new Random(options.shape().seed()));
       double connectMs = measureUntilCurrent(groups);
-      groups.forEach(SubscriberGroup::pauseReading);
       LiveMemory early = measureMemory(harness);
+      Thread.sleep(COLLECTION_RECOVERY);
+      groups.forEach(SubscriberGroup::pauseReading);
+      Thread.sleep(STALL_DETECTION);
       Measurement measurement = harness.measureWindow(options.duration());
       LiveMemory late = measureMemory(harness);
       groups.forEach(SubscriberGroup::resumeReading);
       double resumeMs = measureUntilCurrent(groups);
       groups.forEach(SubscriberGroup::close);
       LiveMemory disconnected = measureMemory(harness);
+      Thread.sleep(COLLECTION_RECOVERY);
       Measurement after = harness.measureWindow(options.duration().dividedBy(2));
 
       long earlyBytes = early.sumBytes() - initial.sumBytes();
