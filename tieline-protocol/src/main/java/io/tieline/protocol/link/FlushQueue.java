@@ -35,6 +35,11 @@ final class FlushQueue {
     flushTimer.scheduleBy(nextFlushNs);
   }
 
+  /** Returns whether {@code publisher} was in the queue. */
+  boolean removePublisher(Publisher publisher) {
+    return waitingPublishers.remove(publisher);
+  }
+
   private void flushPublishers() {
     int frameCount = 0;
     for (int count = Math.min(waitingPublishers.size(), MAX_PUBLISHERS_PER_FLUSH);

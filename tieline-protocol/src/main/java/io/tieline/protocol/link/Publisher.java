@@ -84,8 +84,12 @@ final class Publisher {
       tokenNs = newTokenNs;
       tokenArrivalNs = nowNs;
     }
+    boolean wasOverdue = isCreditOverdue();
     if (window.onCredit(requestId, nowNs)) {
       encoder.setRoundTripNs(window.getBaseRoundTripNs());
+    }
+    if (wasOverdue && !isCreditOverdue()) {
+      pool.promotePublisher(this);
     }
     if (hasWork()) {
       requestFlush();

@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * Paces the publishers of one class of subscribers. Those whose credit is overdue wait in a second
- * {@link FlushQueue} with its own budget, so that stalled subscribers do not delay the others.
+ * {@link FlushQueue} with its own budget and no longest wait, so that stalled subscribers neither
+ * delay the others nor take their CPU.
  *
  * <p>Late timers show that the machine is short of CPU. The pool then divides its budget by up to
  * three, because a saturated machine delays every frame by more than the lower budget does.
@@ -40,7 +41,8 @@ final class PublisherPool {
     this.loop = loop;
     this.limits = limits;
     responsiveQueue = new FlushQueue(loop, this::flushPublisher, this::computeFrameIntervalNs);
-    overdueQueue = new FlushQueue(loop, this::flushPublisher, this::computeFrameIntervalNs);
+    overdueQueue =
+        new FlushQueue(loop, this::flushPublisher, () -> 1_000_000_000L / limits.framesPerSecond());
     tickTimer = loop.createTimer(this::runTick);
   }
 
@@ -64,6 +66,13 @@ final class PublisherPool {
   void requestFlush(Publisher publisher) {
     publisher.flushRequested = true;
     (publisher.isCreditOverdue() ? overdueQueue : responsiveQueue).addPublisher(publisher);
+  }
+
+  /** Call this when a subscriber's credit has stopped being overdue. */
+  void promotePublisher(Publisher publisher) {
+    if (overdueQueue.removePublisher(publisher)) {
+      responsiveQueue.addPublisher(publisher);
+    }
   }
 
   private boolean flushPublisher(Publisher publisher) {

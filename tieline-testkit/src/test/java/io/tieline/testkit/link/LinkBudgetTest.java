@@ -42,8 +42,24 @@ class LinkBudgetTest {
     cluster.runFor(800 * MS);
     long startCount = owner.getSentFrameCount();
     assertThat(measureMaxLagNs(reader)).isLessThanOrEqualTo(expectedLagNs + 3 * MS);
-    // The stalled subscribers were still being served during that second.
-    assertThat(owner.getSentFrameCount() - startCount).isGreaterThan(1_000);
+    // The stalled subscribers were served during that second, within their budget of 400.
+    assertThat(owner.getSentFrameCount() - startCount).isBetween(300L, 700L);
+  }
+
+  @Test
+  void resumedSubscriberDoesNotWaitBehindStalledSubscribers() {
+    ModelActor region = cluster.getRegion("a0");
+    List<LinkTestCluster.Client> clients = startClients(250);
+    LinkTestCluster.Client resumedClient = cluster.startClient("a", false);
+    CheckedReader reader = cluster.subscribe(resumedClient, region);
+    cluster.startTraffic(List.of(region), 1, () -> true);
+    cluster.runFor(SECOND);
+    clients.forEach(client -> client.loop().pause());
+    resumedClient.loop().pause();
+    cluster.world.runFor(SECOND);
+    resumedClient.loop().resume();
+    cluster.world.runFor(40 * MS);
+    assertThat(measureMaxLagNs(reader)).isLessThan(40 * MS);
   }
 
   private List<LinkTestCluster.Client> startClients(int clientCount) {
