@@ -21,7 +21,9 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** See journal/row-path.md for the CPU and lag at other intervals. */
   private static final long FIRST_HOP_INTERVAL_NS = 30_000_000;
 
-  /** In a cluster of one site, a row has fewer hops, and the interval is a larger part of the lag. */
+  /**
+   * In a cluster of one site, a row has fewer hops, and the interval is a larger part of the lag.
+   */
   private static final long SINGLE_SITE_FIRST_HOP_INTERVAL_NS = 20_000_000;
 
   private static final long FIRST_HOP_COMMIT_WAIT_NS = 10_000_000L;
