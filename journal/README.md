@@ -13,7 +13,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | Writing | [Ingest path](ingest-path.md) | The batch format, routing, and isolation from a cut site |
 | | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence are kept |
 | | [Feeds](feeds.md) | Extending a view's age to the gateway |
-| | [HTTP](http-ingest.md) | Malformed rows, the reply deadline, overload and cost per reading |
+| | [HTTP](http-ingest.md) | Malformed rows, the reply deadline, overload, cost per reading, pages and the slowest interfaces |
 | Views | [Engine state](engine-state.md) | The view API, versions, silence and proof groups |
 | | [Engine speed](engine-speed.md) | The roofline per reading, and each change's gain |
 | | [Large batches](large-batches.md) | Batches that grow under load, sorting, call-free loops, and why followers still apply |

@@ -186,3 +186,75 @@ on the client's loop, and 2 µs on one node of every site, because each site is 
 
 Before the receiver changed, one source with 100,000 meters on one site read 345,000 readings/s from Kafka, and from mosquitto
 15,000 with one reading per message and 458,000 with 100.
+
+## The worst gaps
+
+Three sites of three nodes with 1,200,000 UUIDs, on one 8-core virtual machine with the client and the broker. Old and new
+builds alternated. The hosts' speed drifted by up to a factor of two within minutes, so small differences prove little.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The MQTT window is announced (7a4c76a) | A backlog of 200,000 from mosquitto 2.0.20 | 54,000, 56,000 and 56,000 saved after 60 s | 6.1, 6.3, 6.3 s |
+| | The same from 2.0.11, one run on 4 cores | 188,000 saved after 60 s | 8.5 s, with 162,000 duplicates |
+| A page compares ids as bytes (544b953) | Seconds per page of 1,000 meters, over 30 pages | 0.46, 0.45, 0.45 | 0.33, 0.40, 0.38 |
+| Readers share one layout (57ee9ea) | A Kafka backlog of 1,200,000, seconds | 12.8, 13.2, 12.6 | 7.9, 12.8, 12.4: no gain shown |
+| | The source's CPU seconds | 31.9, 30.3, 31.0 | 19.5, 29.4, 29.6 |
+| Ids are hashed eight bytes at a time (42beb28) | Nanoseconds per cached UUID, in a loop of its own | 278, 273, 270 | 176, 177, 235 |
+| | The same for ids such as `M1234567` | 153, 121, 159 | 137, 148, 113: no gain |
+| A site search hashes an id once, not once per partition (fbcae80) | Python's first post of all meters, seconds | 18.9, 18.5, 17.7 | 17.4, 16.7, 17.8 |
+| A large body is counted in arrays (2377713) | TypeScript's post of cached meters | 8.7, 9.7, 9.9 | 6.2, 7.3, 6.9 |
+| That, ids encoded once for all sites (2a312c1), and waiting look-ups counted in groups (e957163) | Python's first post | 21.2, 18.9, 22.1 | 16.0, 15.9, 15.8 |
+| The last two | `ingest`, median and range of seven | 10.7 (4.7-14.1) | 9.4 (5.3-10.9) |
+| Three windows in flight (6991fec) | The same | 9.4 (5.3-10.9) | 8.4 (6.7-9.1) |
+
+2a312c1 and e957163 were timed only together. In a profile before them, encoding took 16% of the client's loop and counting 7%.
+The TypeScript runs had all three commits, but cached ids do not reach those two.
+
+**The MQTT gap was larger than the first table showed.** That broker had `max_inflight_messages 2000`, and its 11 s were
+2,000 messages per round trip. With mosquitto's default of 20, the source read 900 messages a second. We had believed that the
+window was 65,535, but the library omits a receive maximum that equals the protocol's default, and mosquitto then applies its own.
+The source now announces 65,534. mosquitto 2.0.11 exceeds any window at the first acknowledgement, so a source that sees that
+stops announcing one. A scripted broker tests both, and the reconnect with a full window. Without the announcement, without the
+wait before the reconnect, or with an inbox that blocks, a test fails.
+
+**Sizing the buffer cost more than parsing.** For bodies over 4 MiB, counting `{` through `Buffer.getByte` took 15% of the
+receiving node's samples and Jackson 13%. The benchmark's bodies are smaller, so only Python's JSON, with its spaces, showed it.
+
+**Windows in flight** had been reverted as useless. In seven more pairs before the look-up changes they gave 7.4 (6.4-9.2) against
+8.4 s (7.4-9.2), so the first trial had only shown that its machine had no idle core.
+
+A page still compares every id. A sorted index would have to be built on the event loop, or be kept up by every replica for a rare
+request, and a page of transformers, which has a fortieth of the ids, takes nearly as long.
+
+| Tried without a gain | Result |
+|---|---|
+| `ingest` with C1 alone; with `-Xmn1g` | 9.2-10.5 s; 4.4-9.9 s, against 5.2-8.2 s |
+| Finding line ends with `String.indexOf` | 168-178 against 174-229 ns per row at best, no gain at the median, and a string per buffer |
+| Copying an ASCII id out of Jackson's string without the checks | 539-978 against 442-559 ns per event at best |
+| Keeping the prefetch's candidate, to spare the second hash | Up to 100 ns per UUID, and nothing for short ids; not worth two more arrays |
+| Transparent huge pages in `bench http` | 360,000 against 347,000 readings per CPU-second, one run each |
+
+What remains of a first write is 3 to 4 µs per id on the one loop of the client or the receiving node, mostly cache misses in the
+maps of waiting and known ids, and two round trips per body. A quarter of a short-lived source's CPU is the optimizing compiler.
+116 variants of three sample files gave the same output before and after these changes.
+
+## A page that skipped meters
+
+`verify cluster` on 16 machines found a page with status 200 that lacked two meters, during a split. Any replica could answer a
+listing, so an id could be gone from its old partition and not yet in a lagging replica of the new one. A page claims that no id
+lies between its ids, so it now takes the path that confirms an unknown id: proven owners at a stable topology version.
+
+That alone leaves a race between sites: one answers before a move and the other after it. Each site's version must therefore equal
+the one that the asking node knew before the round, and an outdated map costs a second round. The price is a 503 while a topology
+changes or a partition has no owner. `ListingTest` lists from every node each 10 ms during a split and a move between sites. Both
+cases fail on the old code. No test reaches the race between sites.
+
+## Late replies of a cold node
+
+`verify cluster --tls` saw a restarted node answer after 1.54 s, and after up to 2.15 s before it was ready. We had rejected a
+warm-up because it saves little CPU, but that CPU lies outside the owners' timeout: class loading for TLS, HTTP, the parser and
+the reply. A node now posts one body per format to a temporary server before it listens (65a24fc).
+
+With 12 nodes and 8 busy loops on 8 cores and one site frozen, the first POST of 15,000 readings after a site's restart took 1.88,
+1.74 and 1.68 s, connection included, and now takes 1.22, 1.54 and 1.35 s. The time until the port opens stayed within its range
+of 8.5 to 10.3 s. About 50 classes still load on the HTTP thread, so a machine without an idle core can still miss 1.5 s.

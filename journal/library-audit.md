@@ -44,6 +44,7 @@ The first fix for pings paused the socket in the frame handler, and changed noth
 Some reconnects remained with backlogs of 200,000 and more. We guessed that packet ids wrapped, and halved the receive
 maximum: that was worse, with 3.1M duplicates. A raw client with a window of 10 then showed that mosquitto 2.0.11 sends 10 more
 messages for one acknowledgement. 2.0.20 sends one, and the same backlog had no duplicate, so the window is 65,535 again.
+The library did not announce that value; see [The worst gaps](http-ingest.md#the-worst-gaps).
 
 Both source tests now run over TLS with a password, MQTT also with a client certificate. They check the message for a wrong
 password, authority, host name and file. `mqtts` had accepted only the JDK's authorities, with no option for a private one.
