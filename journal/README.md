@@ -7,8 +7,10 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 |---|---|---|
 | Ownership | [Site-local ownership](site-local-ownership.md) | Why a partition's replicas are all in one site, and what that costs |
 | | [Consensus](consensus.md) | Raft without a library, the join barrier and failover |
+| | [Failover](failover.md) | A timeline of the slow failovers, and their three causes |
 | | [Storage](storage.md) | One log per node, and the cost of a commit |
 | | [Replication rounds](round-pacing.md) | Paced rounds and the choice of garbage collector |
+| | [Frames](frames.md) | The fixed cost of a round: wake-ups, TLS, huge pages and an AOT cache |
 | | [Catalog](catalog.md) | Map distribution, look-ups, balancing and splits |
 | Writing | [Ingest path](ingest-path.md) | The batch format, routing, and isolation from a cut site |
 | | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence are kept |

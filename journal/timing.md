@@ -37,7 +37,7 @@ alternate. BoringSSL, the priority and the dial throttle were measured only toge
 - Two runs had pairs of late replies with status 200 from one node, seconds after the start. A stack sampler found the
   HTTP thread loading 400 Jackson classes for its first WebSocket message, for over a second.
 - Seed 752 ran on the slowest machine. One node answered three POSTs after 1.6 to 1.7 s; the cause was not isolated.
-- Not tried: an AOT cache. It needs a training run for each build, and a place to keep the result.
+- An AOT cache was [tried later](frames.md#an-aot-cache).
 
 ## Redials
 
@@ -88,6 +88,8 @@ wait for its follower, which is taking over the other half of the partitions. Th
 - Followers compute the deferred views after 120 ms of silence, while they wait for the timeout anyway.
 - The timeout is 200 ms instead of 240.
 - The client's first round to a new owner has 2,048 events. With 8,192 and more, the oldest waited 140 ms for its reply.
+
+[The slow failovers](failover.md) continues this.
 
 ## Packet loss
 
