@@ -101,6 +101,9 @@ partitions, 160,000 probes in code that is not compiled yet, and replies then to
 The changes within each fix were not measured separately. Owners still change while the machine is saturated, 10 to 180 times
 in a run. `bench` no longer staggers its shards; the run on 1,000 machines was not repeated.
 
+One client located 1.2M ids from three nodes that had just started, all on 4 cores, in 3.6, 2.7 and 2.4 s on b2aac48, and in 2.0,
+2.0 and 1.7 s on b34bbe8, in alternating runs. The smaller first window thus costs less than hashing each id once has gained.
+
 ## Balancing
 
 The first balancer had two steps: move ownership among a partition's replicas, then move replicas by replica load. The

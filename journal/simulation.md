@@ -48,6 +48,13 @@ rarely up for long enough to commit anything that a bug could lose.
 
 These five ran on 7 machines of 8 cores, at about 450 seeds a second.
 
+| Commit | Seeds | Failed | |
+|---|---|---|---|
+| About 6a31007 | 100,000 | 2 | With deferred publishing and the stricter check of feeds. A second cluster id, and a copy that stayed stale |
+| a6c5c99, less unrelated commits | 220,000 | 2 | A meter counted twice, and a wrong topology version in the oracle |
+| b34bbe8 | 102,000 | 0 | |
+| The same, with a two-sided change enabled in every seed and mostly `region_inputs=substations` | 30,000 | 0 | |
+
 ## Focused runs
 
 The last failures needed an HTTP feed, several sites and a change of owner, and showed once in 100,000
