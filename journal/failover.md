@@ -36,6 +36,11 @@ and the limit is 500. In one run a region's new owner kept its paused relay for 
 already measures the round trip for its credit window, and now sends it (e4eed71). In `LinkFaultTest`, after a dial of 900 ms, a reader is
 current again 560 ms after its relay's pause instead of 680.
 
+By itself, in `bench crash --sites 2 --meters 1000000`, that changed `lag_max_ms` from 522, 590 and 561 to 482, 476 and 504 on 5 cores, and from 483, 563
+and 501 to 492, 491 and 525 on 8. The inflated estimates had also hidden stalls. With the true round trip, links failed 0 to 16 times in the 15 s before
+the first fault of six traced runs, and 117 times in an overloaded one; the old rate was not measured. On a disk that three other benchmarks saturated,
+the change was worse: 1,624 to 1,733 ms against 1,313 to 1,612.
+
 **Batches waited for the first tick's commit.** They follow it in the log, so they need only its proposal (c6df5d3). In four traced
 failovers, the client then moved 6 to 90 ms before the owner served its rows; before, it moved about 10 to 80 ms after. The batches delay those rows in turn.
 The first version had a bug, found by reading: a backlog could defer the publication of that tick, so that rows were served with meters

@@ -68,8 +68,8 @@ The cost is per record, and a cycle's frames already share one record of up to 1
 | TLS | 3.95, 4.08, 3.92 | 134, 141, 138 | 26, 30.5, 27 | 455, 486, 487 |
 | Plain, with huge pages | 3.29, 3.63, 3.27 | 136, 149, 136 | 25, 31, 25 | 476, 476, 482 |
 
-TLS adds 0.3 cores and no latency. The earlier misses came from runs that shared a machine, and a slower machine still misses: there TLS took 4.9 cores, with a lag p99
-of 174 ms and an ack p99 of 47.
+TLS adds 0.3 cores and no latency. The earlier misses came from runs that shared a machine, and a slower machine still misses: there TLS took 4.9 and 5.2 cores, with a lag p99
+of 174 and 190 ms and an ack p99 of 47 and 56.
 
 ## An AOT cache
 
