@@ -54,6 +54,7 @@ These five ran on 7 machines of 8 cores, at about 450 seeds a second.
 | a6c5c99, less unrelated commits | 220,000 | 2 | A meter counted twice, and a wrong topology version in the oracle |
 | b34bbe8 | 102,000 | 0 | |
 | The same, with a two-sided change enabled in every seed and mostly `region_inputs=substations` | 30,000 | 0 | |
+| bdd311f | 154,000 | 0 | |
 
 ## Focused runs
 
