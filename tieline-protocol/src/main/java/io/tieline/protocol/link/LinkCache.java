@@ -152,12 +152,6 @@ public abstract class LinkCache implements RowTables, ViewSource {
     return Objects.requireNonNull(directory.getMap());
   }
 
-  /** Returns false until a map has arrived. */
-  boolean hasSingleSite() {
-    ClusterMap map = directory.getMap();
-    return map != null && map.getSites().size() == 1;
-  }
-
   /** Returns the partition's table. It is dropped at the next tick unless it is then in use. */
   CopyTable openTable(int partitionId) {
     scheduleTick();

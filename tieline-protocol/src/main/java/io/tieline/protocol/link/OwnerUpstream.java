@@ -21,11 +21,6 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** See journal/row-path.md for the CPU and lag at other intervals. */
   private static final long FIRST_HOP_INTERVAL_NS = 30_000_000;
 
-  /**
-   * In a cluster of one site, a row has fewer hops, and the interval is a larger part of the lag.
-   */
-  private static final long SINGLE_SITE_FIRST_HOP_INTERVAL_NS = 20_000_000;
-
   private static final long FIRST_HOP_COMMIT_WAIT_NS = 10_000_000L;
   private static final long LATER_HOP_COMMIT_WAIT_NS = 20_000_000L;
 
@@ -62,9 +57,9 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   private final EventLoop loop;
   private final CopyTable table;
   private final Timer sweepTimer;
-  private final RowClass firstHop;
+  private final RowClass firstHop = new RowClass(FIRST_HOP_INTERVAL_NS, FIRST_HOP_COMMIT_WAIT_NS);
   private final RowClass laterHop = new RowClass(0, LATER_HOP_COMMIT_WAIT_NS);
-  private final RowClass[] classes;
+  private final RowClass[] classes = {laterHop, firstHop};
 
   /** The slots to copy now. A new one does not wait for the sweep of its class. */
   private final BitSet dueSlots = new BitSet();
@@ -85,12 +80,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   private long sweepNumber;
 
-  OwnerUpstream(EventLoop loop, RowTable ownedTable, CopyTable table, boolean singleSite) {
-    firstHop =
-        new RowClass(
-            singleSite ? SINGLE_SITE_FIRST_HOP_INTERVAL_NS : FIRST_HOP_INTERVAL_NS,
-            FIRST_HOP_COMMIT_WAIT_NS);
-    classes = new RowClass[] {laterHop, firstHop};
+  OwnerUpstream(EventLoop loop, RowTable ownedTable, CopyTable table) {
     this.loop = loop;
     this.ownedTable = ownedTable;
     this.table = table;

@@ -122,7 +122,7 @@ final class RouteSelector {
     if (ownedTable != null) {
       if (owner == null) {
         closeChannels();
-        owner = new OwnerUpstream(cache.loop, ownedTable, table, cache.hasSingleSite());
+        owner = new OwnerUpstream(cache.loop, ownedTable, table);
         table.setPath(List.of(cache.nodeName));
       }
       return;

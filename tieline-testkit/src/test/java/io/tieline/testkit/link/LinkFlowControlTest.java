@@ -201,14 +201,13 @@ class LinkFlowControlTest {
 
   @Test
   void onlyRowsWithoutRemoteInputsAreConflatedAtTheOwner() {
-    assertThat(countRowsInOneSecond("transformer", 1)).isBetween(48L, 52L);
-    assertThat(countRowsInOneSecond("transformer", 2)).isBetween(32L, 35L);
-    assertThat(countRowsInOneSecond("region", 1)).isBetween(95L, 101L);
+    assertThat(countRowsInOneSecond("transformer")).isBetween(32L, 35L);
+    assertThat(countRowsInOneSecond("region")).isBetween(95L, 101L);
   }
 
   /** Returns how often an actor that changes every 10 ms is sent to one subscriber. */
-  private static long countRowsInOneSecond(String type, int siteCount) {
-    LinkTestCluster site = new LinkTestCluster(1, siteCount, 3);
+  private static long countRowsInOneSecond(String type) {
+    LinkTestCluster site = new LinkTestCluster(1, 1, 3);
     List<ModelActor> actors = site.addActors(type, "a0", 1);
     site.subscribeAll("a1", actors);
     site.startTraffic(actors, 1, () -> true);
