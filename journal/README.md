@@ -24,6 +24,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Region inputs](region-inputs.md) | A region that links transformers against one that links substations |
 | | [Links](links.md) | Conflation, resume, proofs, credit and routes |
 | | [Row path](row-path.md) | Pacing at the first hop, rows in columns, deltas passed on as bytes |
+| | [Changed fields](changed-fields.md) | Inherited fields, a 20 ms first hop, fan-in, and why rows still cost as much |
+| | [Slow subscribers](slow-subscribers.md) | How stalled subscribers delay the others, and a flaw in measuring it |
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
 | | [Timing](timing.md) | What made real processes late: TLS, the JIT compiler, redials, overload and failover |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |

@@ -111,3 +111,4 @@ clocks again before it polls.
 Not built: sending each round to one follower and letting the other's copy travel with an acknowledgement, which would halve
 the replication frames; and telling the cache which fields changed, so that it reads 4 columns instead of 16. Each is
 estimated at 0.1 to 0.2 cores, so neither reaches the target. [Regions over substations](region-inputs.md) remove most of the second line.
+[Changed fields](changed-fields.md) and [Slow subscribers](slow-subscribers.md) have the later attempts.
