@@ -28,9 +28,10 @@ one 8-core virtual machine. The runs within a line alternated, and all were corr
 |---|---|---|---|
 | 37, 102, 46 | 30, 208, 15 | | |
 | | 37, 60, 25 | 3, 85, 82 | |
-| | 19, 46, 27 | | **2, 5, 14** |
+| | 19, 1 | | **2, 5** |
+| | 46, 27 | | **14, 8** |
 
-The last line combines two machines. The second budget alone removes the wait, as `LinkBudgetTest` shows in simulation, but the longest wait of
+The second budget alone removes the wait, as `LinkBudgetTest` shows in simulation, but the longest wait of
 80 ms still forces about 3,000 frames a second out of a node. Without it they get 400. The third column was a build that lacked one
 edit: a subscriber that was merely late stayed in the slow queue.
 
@@ -39,6 +40,7 @@ Wrong guess: that the queue was the whole cause.
 ## What is left
 
 With 2M meters on the same 8 cores, 0cd07ec gave **16, 91 and 65%**. The nodes alone use 4.6 to 4.9 cores there, 0.6 to 1.0 of them to compile, and the
-acknowledgement p99 is 42 to 105 ms, so the machine is short of CPU. The old code and method gave 6 and 62% on such a machine.
+acknowledgement p99 is 42 to 105 ms, so the machine is short of CPU. By the old method, such a machine gave 6 and 62% with the
+old code and 76 and 44% with 64ab4cc; with 500,000 meters, the old code gave 6 and 1%.
 
 Subscribers that do read still delay each other by up to 80 ms. That is the frame budget, and [Links](links.md#10000-websocket-subscribers) has its trade-off.
