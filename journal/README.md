@@ -36,5 +36,6 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
 | | [Code review](code-review.md) | The speed changes read independently, and simulated with small limits |
 | | [Benchmark method](benchmark-method.md) | Measuring lag and correctness |
+| | [Gains](gains.md) | Each speed commit against its parent, and those that gained nothing |
 | | [Baseline](baseline.md) | The first complete version, against which later ones are measured |
 | | [Scale runs](scale-runs.md) | 12, 120 and 1,000 machines, frame budgets, and the long run |

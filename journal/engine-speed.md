@@ -22,6 +22,7 @@ transformer changes every 40 ms, so nearly every reading also publishes one tran
 
 Owner / follower, in ns of thread CPU time: the median of three runs, and the range for the first column. All builds ran at
 the same time, at a load average of about 40. Each line includes those above it. Differences below about 15% are noise.
+[Gains](gains.md) has alternating runs of the later lines against their parents.
 
 | Change | Random order, batches of 400 | In order, batches of 4,096 | Per row, 7,000 inputs | 70,000 inputs |
 |---|---|---|---|---|
@@ -38,7 +39,7 @@ the same time, at a load average of about 40. Each line includes those above it.
 - **Staged loads** cost about 12 ns when the readings are in order.
 - **The follower's regression** from 87 to 105 ns came from moving the loads into a general method: more instructions between
   two misses leave fewer in flight. A loop of its own gave 81 (65-100) against 100 (83-133) in six runs each.
-- **Slots** show no gain here, because the benchmark has no subscriber. The change was not measured alone on a cluster.
+- **Slots** show no gain here, because the benchmark has no subscriber. A cluster shows none either ([Gains](gains.md)).
 - A tag byte per bucket of the id index took a look-up that misses from 500 to 185 ns, in a separate measurement.
 
 ## Followers without views

@@ -152,7 +152,7 @@ Thread CPU time per reading for bodies of 5,000 readings, in three alternating r
 | A cell of digits is delimited and converted in one pass | 248, 250, 147 | 6 B |
 
 The JDK still decodes UTF-8, and FastCSV still unescapes. 66 variants of a sample gave the same results before and after.
-The body is also copied once less, which was not timed by itself.
+The body is also copied once less, which was not timed by itself. [Gains](gains.md) has the parser's commit against its parent.
 
 `bench http --sites 1 --gateways-per-site 3 --seconds 15`, three alternating runs on an idle machine. The second commit also has
 the engine and link changes of the same day, so the gain is not the parser's alone.
@@ -207,7 +207,7 @@ builds alternated. The hosts' speed drifted by up to a factor of two within minu
 | The last two | `ingest`, median and range of seven | 10.7 (4.7-14.1) | 9.4 (5.3-10.9) |
 | Three windows in flight (6991fec) | The same | 9.4 (5.3-10.9) | 8.4 (6.7-9.1) |
 
-2a312c1 and e957163 were timed only together. In a profile before them, encoding took 16% of the client's loop and counting 7%.
+2a312c1 and e957163 were timed together here; singly they are within the noise ([Gains](gains.md)). In a profile before them, encoding took 16% of the client's loop and counting 7%.
 The TypeScript runs had all three commits, but cached ids do not reach those two.
 
 **The MQTT gap was larger than the first table showed.** That broker had `max_inflight_messages 2000`, and its 11 s were

@@ -60,7 +60,7 @@ per CPU-second. Every run that finished was correct; two gave no result, probabl
 | Forced inlining | 2.16, 2.25, 2.13 | 2.19, 1.75, 2.22 | No gain per CPU-second; the rate is 8% higher, in all three pairs |
 | Followers apply in runs | 1.08, 1.03, none | 1.06, 1.12 | No gain, on a machine of half the speed. It stayed for the microbenchmark's gain with small batches |
 
-The short loops, deferred publishing, rarer snapshots and the saved copies have no figure of their own. Together with the above
+The short loops, deferred publishing, rarer snapshots and the saved copies have [figures only by commit](gains.md). Together with the above
 they took the capacity from 1.1-1.6M to 2.7-3.0M per CPU-second.
 
 An extra linger of twice the queueing delay (743725c, removed by ca7f6f4) gave 2.63, 1.41 and 1.70, against 1.26, 2.06 and 1.38.
@@ -90,13 +90,13 @@ threshold. The chosen 20% and 72% cannot do that, since they add up to less than
 ## Smaller experiments
 
 - **Long frames** collect in one array instead of Netty's cumulation, and their whole length counts toward the memory limit
-  once 32 KiB have arrived. The gain was not measured alone. The test of that limit then got a reset instead of an orderly
+  once 32 KiB have arrived. They show no gain ([Gains](gains.md)). The test of that limit then got a reset instead of an orderly
   close, so its large client now sends 32 KiB of its frame instead of 3.9 MB. The assertions are the same; the change had no
   independent review.
 - **Transparent huge pages** gave 2.36M against 2.05M readings per CPU-second in one overloaded pair, and 2 to 6% less CPU at
   1M readings/s for up to 60 MiB more RSS. They stay off, because the option exists only on Linux.
-- **A first hop of 20 ms** instead of 30 might meet the one-site lag target. It was not measured: a test fixes the interval, and the
-  runs on many machines had used 30.
+- **A first hop of 20 ms** instead of 30 might meet the one-site lag target. It was tried later (b9274fa), cost CPU without
+  a lower p99, and was reverted ([Gains](gains.md)).
 
 ## Wrong guesses
 

@@ -21,7 +21,7 @@ the loops. The JDK's TLS made it worse in both directions: its cryptography is s
 and it adds to the compiler's queue. The nodes then missed their timeouts, and each redial added a handshake.
 
 Each row is a run with TLS on an idle 8-core virtual machine. The machines differ in speed, and the runs did not
-alternate. BoringSSL, the priority and the dial throttle were measured only together.
+alternate. BoringSSL, the priority and the dial throttle were measured only together; [Gains](gains.md) has their commit against its parent.
 
 | Build | Nodes | Seeds | First fresh after | Violations |
 |---|---|---|---|---|
@@ -83,7 +83,7 @@ alternating runs of `bench crash`, that gave 460, 665 and 663 ms against 839, 1,
 one site it showed no gain: 657, 538 and 664 ms against 509, 718 and 525.
 
 The rest is cold code: a follower has never run the owner's paths, and defers its views. Each new owner's commits also
-wait for its follower, which is taking over the other half of the partitions. The changes, measured only together:
+wait for its follower, which is taking over the other half of the partitions. The changes, [measured only together](gains.md):
 
 - Followers compute the deferred views after 120 ms of silence, while they wait for the timeout anyway.
 - The timeout is 200 ms instead of 240.

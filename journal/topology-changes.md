@@ -82,7 +82,7 @@ seldom to be compiled: 10-170 ms each, with a flat profile, and a node ran all o
 about 400 concurrent transfers searched for its owners again. The planner put all 2M ids in a hash map even for a dry run.
 
 Three changes followed (2897ef3): the planner skips views whose list of sources is unchanged, concurrent calls share one
-search for an owner, and a node starts its activations 30 ms apart. They were measured only together. Both builds ran
+search for an owner, and a node starts its activations 30 ms apart. They were [measured only together](gains.md). Both builds ran
 at once on 16 cores each of a machine without other work, three times. The CPU was close to saturated.
 
 | `bench topology`, seconds | Before (9610a6d) | After (282e5dd) |
