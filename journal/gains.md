@@ -237,16 +237,49 @@ Every other run was `correct`. The `get`, `ingest` and bad-body runs check only 
 
 ## Ideas that were built in from the start
 
-These have no parent to run against.
+These have no parent, so a throwaway build of 1baa938 had a switch for each alternative, and two microbenchmarks used its classes. Neither is
+committed. Each comparison ran alternately on separate 8-core machines, with the alternative as the parent in the verdict. Every cluster run was `correct`.
+"Kill only" is `crash` without its pause; it still restarts the node. [Storage](storage.md#the-cost-of-a-commit) compares the preallocated log with appending.
 
-| Idea | Measurement |
-|---|---|
-| Handles instead of id look-ups | No comparison. A cached look-up costs 110 to 280 ns ([HTTP](http-ingest.md#the-worst-gaps)) |
-| Column batches that are logged as they arrive | Their [cost](ingest-path.md#batch-format), but no other format was built |
-| A preallocated log | Against appending, in [Storage](storage.md#the-cost-of-a-commit) |
-| Pushing at commit | No comparison with a tick. 67b2e25, 8c22bb4 and b9274fa measure when a sweep runs |
-| A closed connection as a failure signal | Only [simulated bounds](consensus.md): under 50 ms after a kill, and 350 ms after a pause |
-| Followers that apply late | Their [CPU](engine-speed.md#each-change). Failover was not compared with followers that keep their views |
+| Idea | Benchmark | Figure | Alternative | As built | Verdict |
+|---|---|---|---|---|---|
+| A closed connection as a failure signal | crash 18 | write pause | 312, 344, 328 | 302, 314, 340 | Within the noise |
+| | | lag max | 367, 384, 382 | 377, 356, 377 | Within the noise |
+| | | lag p99 | 257, 273, 283 | 205, 186, 234 | **Gain, -25%** |
+| | crash 18, kill only | write pause | 312, 319, 293 | 223, 192, 229 | **Gain, -29%** |
+| | | lag max | 327, 334, 317 | 238, 248, 247 | **Gain, -24%** |
+| Followers that apply late | steady, 45 s | cores | 2.38, 2.35, 2.40 | 1.81, 1.90, 2.04 | **Gain, -20%** |
+| | | lag p99 | 96, 83, 157 | 76, 125, 191 | Within the noise |
+| | crash 18, 2M meters | write pause | 799, 1312, 843 | 813, 788, 699 | Better median, -7% |
+| | | lag max | 902, 1339, 959 | 962, 936, 765 | Within the noise |
+| | The same, kill only | write pause | 715, 687, 505 | 608, 884, 410 | Within the noise |
+| | | lag max | 997, 848, 650 | 688, 997, 505 | Within the noise |
+| Pushing at commit | quarter | lag p50 | 89, 90, 91 | 31, 31, 33 | **Gain, -65%** |
+| | | lag p99 | 125, 117, 123 | 51, 53, 56 | **Gain, -57%** |
+| | | cores | 0.53, 0.65, 0.86 | 0.62, 0.71, 0.84 | Within the noise |
+| | steady, 45 s | lag p50 | 105, 103, 100 | 47, 41, 41 | **Gain, -60%** |
+| | | lag p99 | 159, 244, 149 | 90, 79, 83 | **Gain, -48%** |
+| | | cores | 1.80, 1.62, 1.60 | 2.04, 1.90, 1.87 | **Worse, +17%** |
+| Handles | Ids such as `M1234567` | ns per reading | 463, 319, 280 | 2.5, 2.9, 3.2 | **Gain, -99%** |
+| | | bytes per reading | 8.4 | 3.05 | **Gain, -64%** |
+| | UUIDs | ns per reading | 253, 415, 322 | 2.2, 2.3, 2.1 | **Gain, -99%** |
+| | | bytes per reading | 37 | 3.05 | **Gain, -92%** |
+| Column batches | Batches of 400 | bytes per reading | 14.0 | 15.3 | **Worse, +9%** |
+| | | encode ns | 24.5, 21.1, 18.4 | 28.0, 22.9, 26.4 | Worse median, +25% |
+| | | decode ns | 23.5, 21.5, 16.2 | 8.2, 6.5, 7.9 | **Gain, -63%** |
+| | | log ns | 44.3, 39.7, 30.0 | 3.3, 2.1, 2.9 | **Gain, -93%** |
+| | Batches of 4,096 | bytes per reading | 14.0 | 15.7 | **Worse, +13%** |
+| | | encode ns | 20.3, 16.4, 20.6 | 13.8, 14.4, 19.2 | Better median, -29% |
+| | | decode ns | 20.4, 16.6, 21.9 | 3.2, 3.7, 4.7 | **Gain, -82%** |
+| | | log ns | 39.7, 31.1, 41.9 | 0.7, 1.2, 1.3 | **Gain, -97%** |
+
+| Idea | The alternative | Conclusion |
+|---|---|---|
+| Closed connection | `ReplicationHost` ignores `onDisconnected`, so followers wait for the leader timeout. Clients still react to the close | It saves about 90 ms after a kill. The maxima of `crash` do not move, because the paused node sets them |
+| Late followers | `EntryQueue` applies each entry at once and in full, and the owner records no derived changes | They save a fifth of the CPU. No cost in failover shows, but the runs vary by 400 ms, and their median lag was 90 to 220 ms, so a cost of 100 ms would not show |
+| Pushing at commit | `PartitionOwner.onProgress` publishes on a 50 ms tick with a random phase per node. Sweeps of remote inputs do not wait for it | It halves the lag, since a reading waits for a tick at each owner on its path. At 1M readings/s it costs 0.3 cores |
+| Handles | `SourceIds.findHandle` with a prepared key, against decoding the handle column: 2M ids in random order, 24 partitions, batches of 400 | With the key built from the id's bytes, a look-up took 549 to 725 ns. These look-ups are not staged, so they overstate the gain: the [HTTP path's](http-ingest.md#the-worst-gaps) take 110 to 280 ns |
+| Column batches | Rows of varints, with generation, sequence, timestamp and voltage as deltas, from `ReadingGenerator`. "Log" decodes and encodes a row batch again, and checks and copies a column batch, without the owner's sort | They save about 15 ns per decode, on three replicas, for 1.3 to 1.8 more bytes. Rows could also be logged unchanged after one validating pass, so "log" overstates the format's own gain |
 
 ## Benchmarks
 

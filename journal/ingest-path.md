@@ -4,7 +4,8 @@
 
 A batch is decoded on three replicas, so decoding and bytes cost three times and encoding once. Varints would branch per
 value and need a full pass to validate before logging. Frame-of-reference columns have a layout that follows from seven
-headers, and decode with one masked load per value. Only these were built. With three application fields and random
+headers, and decode with one masked load per value. Only these are in the product; a later microbenchmark
+[compares them with varint rows](gains.md#ideas-that-were-built-in-from-the-start). With three application fields and random
 handles, on a loaded machine:
 
 | Events per batch | Bytes per event | Encode | Decode | Range checks |
