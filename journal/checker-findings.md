@@ -85,6 +85,8 @@ Seeds refer to the commit before each fix.
 | Seed 326 | A restarted local node could not bind its port | The machine's ephemeral range was lower than assumed | The range is read from the kernel |
 | Seed 401 | A stale view lost a third of its readings after a move, without the reason `topology_changing` | A missing proof took precedence over the row's mark | The row's reason comes first |
 | Seed 2001, after 30 minutes | `cluster status` called a healthy cluster unhealthy during a partition | It compared a cut site's nodes with another site's old copy of their map | It uses the site's own newer map |
+| Seed 3002, with TLS | A restarted node's first POSTs took up to 2.15 s | Class loading lay outside the owners' timeout | [A warm-up before the port opens](http-ingest.md#late-replies-of-a-cold-node) |
+| Seed 3100, on 16 machines | **A page skipped two meters** during a split | Any replica could answer a listing | [Only proven owners at one topology version](http-ingest.md#a-page-that-skipped-meters) |
 
 ## Review of the relaxed checks
 

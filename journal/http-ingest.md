@@ -258,3 +258,51 @@ the reply. A node now posts one body per format to a temporary server before it 
 With 12 nodes and 8 busy loops on 8 cores and one site frozen, the first POST of 15,000 readings after a site's restart took 1.88,
 1.74 and 1.68 s, connection included, and now takes 1.22, 1.54 and 1.35 s. The time until the port opens stayed within its range
 of 8.5 to 10.3 s. About 50 classes still load on the HTTP thread, so a machine without an idle core can still miss 1.5 s.
+
+The warm-up may cost throughput in the first minute. `bench http --sites 1 --gateways-per-site 3 --rate 1400000 --seconds 15
+--warm-up-seconds 25` at 1baa938, alternating with the same build without it, in thousands of readings per CPU-second:
+
+| Machine | With | Without |
+|---|---|---|
+| One | 333, 479, 361, 393, 419 | 492, 484, 517, 466, 468 |
+| Another | 434, 381 | 374, 406 |
+
+On the first, the compiler used 0.29 to 0.45 cores against 0.30 to 0.33, so the samples' profiles may cause recompilation. That was
+not confirmed, and the second machine shows no difference. The warm-up stays, because the reply's deadline is a promise.
+
+## Why CSV and the GET p99 stay missed
+
+`bench http --sites 1 --gateways-per-site 3 --seconds 20 --warm-up-seconds 45` on an 8-core virtual machine that also runs the load
+generator and loses about 4% of its time to its host, three runs of 6991fec alternating with two of b2aac48:
+
+| Commit | Per CPU-second | GET p99, ms | Lag p99, ms |
+|---|---|---|---|
+| b2aac48 | 339,000, 345,000 | 8.3, 8.0 | 258, 207 |
+| 6991fec | 349,000, 346,000, 342,000 | 6.9, 6.5, 7.2 | 1,668, 2,083, 266 |
+| 6991fec, JSON, on another machine | 296,000, 314,000, 255,000 | 8.4, 8.3, 15.7 | 14,600 and more; 0.76M to 0.93M readings/s |
+
+There is no gain per CPU-second, and the lower GET p99 is the change of method below. A profile of 6991fec:
+
+| Share of the nodes' CPU | % |
+|---|---|
+| Applying readings and inputs on three replicas, and publishing views | 29 |
+| Links, frames, sockets and the rest of the event loops | 23 |
+| The router: id look-up, batching and encoding | 10 |
+| The CSV reader | 12 |
+| The HTTP threads | 8 |
+| The optimizing compiler | 9 |
+| Log and snapshot threads | 8 |
+
+The target needs 30% less. The reader and the HTTP threads together are 20%, so free parsing would not reach it. After a warm-up of
+150 s, b2aac48 had half the compiler's share and 364,000 per CPU-second. A GET costs about 0.5 ms of CPU, because at 67 per second
+and node its code is not compiled and not in the processor's cache.
+
+**The large lags are a backlog from the warm-up.** A gateway has one request of at most 50,000 readings open, and on these machines
+such a request takes 100 to 160 ms, so three gateways reach 0.9M to 1.5M readings/s at any commit. We suspected a regression, since
+6991fec was 5 to 20% lower than b2aac48 in four pairs at that limit. In the next two pairs, bdd311f was 10 and 21% higher. A bisection
+with one run per commit showed only noise.
+
+**A quarter of the GET p99 was the benchmark's client.** A raw socket beside the benchmark measured 0.75 ms and a p99 of 3.1 and 4.1 ms,
+while the JDK's `HttpClient` measured 1.6 ms and 6.8 and 5.5 ms. The readers now use a blocking connection on their own thread (96eb570).
+Against the same server, that gave 5.5, 5.6 and 3.7 ms in place of 7.4, 7.1 and 7.0. It is no gain of the product. Of the rest, young
+collections of 5 to 13 ms every 2.7 s cover 0.3% of the time. We take the remainder for waits for a core, but did not measure them.
