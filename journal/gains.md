@@ -231,7 +231,7 @@ Every other run was `correct`. The `get`, `ingest` and bad-body runs check only 
 |---|---|---|
 | 5446e25, 743725c | Experiments that were reverted | [Links](links.md#what-conflation-and-resume-gain), simulated; [Large batches](large-batches.md#each-changes-gain), three runs each |
 | 7211495, 7a4c76a, 544b953, 57ee9ea | They need a broker or pages of meters, which no scenario has | [HTTP](http-ingest.md#the-worst-gaps) has three runs each of the last three. 7211495 fixed a backlog that never drained |
-| 32a50e9, caf3e6b, 5463c15, 65dc257 | They act in sites of 30 nodes or more, or on balancing | [Scale runs](scale-runs.md), [Catalog](catalog.md); no alternating runs against the parent |
+| 32a50e9, caf3e6b, 5463c15, 65dc257 | They act in sites of 30 nodes or more, or on balancing | [Scale runs](scale-runs.md), [Catalog](catalog.md). The last three ran `burst --sites 1 --nodes-per-site 6 --meters 500000` (30 s, 30 s) against their parents on separate 8-core machines. No build moved a partition in any of the 18 runs, so that load does not test them |
 | 65a24fc | It acts on a node's first request | [HTTP](http-ingest.md), three runs each |
 | 6a31007, ece5bf9, 2452350, ae9503c, b51979e, f6770f7 | Fixes for a stale view, judged by the checkers | [Checker findings](checker-findings.md), [Promise check](promise-check.md), [Feeds](feeds.md) |
 
