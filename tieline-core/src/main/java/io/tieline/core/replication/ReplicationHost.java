@@ -233,7 +233,9 @@ public final class ReplicationHost {
 
     @Override
     public void onDisconnected(PeerChannel peer) {
-      groups.forEach(group -> group.election.onLeaderFailure(peer));
+      if (!Boolean.getBoolean("ablation.ignoreClose")) {
+        groups.forEach(group -> group.election.onLeaderFailure(peer));
+      }
     }
 
     private void handleResponse(
