@@ -237,8 +237,8 @@ Every other run was `correct`. The `get`, `ingest` and bad-body runs check only 
 
 ## Ideas that were built in from the start
 
-These have no parent, so a throwaway build of 1baa938 had a switch for each alternative, and two microbenchmarks used its classes. Neither is
-committed. Each comparison ran alternately on separate 8-core machines, with the alternative as the parent in the verdict. Every cluster run was `correct`.
+These have no parent, so a build of 1baa938 got a switch for each alternative, and two microbenchmarks (ec186b0, removed by the next
+commit). Each comparison ran alternately on separate 8-core machines, with the alternative as the parent in the verdict. Every cluster run was `correct`.
 "Kill only" is `crash` without its pause; it still restarts the node. [Storage](storage.md#the-cost-of-a-commit) compares the preallocated log with appending.
 
 | Idea | Benchmark | Figure | Alternative | As built | Verdict |

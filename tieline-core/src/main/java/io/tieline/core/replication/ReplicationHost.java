@@ -233,9 +233,7 @@ public final class ReplicationHost {
 
     @Override
     public void onDisconnected(PeerChannel peer) {
-      if (!Boolean.getBoolean("ablation.ignoreClose")) {
-        groups.forEach(group -> group.election.onLeaderFailure(peer));
-      }
+      groups.forEach(group -> group.election.onLeaderFailure(peer));
     }
 
     private void handleResponse(

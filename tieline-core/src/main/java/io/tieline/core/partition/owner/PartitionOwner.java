@@ -77,10 +77,6 @@ public final class PartitionOwner implements IngestTarget {
 
   private boolean ready;
 
-  private static final long PUBLISH_TICK_NS = Long.getLong("ablation.publishTickMs", 0) * 1_000_000;
-  private static final long PUBLISH_PHASE_NS = new java.util.Random().nextLong(50_000_000);
-  private long nextPublishNs = Long.MAX_VALUE;
-
   /**
    * When publishing stops waiting for the backlog; {@link Long#MAX_VALUE} while it does not wait.
    */
@@ -223,18 +219,7 @@ public final class PartitionOwner implements IngestTarget {
   /** Publishes what is applied, and renews the proofs. */
   public void onProgress() {
     progressTimer.cancel();
-    if (PUBLISH_TICK_NS > 0 && ready) {
-      long nowNs = loop.getNowNs();
-      if (nextPublishNs == Long.MAX_VALUE) {
-        nextPublishNs = nowNs + PUBLISH_TICK_NS - Math.floorMod(nowNs + PUBLISH_PHASE_NS, PUBLISH_TICK_NS);
-      }
-      if (nowNs < nextPublishNs) {
-        progressTimer.scheduleBy(nextPublishNs);
-        inputs.onProgress();
-        return;
-      }
-      nextPublishNs = Long.MAX_VALUE;
-    } else if (!pendingBatches.isEmpty() && replica.hasBacklog()) {
+    if (!pendingBatches.isEmpty() && replica.hasBacklog()) {
       publishDeadlineNs = Math.min(publishDeadlineNs, loop.getNowNs() + MAX_PUBLISH_INTERVAL_NS);
       if (ready && loop.getNowNs() < publishDeadlineNs) {
         progressTimer.scheduleBy(publishDeadlineNs);

@@ -12,8 +12,6 @@ final class DerivedChanges {
   /** Keeps a checkpoint and the largest batch within the limit on a command. */
   private static final int MAX_BYTES = 128 << 10;
 
-  static final boolean EAGER = Boolean.getBoolean("ablation.eagerFollowers");
-
   private final ViewTable views;
 
   /** One bit per view. A {@code BitSet} would put a call into the loop over events. */
@@ -34,9 +32,7 @@ final class DerivedChanges {
   }
 
   void markChanged(int view) {
-    if (!EAGER) {
-      changedViews[view >>> 6] |= 1L << view;
-    }
+    changedViews[view >>> 6] |= 1L << view;
   }
 
   /** Starts the next checkpoint after the last applied entry, {@code appliedIndex}. */

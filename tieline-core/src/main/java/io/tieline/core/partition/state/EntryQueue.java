@@ -91,7 +91,7 @@ public final class EntryQueue {
     long coveredIndex = baseIndex + input.readVarLong();
     int recordBytes = input.readVarInt();
     int recordOffset = input.skipBytes(recordBytes);
-    if (DerivedChanges.EAGER || owned || remainingFullEntryCount > 0) {
+    if (owned || remainingFullEntryCount > 0) {
       remainingFullEntryCount = Math.max(0, remainingFullEntryCount - 1);
       applyEntry(type, index, input);
       return;

@@ -42,9 +42,7 @@ final class CrashScenario implements Scenario {
       String pausedName = findBusiestNode(window, killedName);
       options.progress().accept("pausing " + pausedName);
       JavaProcess paused = cluster.getNode(pausedName).toProcess();
-      if (System.getenv("ABLATION_KILL_ONLY") == null) {
-        paused.sendSignal("STOP");
-      }
+      paused.sendSignal("STOP");
       Thread.sleep(phase);
       paused.sendSignal("CONT");
       Thread.sleep(phase);
