@@ -132,7 +132,7 @@ exempts nothing.
 | 943fe72 | 16 nodes on 8 shared cores, 424 s | 912 | 68 | 18.5M | No violation. Flag 965 ms, failover 2.2 s, heal 3.6 s |
 | 7f84345 | 16 nodes on 8 shared cores, 551 s | 913 | 89 | 32.4M | No violation. Flag 976 ms, failover 1.8 s, heal 4.7 s |
 
-### The final runs
+### Runs at the first freeze
 
 The code was frozen at b513346, and each later commit in the table fixes something that these runs found. No run was repeated on its commit.
 
@@ -164,7 +164,64 @@ Both runs on 16 machines had this schedule, with new grids and moves:
 The machines apply a partition about 0.1 s apart. A UDP probe between the sites dated the first dropped packet, and the flag
 times above count from there, as upper bounds; `stale_flag_max_ms`, which counts from the last, was 775 and 851 ms.
 
+### Runs during the last speed work
+
+From c2bee30 on the checks include those of the third listing. "Local" is 16 TLS nodes with 8,000 meters on an otherwise idle
+8-core virtual machine, with every fault kind.
+
+| Commit | Where | Seeds | Faults | Operations | Result |
+|---|---|---|---|---|---|
+| b2aac48 | Local, 1,801 s | 3001 | 331 | 48.4M | No violation |
+| 544b953 with the new checks | Local, 12 nodes, 241 s | 3002 | 40 | 6.7M | **1 `SLOW_REPLY`** of 1,537 ms, from a node that had just started. 65a24fc warms the HTTP server up first |
+| c2bee30 | Local, 1,512 s | 3003 | 254 | 41.0M | No violation |
+| c2bee30 | Local | 3004 | | | Stopped after 190 s without a verdict, because it had been started on an outdated build |
+| c2bee30 | 16 machines, 450 s | 3100 | 15 | 41.8M | **1 `WRONG_PAGE`** ([below](#findings)), and 1.19M speed violations: the schedule had put the verifier on one side of a 70 s split. The earliest of each speed check fell in that split. No other check failed for those cut-off clients |
+| a267ba3 | 6 nodes without TLS, 60 s | 3006 | 21 | 0.5M | Only moves and splits; no violation, so it does not reproduce the wrong page |
+| 96eb570 | Local, 905 s | 3005 | 202 | 24.7M | No violation |
+| 3060bf6 | Local, 906 s | 3007 | 152 | 25.0M | No violation |
+| f56f8d8 | Local, 907 s | 3008 | 151 | 24.9M | No violation |
+| 11e50b9 | Local, 616 s | 3009 | 93 | 17.1M | No violation |
+| c2bee30, 96eb570 | Simulator | 300 from 940000000, 4,000 from 940001000 | | | No failure |
+| a94f4a6 | Simulator | 40,000 from 941000000, 10,000 from 941100000 | | | **1 failure** (941006937), [of the oracle](#faults-of-the-checker) |
+| f56f8d8 | Simulator | 30,000 from 942000000 | | | No failure |
+| 11e50b9 | Simulator | 48,000 from 943000000 | | | No failure |
+
+The last two rows missed a wrong answer that both commits had: a region counted a moved meter twice for 50 ms. Another run found
+it (seed 29510697), and b34bbe8 fixes it. Faults that rare can be left after 100,000 clean seeds.
+
+### The final runs
+
+All three ran at the same time on 1baa938, once each, with new seeds.
+
+| Where | Seeds | Faults | Operations | Result |
+|---|---|---|---|---|
+| Simulator | 160,000 from 950000000 | 2.05M | 1,643M | No failure. The slowest recovery took 6.5 s |
+| Local, 1,807 s in one piece | 4001 | 352 | 49.6M | No violation. Flag 990 ms, failover 2.1 s, heal 3.7 s, replies 1,412 ms |
+| 16 machines, 1,020 s | 4100 | 23 | 94.4M | No violation. Flag 1.08 s from the first dropped packet (693 ms from the last), failover 970 ms, heal 3.7 s, replies 1,453 ms |
+
+The 16 machines had the [schedule of the first freeze](#runs-at-the-first-freeze). The slowest replies are within 90 ms of their
+limit. The simulator caught all nine of its planted bugs on this commit; those for real processes compile, but were not run again.
+
+## Review of the tests
+
+Each change to an existing test or check from b2aac48 to 1baa938 was read by someone who had not written it, and so were the
+changes to the engine, the log, the links, the look-ups and the transport. No test became looser.
+
+| Change | Verdict |
+|---|---|
+| `NettyLoopTest` sends 32 KiB of its large frame | As strict, and it now proves the reservation. A merge had left a wrong constant and comment, and no test counted short frames; 559ad5a corrects both |
+| The simulator's feed check uses a reading's arrival at the gateway | Stricter |
+| The simulator's oracle counts from each site's own topology version | As strict: a row must still match one whole topology |
+| `LinkBudgetTest` expects 300 to 700 frames for stalled subscribers, not over 1,000 | It follows their new budget, and now has both bounds |
+| `bench slow-subscriber` waits 5 s after each forced collection | The control gets stricter. The early memory figure is now from before the stall, so figures of the two methods differ |
+| `bench http` times a GET on the reader's own thread | It lowers `get_p99_ms` by about 1.7 ms, which is no gain of the product |
+| The log writer's new commit buffer | It had broken the planted bug "acknowledgement before fsync"; repaired, 11 of 200 seeds catch that |
+
 ## Findings
+
+**A page of meters skipped those that were moving** (seed 3100). During `cluster split`, a page with status 200 lacked M1445 and
+M1446. Any replica could answer for a list, so an id could have left its old partition and be missing from the new one. The bug
+was older than the check that found it. Since 747c802 only proven owners at one topology version answer, and a page gets 503 otherwise.
 
 **`cluster status` judged a cut site by an old map** (seed 2001). While site c was isolated, its catalog moved a replica. The
 command took c's map from a node of site a, compared c's nodes with it, and reported "not healthy" until the heal. The
