@@ -205,8 +205,8 @@ limit. The simulator caught all nine of its planted bugs on this commit; those f
 ## Review of the tests
 
 Each change to an existing test or check from b2aac48 to 1baa938 was read by someone who had not written it, and so were the
-changes to the engine, the log, the links, the look-ups and the transport. No test became looser. The exception is the verifier's
-own extension (c2bee30, 3060bf6), which had no second reader; it adds checks and inputs, and changes no limit.
+changes to the engine, the log, the links, the look-ups and the transport. No test became looser. The verifier's
+own extension (c2bee30, 3060bf6) got its second reader after the final runs; it adds checks and inputs, and loosens no limit.
 
 | Change | Verdict |
 |---|---|
