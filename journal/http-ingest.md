@@ -306,3 +306,18 @@ with one run per commit showed only noise.
 while the JDK's `HttpClient` measured 1.6 ms and 6.8 and 5.5 ms. The readers now use a blocking connection on their own thread (96eb570).
 Against the same server, that gave 5.5, 5.6 and 3.7 ms in place of 7.4, 7.1 and 7.0. It is no gain of the product. Of the rest, young
 collections of 5 to 13 ms every 2.7 s cover 0.3% of the time. We take the remainder for waits for a core, but did not measure them.
+
+## A benchmark whose gateway falls behind
+
+`bench http-json --sites 1` has too few gateways for 1M readings/s. Six runs of 1baa938 in that state gave 68,000 to 194,000 readings per
+CPU-second, and three of b2aac48 117,000 to 229,000, which looked like a regression. Three further tests did not confirm one:
+
+| Test, one run each unless stated | b2aac48 | 1baa938 |
+|---|---|---|
+| A POST of 50,000 JSON readings to a warm node, ms; two runs | 69-82 | 78-89 |
+| The same while 2M meters are first located | 514, then 408 | 364, then 330 |
+| Readings of region R1 after 40 s of that benchmark | 2.2M | 2.6M |
+
+In both builds the meters turned silent and returned in waves, and changes of status led the profile. A window of 8 s falls anywhere
+in such a wave, which may explain the gap; that is not proven. The earlier figure of 291,000 had the same arguments, and its rate was not
+checked. The documented figure now comes from three gateways at a rate that they sustain.
