@@ -255,7 +255,8 @@ final class Partition implements StateMachine {
     // The previous leader may have logged no time. If this process has not followed the owner time
     // for a while either, only the wall clock can show that the last entry is old.
     boolean followed = lastApplyNs - firstApplyNs >= silentAfterMs * NS_PER_MS;
-    if (!followed && loop.getWallClockMs() - graph.getWallClockMs() > WALL_CLOCK_TOLERANCE_MS) {
+    if (!followed
+        && replica.getMedianWallClockMs() - graph.getWallClockMs() > WALL_CLOCK_TOLERANCE_MS) {
       return 2 * silentAfterMs;
     }
     long sinceNs = lastApplyNs == Replica.NO_TIME ? contactNs : Math.min(contactNs, lastApplyNs);

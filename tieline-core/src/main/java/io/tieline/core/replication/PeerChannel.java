@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * converge on one connection, because the node with the greater name follows the other's selection.
  */
 final class PeerChannel {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final long DIAL_INTERVAL_NS = 100_000_000;
   private static final long SILENCE_TIMEOUT_NS = 200_000_000;
   private static final long UNSELECTED_IDLE_TIMEOUT_NS = 3_000_000_000L;
@@ -48,6 +48,7 @@ final class PeerChannel {
   private final PeerNetwork network;
   private final TimeoutClock clock;
   private final String name;
+  private final PeerClock peerClock;
   private final List<Session> sessions = new ArrayList<>();
   private WireWriter frame = new WireWriter();
   private @Nullable Session selected;
@@ -60,6 +61,7 @@ final class PeerChannel {
     this.network = network;
     this.clock = clock;
     this.name = name;
+    peerClock = new PeerClock(network.getLoop(), clock);
   }
 
   String getName() {
@@ -74,6 +76,10 @@ final class PeerChannel {
   /** Returns the part of {@link #getAllowanceNs} that the peer asked for. */
   long getPeerAllowanceNs() {
     return allowanceNs;
+  }
+
+  PeerClock getPeerClock() {
+    return peerClock;
   }
 
   boolean isDiskSlow() {
@@ -97,7 +103,8 @@ final class PeerChannel {
       frame
           .writeByte(FORMAT_VERSION)
           .writeVarLong(clock.getAllowanceNs() / 1_000_000)
-          .writeBoolean(network.isDiskSlow());
+          .writeBoolean(network.isDiskSlow())
+          .writeSignedVarLong(network.getLoop().getWallClockMs());
       network.requestFlush(this);
     }
     MessageCodec.write(frame, header, message);
@@ -198,6 +205,7 @@ final class PeerChannel {
       GroupMetadata.requireVersion("replication frame", input.readByte(), FORMAT_VERSION);
       allowanceNs = input.readVarInt() * 1_000_000L;
       diskSlow = input.readBoolean();
+      peerClock.recordSample(input.readSignedVarLong());
       lastReceiveNs = clock.getTimeNs();
       firstUnansweredNs = Long.MAX_VALUE;
       if (selected != this

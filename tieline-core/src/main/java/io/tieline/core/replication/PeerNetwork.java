@@ -9,6 +9,7 @@ import io.tieline.protocol.runtime.Service;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,21 @@ final class PeerNetwork {
 
   PeerChannel getChannel(String peerName) {
     return channels.computeIfAbsent(peerName, name -> new PeerChannel(this, clock, name));
+  }
+
+  /** See {@link Replica#getMedianWallClockMs}. */
+  long getMedianWallClockMs(Configuration configuration) {
+    long[] clocksMs = new long[configuration.members().size() + 1];
+    int clockCount = 0;
+    clocksMs[clockCount++] = loop.getWallClockMs();
+    for (Configuration.Member member : configuration.members()) {
+      PeerChannel channel = channels.get(member.name());
+      if (member.isVoter() && channel != null && channel.getPeerClock().hasSample()) {
+        clocksMs[clockCount++] = channel.getPeerClock().estimateWallClockMs();
+      }
+    }
+    Arrays.sort(clocksMs, 0, clockCount);
+    return Math.max(0, clocksMs[clockCount / 2]);
   }
 
   void requestFlush(PeerChannel channel) {

@@ -358,6 +358,11 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public long getMedianWallClockMs() {
+    return context.network.getMedianWallClockMs(log.getConfiguration());
+  }
+
+  @Override
   public List<String> getVoters() {
     return log.getConfiguration().getVoters();
   }

@@ -66,6 +66,13 @@ public interface Replica {
    */
   long getPreviousLeaderContactNs();
 
+  /**
+   * Returns the median of the voters' wall clocks, in Unix milliseconds. It covers this node and
+   * the voters that this process has heard from, which on a leader are a majority. Of two middle
+   * values it returns the later one.
+   */
+  long getMedianWallClockMs();
+
   /** Returns the voters of the latest configuration in the log. */
   List<String> getVoters();
 

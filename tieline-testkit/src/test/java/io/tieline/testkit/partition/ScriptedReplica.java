@@ -90,6 +90,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public long getMedianWallClockMs() {
+    return loop.getWallClockMs();
+  }
+
+  @Override
   public List<String> getVoters() {
     return List.of();
   }

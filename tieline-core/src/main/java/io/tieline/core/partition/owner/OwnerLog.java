@@ -55,13 +55,13 @@ final class OwnerLog {
   }
 
   long convertToWallClockMs(long timeNs) {
-    return loop.getWallClockMs() - (loop.getNowNs() - timeNs) / NS_PER_MS;
+    return replica.getMedianWallClockMs() - (loop.getNowNs() - timeNs) / NS_PER_MS;
   }
 
   /** Returns a buffer with the header of an entry, valid until the next call. */
   WireWriter startEntry(EntryType type) {
     long timeMs = startTimeMs + (loop.getNowNs() - startNs) / NS_PER_MS;
-    return entries.writeHeader(header.reset(), type, timeMs, loop.getWallClockMs());
+    return entries.writeHeader(header.reset(), type, timeMs, replica.getMedianWallClockMs());
   }
 
   /**
