@@ -226,7 +226,7 @@ public final class RuleBook {
     output.writeList(decisions.values(), (writer, decision) -> decision.write(writer));
   }
 
-  public void restoreSnapshot(WireReader input) {
+  public void restoreSnapshot(WireReader input, int formatVersion) {
     rules.clear();
     decisions.clear();
     input

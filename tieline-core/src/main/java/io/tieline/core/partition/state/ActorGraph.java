@@ -300,15 +300,19 @@ public final class ActorGraph {
   }
 
   static ActorGraph restoreSnapshot(
-      Application application, EventColumns scratch, long index, WireReader input) {
+      Application application,
+      EventColumns scratch,
+      long index,
+      WireReader input,
+      int formatVersion) {
     ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(input), scratch, index);
     graph.topologyVersion = input.readVarLong();
     graph.versionOffset = input.readVarLong();
     graph.timeMs = input.readVarLong();
     graph.wallClockMs = input.readVarLong();
-    graph.feeds.restoreSnapshot(input);
-    graph.views.restoreSnapshot(input);
-    graph.sources.restoreSnapshot(input);
+    graph.feeds.restoreSnapshot(input, formatVersion);
+    graph.views.restoreSnapshot(input, formatVersion);
+    graph.sources.restoreSnapshot(input, formatVersion);
     graph.indexSources();
     return graph;
   }

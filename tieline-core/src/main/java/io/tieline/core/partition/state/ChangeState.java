@@ -271,7 +271,7 @@ public final class ChangeState {
     output.writeList(siteLinks, SiteLink::write);
   }
 
-  void restoreSnapshot(WireReader input) {
+  void restoreSnapshot(WireReader input, int formatVersion) {
     discardEdit();
     status = ChangeStatus.read(input);
     editBytes = input.readBytes();

@@ -120,7 +120,7 @@ public final class FeedTable {
   }
 
   /** Fills an empty table. */
-  void restoreSnapshot(WireReader input) {
+  void restoreSnapshot(WireReader input, int formatVersion) {
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       Feed feed = addFeed(input.readIndex(ID_LIMIT), input.readString());
       feed.sourceCount = input.readVarInt();

@@ -26,7 +26,8 @@ public final class PartitionState {
   /** Starts the message about a command that was logged and had no effect. */
   public static final String REFUSAL_PREFIX = "command refused: ";
 
-  private static final int SNAPSHOT_VERSION = 1;
+  /** The format version that is written. Version 1, of release 0.1.0, is also read. */
+  private static final int SNAPSHOT_VERSION = 2;
 
   private final Application application;
   private final EventColumns scratch;
@@ -176,19 +177,24 @@ public final class PartitionState {
   }
 
   public void restoreSnapshot(long index, WireReader input) {
-    int version = input.readByte();
-    if (version != SNAPSHOT_VERSION) {
+    int formatVersion = input.readByte();
+    if (formatVersion < 1 || formatVersion > SNAPSHOT_VERSION) {
       throw new MalformedDataException(
-          "partition snapshot has format version " + version + "; expected " + SNAPSHOT_VERSION);
+          "partition snapshot has format version "
+              + formatVersion
+              + "; expected 1 to "
+              + SNAPSHOT_VERSION);
     }
     checksum = input.readInt();
     chunks.clear();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       chunks.put(input.readIndex(MAX_CHUNK_COUNT), input.readBytes());
     }
-    rules.restoreSnapshot(input);
-    change.restoreSnapshot(input);
+    rules.restoreSnapshot(input, formatVersion);
+    change.restoreSnapshot(input, formatVersion);
     graph =
-        input.readBoolean() ? ActorGraph.restoreSnapshot(application, scratch, index, input) : null;
+        input.readBoolean()
+            ? ActorGraph.restoreSnapshot(application, scratch, index, input, formatVersion)
+            : null;
   }
 }

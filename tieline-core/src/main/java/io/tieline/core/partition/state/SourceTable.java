@@ -234,7 +234,7 @@ public final class SourceTable {
   }
 
   /** Fills an empty table. */
-  void restoreSnapshot(WireReader input) {
+  void restoreSnapshot(WireReader input, int formatVersion) {
     count = SnapshotRows.readRowCount(input, "source", stride);
     ensureCapacity(count);
     input.readLongs(rows, 0, count * stride);

@@ -357,7 +357,7 @@ public final class ViewTable {
   }
 
   /** Fills an empty table. The caller restores the lists of sources. */
-  void restoreSnapshot(WireReader input) {
+  void restoreSnapshot(WireReader input, int formatVersion) {
     int count = SnapshotRows.readRowCount(input, "view", stride);
     ensureCapacity(count);
     for (int view = 0; view < count; view++) {
