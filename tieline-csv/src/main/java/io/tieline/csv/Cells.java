@@ -141,7 +141,11 @@ final class Cells {
   }
 
   private static boolean isPadding(char character) {
-    return character == ' ' || character == '\t' || character == '\u00a0' || character == '\ufeff';
+    return character == ' '
+        || character == '\t'
+        || character == '\n'
+        || character == '\u00a0'
+        || character == '\ufeff';
   }
 
   char getSeparator() {

@@ -6,133 +6,86 @@ import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the named columns of a UTF-8 table, one row at a time.
  *
- * <p>The separator (comma, semicolon or tab), line endings, a byte order mark, titles above the
- * header, column order, header case, extra columns, blank rows and padding do not matter. A
- * malformed row never affects another: a quoted cell continues on the next line only in an extra
- * column, and only if what it encloses cannot be a row.
+ * <p>The separator (comma, semicolon or tab), line endings, a byte order mark, titles and metadata
+ * above the header, column order, the case and punctuation of names, extra columns, blank rows and
+ * padding do not matter. A malformed row never affects another: a quoted cell continues on later
+ * lines only if at most one of its record's lines resembles a row.
  *
  * <p>A column index is a position in the required names followed by the optional names. The cell
  * getters throw {@link CsvException} for a malformed row or cell; the caller adds {@link
  * #getLineNumber}, and may continue.
  */
 public final class CsvTable {
-  private static final String SEPARATORS = ",;\t";
-  private static final int MAX_TITLE_LINE_COUNT = 20;
-  private static final int MAX_LINES_PER_ROW = 32;
+  private static final String QUOTE_ERROR = "the row has an unbalanced or misplaced quote";
 
   private final LineReader lines;
   private final List<String> names;
-  private final int requiredCount;
-
-  /** The cell index of each column, or -1. */
-  private int[] cellIndexes = {};
-
-  private Cells cells = new Cells(',');
-  private char[] headerLine = {};
-  private int headerCellCount;
-  private int namedCellCount;
-  private int minCellCount;
-  private boolean lastColumnRequired;
+  private final Header header;
+  private final int[] cellIndexes;
+  private final Cells cells;
   private long lineNumber;
   private @Nullable String rowError;
 
+  /** Whether the first row is loaded, but {@link #readRow} has not returned it. */
+  private boolean rowPending;
+
   /**
-   * Reads the header. The caller closes {@code input}.
+   * Reads the header, and logs a warning with the name of each ignored column. The caller closes
+   * {@code input}.
    *
    * @param requiredNames lower-case names of the columns that the header must have
    * @throws CsvException if there is no such header
    */
   public CsvTable(InputStream input, List<String> requiredNames, List<String> optionalNames)
       throws IOException {
+    this(
+        input,
+        requiredNames,
+        optionalNames,
+        name ->
+            LoggerFactory.getLogger(CsvTable.class)
+                .warn(
+                    "ignoring the column {}; the optional columns are {}",
+                    CsvException.quoteText(name),
+                    optionalNames));
+  }
+
+  /** Reads the header, and passes the name of each ignored column to {@code ignoredListener}. */
+  public CsvTable(
+      InputStream input,
+      List<String> requiredNames,
+      List<String> optionalNames,
+      Consumer<String> ignoredListener)
+      throws IOException {
     lines = new LineReader(new InputStreamReader(input, StandardCharsets.UTF_8));
     names = Stream.concat(requiredNames.stream(), optionalNames.stream()).toList();
-    requiredCount = requiredNames.size();
-    readHeader();
+    header = Header.readHeader(lines, names, requiredNames.size());
+    cellIndexes = header.cellIndexes;
+    cells = new Cells(header.separator);
+    if (!header.titles.isEmpty()) {
+      checkTitles();
+    }
+    header.listIgnoredNames().forEach(ignoredListener);
   }
 
-  private void readHeader() throws IOException {
-    List<String> required = names.subList(0, requiredCount);
-    String error = "the input is empty";
-    int titleCount = 0;
-    while (titleCount < MAX_TITLE_LINE_COUNT && lines.readLine()) {
-      String line = lines.copyLine();
-      if (line.indexOf('\0') >= 0) {
+  /** A row of data above the header must not be skipped as a title. */
+  private void checkTitles() throws IOException {
+    rowPending = readRow();
+    for (Header.Title title : header.titles) {
+      if (header.resemblesRow(title.text(), rowPending && rowError == null ? cells : null)) {
         throw new CsvException(
-            "line " + lines.lineCount + ": the input is not UTF-8 text; save it as CSV UTF-8");
-      }
-      List<String> header = splitHeader(line, required);
-      List<String> missing = required.stream().filter(name -> !header.contains(name)).toList();
-      if (missing.isEmpty()) {
-        acceptHeader(line, header);
-        return;
-      }
-      long valueCount = header.stream().filter(name -> !name.isEmpty()).count();
-      if (valueCount > 0 && (titleCount++ == 0 || missing.size() < requiredCount)) {
-        error =
-            "line "
-                + lines.lineCount
-                + ": the header "
-                + CsvException.quoteText(line)
-                + " lacks "
-                + String.join(", ", missing);
-      }
-      if (valueCount >= requiredCount) {
-        // This may be a row of data, which must not be skipped as a title.
-        break;
+            "line %d: %s looks like a row, but is above the header; move or delete it"
+                .formatted(title.lineNumber(), CsvException.quoteText(title.text())));
       }
     }
-    throw new CsvException(
-        error + "; expected a header with the columns " + String.join(", ", required));
-  }
-
-  /** Splits with the separator that yields the most required names, then the most cells. */
-  private List<String> splitHeader(String line, List<String> required) {
-    List<String> best = List.of();
-    long bestScore = -1;
-    for (char separator : SEPARATORS.toCharArray()) {
-      Cells candidate = new Cells(separator);
-      if (candidate.split(line)) {
-        List<String> header =
-            IntStream.range(0, candidate.getCount())
-                .mapToObj(index ->
-                    candidate
-                        .getText(index)
-                        .toLowerCase(Locale.ROOT)
-                        .replace(' ', '_')
-                        .replace('-', '_'))
-                .toList();
-        long score = (required.stream().filter(header::contains).count() << 32) + header.size();
-        if (score > bestScore) {
-          bestScore = score;
-          best = header;
-          cells = candidate;
-        }
-      }
-    }
-    return best;
-  }
-
-  private void acceptHeader(String line, List<String> header) {
-    for (String name : names) {
-      if (header.indexOf(name) != header.lastIndexOf(name)) {
-        throw new CsvException(
-            "line " + lines.lineCount + ": the header has the column " + name + " twice");
-      }
-    }
-    headerLine = line.toCharArray();
-    cellIndexes = names.stream().mapToInt(header::indexOf).toArray();
-    headerCellCount = header.size();
-    namedCellCount = cells.getUsedCount();
-    minCellCount = IntStream.of(cellIndexes).max().orElse(0) + 1;
-    lastColumnRequired = names.subList(0, requiredCount).contains(header.get(namedCellCount - 1));
   }
 
   /**
@@ -140,18 +93,24 @@ public final class CsvTable {
    * end.
    */
   public boolean readRow() throws IOException {
+    if (rowPending) {
+      rowPending = false;
+      return true;
+    }
     while (lines.readLine()) {
       if (lines.start == lines.end) {
         continue;
       }
       lineNumber = lines.lineCount;
-      boolean isHeader = lines.matchesLine(headerLine);
-      if (!cells.split(lines.text, lines.start, lines.end) && !joinLines(lines.copyLine())) {
-        rowError = "the row has an unbalanced or misplaced quote";
-        return true;
+      boolean isHeader = lines.matchesLine(header.text);
+      if (!cells.split(lines.text, lines.start, lines.end)) {
+        rowError = joinLines(lines.copyLine());
+        if (rowError != null) {
+          return true;
+        }
       }
       if (cells.getUsedCount() > 0 && !isHeader) {
-        rowError = findShapeError();
+        rowError = header.findShapeError(cells);
         return true;
       }
     }
@@ -159,63 +118,24 @@ public final class CsvTable {
   }
 
   /**
-   * An unquoted separator shifts the later cells. Surplus empty cells are therefore harmless only
-   * if the last column cannot be empty.
+   * Completes a row whose quoted cell contains line breaks. Returns the error, and consumes the
+   * later lines only if there is none.
    */
-  private @Nullable String findShapeError() {
-    boolean tooLong =
-        cells.getUsedCount() > namedCellCount
-            || (cells.getCount() > headerCellCount && !lastColumnRequired);
-    if (!tooLong && cells.getCount() >= minCellCount) {
-      return null;
+  private @Nullable String joinLines(String firstLine) throws IOException {
+    List<String> record = lines.peekRecord(firstLine);
+    if (record.size() == 1
+        || !cells.split(String.join("\n", record))
+        || header.findShapeError(cells) != null
+        || record.stream().filter(line -> header.resemblesRow(line, cells)).count() > 1) {
+      return QUOTE_ERROR;
     }
-    return "the row has "
-        + cells.getCount()
-        + " cells, but the header has "
-        + namedCellCount
-        + " columns"
-        + (tooLong ? "; look for an unquoted separator, such as the comma in 1,234" : "");
-  }
-
-  /**
-   * Completes a row whose quoted cell contains line breaks, and consumes the lines only on success.
-   */
-  private boolean joinLines(String firstLine) throws IOException {
-    StringBuilder record = new StringBuilder(firstLine);
-    long quoteCount = countCharacter(firstLine, '"');
-    int joinedCount = 0;
-    while (quoteCount % 2 == 1 && joinedCount < MAX_LINES_PER_ROW) {
-      String line = lines.peekLine(joinedCount++);
-      if (line == null) {
-        return false;
-      }
-      quoteCount += countCharacter(line, '"');
-      record.append('\n').append(line);
-    }
-    if (joinedCount == 0 || !cells.split(record.toString()) || findShapeError() != null) {
-      return false;
-    }
-    for (int index = 0; index < cells.getCount(); index++) {
-      int cellIndex = index;
-      String text = cells.getText(index);
-      if (text.indexOf('\n') >= 0
-          && (IntStream.of(cellIndexes).anyMatch(known -> known == cellIndex)
-              || text.lines()
-                  .anyMatch(
-                      part -> countCharacter(part, cells.getSeparator()) + 1 >= minCellCount))) {
-        return false;
+    for (int column = 0; column < cellIndexes.length; column++) {
+      if (cellIndexes[column] >= 0 && cells.getText(cellIndexes[column]).contains("\n")) {
+        return QUOTE_ERROR + ", or a line break inside " + names.get(column);
       }
     }
-    lines.skipLines(joinedCount);
-    return true;
-  }
-
-  private static long countCharacter(String text, char character) {
-    long count = 0;
-    for (int index = -1; (index = text.indexOf(character, index + 1)) >= 0; ) {
-      count++;
-    }
-    return count;
+    lines.skipLines(record.size() - 1);
+    return null;
   }
 
   /** Returns the line, counted from 1, on which the row starts. */
@@ -242,6 +162,13 @@ public final class CsvTable {
               + " is not valid UTF-8; save the file as CSV UTF-8");
     }
     return text;
+  }
+
+  /** Like {@link #getText}, but refuses what a spreadsheet writes in place of an id. */
+  public String getId(int columnIndex) {
+    String id = getText(columnIndex);
+    Ids.checkId(names.get(columnIndex), id);
+    return id;
   }
 
   /**

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * ranges of a buffer, so that a row needs no allocation.
  */
 final class LineReader {
+  private static final int MAX_RECORD_LINE_COUNT = 1_000;
+
   private final Reader reader;
   private final List<String> lookahead = new ArrayList<>();
   private char[] buffer = new char[4096];
@@ -65,6 +67,31 @@ final class LineReader {
       lookahead.add(copyLine());
     }
     return lookahead.get(index);
+  }
+
+  /**
+   * Returns {@code firstLine}, which is the current line, and the later lines up to the one that
+   * closes its open quote; only {@code firstLine} if it has no open quote or no line closes it.
+   */
+  List<String> peekRecord(String firstLine) throws IOException {
+    List<String> record = new ArrayList<>(List.of(firstLine));
+    for (boolean open = hasOpenQuote(firstLine); open; ) {
+      String line = record.size() < MAX_RECORD_LINE_COUNT ? peekLine(record.size() - 1) : null;
+      if (line == null) {
+        return List.of(firstLine);
+      }
+      record.add(line);
+      open = !hasOpenQuote(line);
+    }
+    return record;
+  }
+
+  private static boolean hasOpenQuote(String line) {
+    boolean open = false;
+    for (int index = -1; (index = line.indexOf('"', index + 1)) >= 0; ) {
+      open = !open;
+    }
+    return open;
   }
 
   /** Consumes the first {@code count} peeked lines. */

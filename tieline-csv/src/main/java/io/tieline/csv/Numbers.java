@@ -53,6 +53,10 @@ public final class Numbers {
     return value.longValue();
   }
 
+  static boolean isDecimal(String text) {
+    return DECIMAL.matcher(text).matches();
+  }
+
   /** Parses a number with an optional decimal point or comma. {@code name} is for messages. */
   public static BigDecimal parseDecimal(String name, String text) {
     if (text.length() > MAX_LENGTH) {

@@ -37,6 +37,11 @@ class CsvTableTest {
   @ValueSource(
       strings = {
         "id,power_w\na,1921\nb,-7",
+        "Id,Power (W)\na,1921\nb,-7",
+        "ID;\"Power\r\n[W]\"\r\n\"a\r\n\";\"\n1921\"\r\nb;-7",
+        "Report,Grid,North\nExported,2027-01-08,12:00\n\"Note\nend\",,\n\nid,powerW\na,1921\nb,-7",
+        "id,power_w,note\na,1921,\"1 Elm St, Leeds, UK\nring, wait, knock\"\nb,-7,",
+        "note,id,power_w\n\"one, two\nthree\",a,1921\n,b,-7",
         "\ufeff\"ID\",Power W\r\n\r\na,1921.0\r\n,\r\nb,-7\r\n",
         "sep=;\npower_w;id;note\r1921,00;a;x,y\r-7;b;\r",
         "Export\t\n\nid\tpower_w\t\na\t+1921\t\nb\t-7\t\n",
@@ -71,6 +76,27 @@ class CsvTableTest {
         .asString()
         .startsWith("line 2")
         .contains(expectedCause);
+  }
+
+  @Test
+  void namesEveryIgnoredColumn() throws IOException {
+    List<String> ignored = new ArrayList<>();
+    CsvTable table =
+        new CsvTable(
+            new ByteArrayInputStream("Note,id,Rating (kVA),Share (%)\nx,a,250,7".getBytes(UTF_8)),
+            List.of("id"),
+            List.of("rating_kva", "share"),
+            ignored::add);
+    assertThat(ignored).containsExactly("Note", "Share (%)");
+    assertThat(table.readRow()).isTrue();
+    assertThat(table.getInteger(1)).isEqualTo(250);
+    assertThat(table.isEmpty(2)).isTrue();
+  }
+
+  @Test
+  void twoStrayQuotesInAnExtraColumnDoNotMergeRows() throws IOException {
+    assertThat(readRows("id,note,power_w\na,\"x,1\nb,y\",2\n"))
+        .containsExactly("line 2: the row has an unbalanced or misplaced quote", "b=2");
   }
 
   @Test

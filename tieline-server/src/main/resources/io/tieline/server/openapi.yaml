@@ -261,6 +261,7 @@ components:
         saved_count: {type: integer}
         duplicate_count: {type: integer}
         feed_token: {type: string}
+        ignored_columns: {type: array, items: {type: string}, description: The unknown columns or keys; absent without any.}
         errors:
           type: array
           items:

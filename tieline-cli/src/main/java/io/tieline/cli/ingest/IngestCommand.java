@@ -7,6 +7,7 @@ import io.tieline.cli.OutputOptions;
 import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.cli.ProgressBar;
 import io.tieline.client.TielineClient;
+import io.tieline.csv.CsvException;
 import io.tieline.server.event.EventFormat;
 import io.tieline.server.event.EventLayout;
 import io.tieline.server.event.EventReader;
@@ -112,6 +113,10 @@ public final class IngestCommand implements Callable<Integer> {
         inputError = exception.getMessage();
         progress.printLine(
             "error: " + file + ": " + inputError + "; the rest of the file was not read");
+      }
+      for (String name : reader.getIgnoredNames()) {
+        progress.printLine(
+            "warning: " + file + ": ignoring the column " + CsvException.quoteText(name));
       }
       Upload.Result result = upload.finishUpload();
       progress.close();

@@ -4,6 +4,7 @@ import static io.tieline.csv.CsvException.quoteText;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.csv.CsvTable;
+import io.tieline.csv.Ids;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
@@ -15,6 +16,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Reads a topology file, which has one row per meter. The first invalid row ends the read. */
 public final class TopologyReader {
@@ -91,6 +95,11 @@ public final class TopologyReader {
     if (transformers.isEmpty()) {
       throw new IllegalArgumentException("the file has a header but no meters");
     }
+    Ids.checkColumn(REQUIRED_COLUMNS.get(METER), meterLineNumbers.keySet());
+    Ids.checkColumn(REQUIRED_COLUMNS.get(TRANSFORMER), transformers.keySet());
+    Ids.checkColumn(REQUIRED_COLUMNS.get(SUBSTATION), substationRegions.keySet());
+    Ids.checkColumn(REQUIRED_COLUMNS.get(REGION), collectIds(pending -> pending.regionId));
+    Ids.checkColumn(REQUIRED_COLUMNS.get(SITE), collectIds(pending -> pending.site.value()));
     List<Transformer> result = new ArrayList<>();
     transformers.forEach((id, pending) ->
         result.add(
@@ -102,6 +111,10 @@ public final class TopologyReader {
                 pending.ratingVa,
                 List.copyOf(pending.meterIds))));
     return new Topology(result);
+  }
+
+  private Set<String> collectIds(Function<PendingTransformer, String> getter) {
+    return transformers.values().stream().map(getter).collect(Collectors.toSet());
   }
 
   private void addRow() {
@@ -137,7 +150,7 @@ public final class TopologyReader {
   }
 
   private String readId(int columnIndex) {
-    String id = table.getText(columnIndex);
+    String id = table.getId(columnIndex);
     if (!ActorAddress.isValidId(id)) {
       throw new IllegalArgumentException(
           REQUIRED_COLUMNS.get(columnIndex)

@@ -38,6 +38,25 @@ class TopologyReaderTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"T1,T\u200b1", "T1,\u04221", "T 1,T\u00a01", "T-1,T\u20131", "\u00e9,e\u0301"})
+  void refusesIdsThatOnlyLookAlike(String firstId, String secondId) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> readText(HEADER + "m1,%s,S1,R1,a,\nm2,%s,S1,R1,a,".formatted(firstId, secondId)))
+        .withMessageContaining("transformer_id has the ids")
+        .withMessageContaining("<U+");
+  }
+
+  @Test
+  void refusesLongNumericIdsOnlyIfAllAreRounded() throws IOException {
+    String rounded = HEADER + "m1,871687120052440000,S1,R1,a,\nm2,871687120052441000,S1,R1,a,\n";
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readText(rounded))
+        .withMessageContaining("only zeros after digit 15");
+    assertThat(readText(rounded + "m3,871687120052441017,S1,R1,a,").transformers()).hasSize(3);
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',
@@ -53,6 +72,9 @@ class TopologyReaderTest {
           m2,,S1,R1,a,100     | transformer_id is empty
           m2,T2,S1,R1,a,-1    | rating_kva '-1' is outside the range
           m2,T2,S1,R1,a,1.000 | rating_kva '1.000' is ambiguous
+          m2,1.23456E+13,S1,R1,a, | transformer_id '1.23456E+13' is a rounded number
+          m2,T2,2-Jan,R1,a,   | substation_id '2-Jan' is a date
+          m2,#N/A,S1,R1,a,    | transformer_id '#N/A' is an error value
           m2,T2,S1            | the row has 3 cells
           """)
   void namesLineAndCause(String row, String expectedMessage) {

@@ -32,7 +32,7 @@ final class CsvEventReader extends EventReader {
                     : required.size() + optional.indexOf(name))
             .toArray();
     try {
-      table = new CsvTable(input, required, optional);
+      table = new CsvTable(input, required, optional, this::addIgnoredName);
     } catch (CsvException exception) {
       throw new MalformedInputException(String.valueOf(exception.getMessage()));
     }

@@ -2,6 +2,7 @@ package io.tieline.server.event;
 
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
+import io.tieline.csv.ColumnNames;
 import io.tieline.protocol.ingest.EventValidator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ public final class EventLayout {
   /** The names of an event's values, in order. */
   final List<String> valueNames;
 
-  /** The index of each value by its name; the id's is the value count. */
+  /** The index of each value by its name and its normalized name; the id's is the value count. */
   final Map<String, Integer> keyIndexes = new HashMap<>();
 
   public EventLayout(EventSchema schema) {
@@ -32,5 +33,7 @@ public final class EventLayout {
             .toList();
     valueNames.forEach(name -> keyIndexes.put(name, keyIndexes.size()));
     keyIndexes.put(schema.idField(), valueNames.size());
+    Map.copyOf(keyIndexes)
+        .forEach((name, index) -> keyIndexes.putIfAbsent(ColumnNames.normalizeName(name), index));
   }
 }

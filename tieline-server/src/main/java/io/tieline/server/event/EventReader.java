@@ -8,7 +8,9 @@ import io.tieline.protocol.ingest.EventValidator;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public abstract class EventReader {
   private static final int SEQUENCE = 1;
   static final int TIMESTAMP = 2;
   static final int FIRST_FIELD = 3;
+  static final int MAX_IGNORED_NAME_COUNT = 1_000;
 
   final EventSchema schema;
   final List<String> valueNames;
@@ -34,6 +37,7 @@ public abstract class EventReader {
   private final EventValidator validator;
   private final long[] values;
   private final long[] fields;
+  private final Set<String> ignoredNames = new LinkedHashSet<>();
   private @Nullable String error;
 
   EventReader(EventLayout layout) {
@@ -116,6 +120,17 @@ public abstract class EventReader {
       index += Character.charCount(codePoint);
     }
     return null;
+  }
+
+  final void addIgnoredName(String name) {
+    if (ignoredNames.size() < MAX_IGNORED_NAME_COUNT) {
+      ignoredNames.add(name.substring(0, Math.min(name.length(), ActorAddress.MAX_ID_BYTES)));
+    }
+  }
+
+  /** Returns the unknown columns or keys of the input so far. */
+  public final Set<String> getIgnoredNames() {
+    return ignoredNames;
   }
 
   /** Returns why the event is invalid, or null. */

@@ -1,9 +1,10 @@
 package io.tieline.server.event;
 
+import io.tieline.csv.ColumnNames;
 import io.tieline.csv.CsvException;
 import io.tieline.protocol.runtime.ControlCharacters;
 import java.math.BigDecimal;
-import java.util.Locale;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import tools.jackson.core.JacksonException;
@@ -18,6 +19,9 @@ abstract class JsonEventReader extends EventReader {
   private static final BigDecimal MAX_VALUE = BigDecimal.valueOf(Long.MAX_VALUE);
 
   private final Map<String, Integer> keyIndexes;
+
+  /** Caches {@link #findKeyIndex} for the keys that are not spelled as in the schema. */
+  private final Map<String, Integer> otherKeyIndexes = new HashMap<>();
 
   JsonEventReader(EventLayout layout) {
     super(layout);
@@ -34,8 +38,8 @@ abstract class JsonEventReader extends EventReader {
     long seenKeys = 0;
     for (String key; (key = parser.nextName()) != null; parser.skipChildren()) {
       JsonToken token = parser.nextToken();
-      Integer index = keyIndexes.get(key);
-      if (index == null && (index = keyIndexes.get(key.toLowerCase(Locale.ROOT))) == null) {
+      int index = findKeyIndex(key);
+      if (index < 0) {
         continue;
       }
       if ((seenKeys & 1L << index) != 0) {
@@ -53,6 +57,21 @@ abstract class JsonEventReader extends EventReader {
         rejectEvent(key + " must be a string, got " + CsvException.quoteText(parser.getString()));
       }
     }
+  }
+
+  /** Returns the index of the value that {@code key} names, or -1. */
+  private int findKeyIndex(String key) {
+    Integer index = keyIndexes.get(key);
+    if (index == null && (index = otherKeyIndexes.get(key)) == null) {
+      index = keyIndexes.getOrDefault(ColumnNames.normalizeName(key), -1);
+      if (otherKeyIndexes.size() < MAX_IGNORED_NAME_COUNT) {
+        otherKeyIndexes.put(key, index);
+      }
+      if (index < 0) {
+        addIgnoredName(key);
+      }
+    }
+    return index;
   }
 
   private void parseValue(JsonParser parser, int index) {

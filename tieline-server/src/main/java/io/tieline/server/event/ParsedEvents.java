@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -20,8 +21,10 @@ public final class ParsedEvents {
   private final IntArrayList invalidIndexes = new IntArrayList();
   private final IntArrayList invalidLineNumbers = new IntArrayList();
   private final List<String> messages = new ArrayList<>();
+  private final Set<String> ignoredNames;
 
-  private ParsedEvents(EventBuffer validEvents) {
+  private ParsedEvents(EventBuffer validEvents, Set<String> ignoredNames) {
+    this.ignoredNames = ignoredNames;
     this.validEvents = validEvents;
   }
 
@@ -35,9 +38,8 @@ public final class ParsedEvents {
   public static ParsedEvents parse(
       EventFormat format, InputStream input, EventSchema schema, EventBuffer buffer, int maxCount)
       throws IOException {
-    ParsedEvents events = new ParsedEvents(buffer);
     EventReader reader = format.openReader(input, new EventLayout(schema));
-
+    ParsedEvents events = new ParsedEvents(buffer, reader.getIgnoredNames());
     while (events.getCount() <= maxCount && reader.readEvent()) {
       String error = reader.getError();
       if (error == null) {
@@ -67,6 +69,11 @@ public final class ParsedEvents {
 
   public EventBuffer getValidEvents() {
     return validEvents;
+  }
+
+  /** Returns the unknown columns or keys of the input. */
+  public Set<String> getIgnoredNames() {
+    return ignoredNames;
   }
 
   public int getInvalidCount() {

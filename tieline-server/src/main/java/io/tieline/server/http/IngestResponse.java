@@ -75,6 +75,11 @@ final class IngestResponse {
     if (feedToken != null) {
       json.writeStringProperty("feed_token", feedToken.toString());
     }
+    if (!events.getIgnoredNames().isEmpty()) {
+      json.writeArrayPropertyStart("ignored_columns");
+      events.getIgnoredNames().forEach(json::writeString);
+      json.writeEndArray();
+    }
     json.writeArrayPropertyStart("errors");
     if (errorCount >= ERRORS_PER_CHUNK) {
       response.setChunked(true);

@@ -70,6 +70,23 @@ class EventReaderTest {
   }
 
   @ParameterizedTest
+  @EnumSource(EventFormat.class)
+  void readsNamesWithUnitsAndListsIgnoredNames(EventFormat format) throws IOException {
+    String object = "{\"id\":\"a\",\"timestampMs\":7,\"level\":1,\"(Total)\":9,\"totl\":8}";
+    String text =
+        switch (format) {
+          case JSON -> "[" + object + "]";
+          case JSON_LINES -> object;
+          case CSV -> "id,Timestamp (ms),level,(Total),totl\na,7,1,9,8";
+        };
+    assertThat(readEvents(format, text)).containsExactly("a[-, -, 7, 1, 9]");
+    EventReader reader =
+        format.openReader(new ByteArrayInputStream(text.getBytes(UTF_8)), new EventLayout(SCHEMA));
+    assertThat(reader.readEvent()).isTrue();
+    assertThat(reader.getIgnoredNames()).containsExactly("totl");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {

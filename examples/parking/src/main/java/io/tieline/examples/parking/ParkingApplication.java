@@ -42,7 +42,7 @@ public final class ParkingApplication implements Application {
       while (table.readRow()) {
         try {
           garagesByCity
-              .computeIfAbsent(table.getText(1), cityId -> new ArrayList<>())
+              .computeIfAbsent(table.getId(1), cityId -> new ArrayList<>())
               .add(readGarage(table, sites));
         } catch (IllegalArgumentException exception) {
           throw new IllegalArgumentException(
@@ -73,7 +73,7 @@ public final class ParkingApplication implements Application {
       throw new IllegalArgumentException("unknown site '" + site + "'; the sites are " + sites);
     }
     return new ViewDefinition(
-        new ActorAddress(GarageType.NAME, table.getText(0)),
+        new ActorAddress(GarageType.NAME, table.getId(0)),
         site,
         List.of(table.getText(1)),
         List.of(table.getInteger(3)),
