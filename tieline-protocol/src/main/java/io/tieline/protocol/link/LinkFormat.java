@@ -32,6 +32,11 @@ final class LinkFormat {
   /** Derived ids join several ids from users, so this exceeds their limit. */
   static final int MAX_ID_LENGTH = 512;
 
+  // The flags of a proof.
+  private static final int HAS_TIME = 1;
+  private static final int HAS_FEEDS = 2;
+  private static final int HAS_ESTIMATE = 4;
+
   private static final int KIND_BITS = 3;
   private static final long NS_PER_US = 1_000;
   private static final StaleReason[] REASONS = StaleReason.values();
@@ -83,19 +88,30 @@ final class LinkFormat {
   }
 
   static void writeProof(WireWriter output, Proof proof) {
-    output.writeVarLong(proof.reason().ordinal()).writeBoolean(proof.hasTime());
+    int flags =
+        (proof.hasTime() ? HAS_TIME : 0)
+            | (proof.hasFeeds() ? HAS_FEEDS : 0)
+            | (proof.hasFeedTime() ? 0 : HAS_ESTIMATE);
+    output.writeVarLong(proof.reason().ordinal()).writeByte(flags);
     if (proof.hasTime()) {
       writeTime(output, proof.timeNs());
-    } else {
+    }
+    if (!proof.hasFeedTime()) {
       output.writeVarLong(proof.estimatedWallClockMs());
+    } else if (proof.hasFeeds()) {
+      writeTime(output, proof.feedTimeNs() - proof.timeNs());
     }
   }
 
   static Proof readProof(WireReader input) {
     StaleReason reason = input.readEnum(REASONS);
-    return input.readBoolean()
-        ? new Proof(readTime(input), 0, reason)
-        : new Proof(Proof.NO_TIME, input.readVarLong(), reason);
+    int flags = input.readByte();
+    boolean hasFeeds = (flags & HAS_FEEDS) != 0;
+    long timeNs = (flags & HAS_TIME) != 0 ? readTime(input) : Proof.NO_TIME;
+    if ((flags & HAS_ESTIMATE) != 0) {
+      return new Proof(timeNs, Proof.NO_TIME, hasFeeds, input.readVarLong(), reason);
+    }
+    return new Proof(timeNs, hasFeeds ? timeNs + readTime(input) : timeNs, hasFeeds, 0, reason);
   }
 
   /** Writes a bit mask of the fields that are not zero, then their values. */

@@ -229,8 +229,8 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
             .groups()
             .computeIfAbsent(number, key -> new OwnerGroup(key, ownedTable.getProof(key)));
     setGroup(slot, group);
-    if (readProof(group).timeNs() < group.source.proof.timeNs()) {
-      table.setProof(group.source, group.currentProof);
+    if (readProof(group).hasOlderTime(group.source.proof)) {
+      table.setProof(group.source, group.currentProof.combineWith(group.source.proof));
     }
     table.joinSource(table.getCopy(tableSlots[slot]), group.source);
   }

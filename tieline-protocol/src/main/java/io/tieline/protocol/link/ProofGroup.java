@@ -33,13 +33,14 @@ final class ProofGroup {
 
   /** Returns whether {@code retained} says more than {@code current} and may stand in for it. */
   static boolean isBetter(Proof retained, Proof current) {
-    return retained.timeNs() > current.timeNs()
-        && current.reason() != StaleReason.TOPOLOGY_CHANGING;
+    return current.isImprovedBy(retained) && current.reason() != StaleReason.TOPOLOGY_CHANGING;
   }
 
   Proof selectProof() {
     Proof retained = retainedProof;
-    return retained != null && isBetter(retained, source.proof) ? retained : source.proof;
+    return retained != null && isBetter(retained, source.proof)
+        ? source.proof.retainTimes(retained)
+        : source.proof;
   }
 
   /** Updates {@link #proof}. Without a path to the owner, that is the reason for its age. */
@@ -51,9 +52,6 @@ final class ProofGroup {
     } else if (reason != StaleReason.TOPOLOGY_CHANGING && !ownerReachable) {
       reason = StaleReason.OWNER_UNREACHABLE;
     }
-    proof =
-        selected.reason() == reason
-            ? selected
-            : new Proof(selected.timeNs(), selected.estimatedWallClockMs(), reason);
+    proof = selected.withReason(reason);
   }
 }

@@ -101,7 +101,7 @@ final class Publisher {
   }
 
   Proof convertProof(Proof proof) {
-    return proof.hasTime() ? new Proof(convertTime(proof.timeNs()), 0, proof.reason()) : proof;
+    return proof.convertTimes(this::convertTime);
   }
 
   void scheduleStream(PublisherStream stream) {

@@ -213,11 +213,14 @@ final class PublisherStream {
   }
 
   private void lowerProof(FrameEncoder encoder, SentGroup group, Proof present) {
-    if (present.timeNs() < group.sentProof.timeNs()) {
-      writeProof(encoder, group, present);
-    } else if (group.capturedProof != null && present.timeNs() < group.capturedProof.timeNs()) {
-      group.capturedProof = present;
+    Proof captured = group.capturedProof;
+    if (present.hasOlderTime(group.sentProof)) {
+      writeProof(encoder, group, present.combineWith(group.sentProof));
     }
+    group.capturedProof =
+        captured != null && present.hasOlderTime(captured)
+            ? present.combineWith(captured)
+            : captured;
   }
 
   private void writeProof(FrameEncoder encoder, SentGroup group, Proof proof) {

@@ -25,33 +25,35 @@ public final class ViewSnapshot {
       long staleAfterMs,
       @Nullable SleepDetector sleepDetector,
       long includedSleepNs) {
-    long getAgeMs(long nowNs, long wallClockMs) {
-      return getAgeMs(
+    /** Returns the current time on the clock of {@code proof}, including any sleep. */
+    long getProofClockNs(long nowNs, long wallClockMs) {
+      return getProofClockNs(
           nowNs,
           wallClockMs,
           sleepDetector == null ? includedSleepNs : sleepDetector.getSleptNs(nowNs, wallClockMs));
     }
 
-    private long getAgeMs(long nowNs, long wallClockMs, long totalSleepNs) {
-      if (!proof.hasTime()) {
-        return Long.MAX_VALUE;
-      }
+    private long getProofClockNs(long nowNs, long wallClockMs, long totalSleepNs) {
       long sleptNs = totalSleepNs - includedSleepNs;
-      long elapsedNs =
-          Math.max(nowNs - observedNs + sleptNs, (wallClockMs - observedWallClockMs) * NS_PER_MS);
-      long ageNs = ClockDrift.getUpperBound(observedNs - proof.timeNs() + elapsedNs);
-      return Math.max(0, (ageNs + NS_PER_MS - 1) / NS_PER_MS);
+      return observedNs
+          + Math.max(nowNs - observedNs + sleptNs, (wallClockMs - observedWallClockMs) * NS_PER_MS);
     }
 
     /**
-     * Returns whether {@code earlier} had expired when this proof, which had not, arrived. This
-     * runs for every row, so it must not ask the detector: {@code observedNs} is the start of a
-     * callback, and a few milliseconds later each call would look like a clock step and poll the
-     * boot clock.
+     * Returns whether this proof renewed a time of {@code earlier} that had expired. This runs for
+     * every row, so it must not ask the detector: {@code observedNs} is the start of a callback,
+     * and a few milliseconds later each call would look like a clock step and poll the boot clock.
      */
     boolean endsStaleness(TimedProof earlier) {
-      return getAgeMs(observedNs, observedWallClockMs, includedSleepNs) <= staleAfterMs
-          && earlier.getAgeMs(observedNs, observedWallClockMs, includedSleepNs) > staleAfterMs;
+      long earlierNowNs = earlier.getProofClockNs(observedNs, observedWallClockMs, includedSleepNs);
+      return (isExpired(earlier.proof.timeNs(), earlierNowNs)
+              && !isExpired(proof.timeNs(), observedNs))
+          || (isExpired(earlier.proof.feedTimeNs(), earlierNowNs)
+              && !isExpired(proof.feedTimeNs(), observedNs));
+    }
+
+    private boolean isExpired(long timeNs, long nowNs) {
+      return Freshness.isExpired(Freshness.computeAgeMs(timeNs, nowNs), staleAfterMs);
     }
   }
 
@@ -110,24 +112,12 @@ public final class ViewSnapshot {
    * @param wallClockMs a new reading of the wall clock
    */
   public Freshness getFreshness(long nowNs, long wallClockMs) {
-    Proof proof = timedProof.proof();
-    // This reason comes first, because it says that the sums may be partial and not merely old.
-    boolean hasMixedTopology = RowLayout.hasMixedTopology(row);
-    StaleReason reason = hasMixedTopology ? StaleReason.TOPOLOGY_CHANGING : proof.reason();
-    if (!proof.hasTime()) {
-      long estimatedAgeMs =
-          proof.estimatedWallClockMs() == 0
-              ? Freshness.UNKNOWN
-              : Math.max(0, wallClockMs - proof.estimatedWallClockMs());
-      return new Freshness(ViewStatus.STALE, reason, Freshness.UNKNOWN, estimatedAgeMs);
-    }
-    long ageMs = timedProof.getAgeMs(nowNs, wallClockMs);
-    if (ageMs > timedProof.staleAfterMs() || hasMixedTopology) {
-      return new Freshness(ViewStatus.STALE, reason, ageMs, Freshness.UNKNOWN);
-    }
-    boolean degraded = (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0;
-    return new Freshness(
-        degraded ? ViewStatus.DEGRADED : ViewStatus.FRESH, null, ageMs, Freshness.UNKNOWN);
+    return Freshness.compute(
+        row,
+        timedProof.proof(),
+        timedProof.getProofClockNs(nowNs, wallClockMs),
+        wallClockMs,
+        timedProof.staleAfterMs());
   }
 
   TimedProof getTimedProof() {

@@ -3,11 +3,11 @@ package io.tieline.server.http;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.client.transport.NettyLoop;
+import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
-import io.tieline.protocol.link.ViewStatus;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,8 +35,12 @@ public final class ViewJson {
     json.writeStringProperty("status", formatName(freshness.status()));
     StaleReason reason = freshness.reason();
     json.writeStringProperty("reason", reason == null ? null : formatName(reason));
+    DegradedReason degradedReason = freshness.degradedReason();
+    json.writeStringProperty(
+        "degraded_reason", degradedReason == null ? null : formatName(degradedReason));
     writeOptionalNumber(json, "age_ms", freshness.ageMs());
-    if (freshness.ageMs() == Freshness.UNKNOWN) {
+    writeOptionalNumber(json, "feed_age_ms", freshness.feedAgeMs());
+    if (freshness.ageMs() == Freshness.UNKNOWN || freshness.estimatedAgeMs() != Freshness.UNKNOWN) {
       writeOptionalNumber(json, "estimated_age_ms", freshness.estimatedAgeMs());
     }
     json.writeName("value");
@@ -51,8 +55,7 @@ public final class ViewJson {
   /** Returns the freshness of a read at this moment. */
   public static Freshness computeFreshness(@Nullable ViewSnapshot snapshot) {
     return snapshot == null
-        ? new Freshness(
-            ViewStatus.STALE, StaleReason.OWNER_UNREACHABLE, Freshness.UNKNOWN, Freshness.UNKNOWN)
+        ? Freshness.NO_COPY
         : snapshot.getFreshness(NettyLoop.readClockNs(), System.currentTimeMillis());
   }
 

@@ -36,26 +36,26 @@ final class InputProof {
     inputCounts.merge(group, delta, (count, added) -> count + added == 0 ? null : count + added);
   }
 
-  /** Combines the captured proofs of the groups. A proof that held once is never taken back. */
+  /** Combines the captured proofs of the groups. The owners' time never decreases. */
   void capture(long nowNs) {
     Group oldest = null;
+    Proof combined = null;
     for (Group group : inputCounts.keySet()) {
+      combined = combined == null ? group.proof : combined.combineWith(group.proof);
       if (oldest == null || group.proof.timeNs() < oldest.proof.timeNs()) {
         oldest = group;
       }
     }
-    if (oldest == null) {
+    if (oldest == null || combined == null) {
       return;
     }
     boolean keepsReason =
         oldest.proof.reason() != StaleReason.OWNER_UNREACHABLE
             && nowNs - oldest.table.lastUpdateNs < LIVE_TABLE_NS;
-    long timeNs = Math.max(applied.timeNs(), oldest.proof.timeNs());
     captured =
-        new Proof(
-            timeNs,
-            timeNs == Proof.NO_TIME ? applied.estimatedWallClockMs() : 0,
-            keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
+        combined
+            .retainTimes(applied)
+            .withReason(keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
   }
 
   boolean hasChanged() {

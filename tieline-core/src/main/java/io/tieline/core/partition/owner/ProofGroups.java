@@ -16,10 +16,10 @@ import java.util.function.IntConsumer;
 /**
  * Groups the rows of a partition by what their proofs depend on.
  *
- * <p>Every row depends on the owner. A source that is not silent also depends on its feed. A view
- * depends on all that its local inputs depend on, and on its own {@link InputProof}. So a view
- * never inherits the dependencies of a view that it does not link, and two partitions whose regions
- * link each other's transformers do not wait for each other.
+ * <p>Every row depends on the owner. A source also depends on its feed. A view depends on all that
+ * its local inputs depend on, and on its own {@link InputProof}. So a view never inherits the
+ * dependencies of a view that it does not link, and two partitions whose regions link each other's
+ * transformers do not wait for each other.
  */
 final class ProofGroups {
   /** In {@code dependencies}, feed {@code n} is bit 2n, and input proof {@code n} is bit 2n + 1. */
@@ -124,8 +124,7 @@ final class ProofGroups {
           bit >= 0;
           bit = group.dependencies.nextSetBit(bit + 1)) {
         proof =
-            Proofs.selectOlder(
-                proof, bit % 2 == 0 ? feeds.getProof(bit / 2) : inputs.getProof(bit / 2));
+            proof.combineWith(bit % 2 == 0 ? feeds.getProof(bit / 2) : inputs.getProof(bit / 2));
       }
       group.proof = proof;
       group.proofEpoch = epoch;

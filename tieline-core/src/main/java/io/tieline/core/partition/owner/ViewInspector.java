@@ -74,7 +74,7 @@ final class ViewInspector {
     int feedId = sources.getProofFeedId(handle);
     Proof proof = groups.getOwnerProof();
     if (graph.getFeeds().findFeed(feedId) != null) {
-      proof = Proofs.selectOlder(proof, feeds.getProof(feedId));
+      proof = proof.combineWith(feeds.getProof(feedId));
     }
     List<Explanation> causes = new ArrayList<>();
     addSourceCauses(address, List.of(handle), true, causes);
