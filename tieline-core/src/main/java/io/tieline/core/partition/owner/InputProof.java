@@ -52,6 +52,10 @@ final class InputProof {
     boolean keepsReason =
         oldest.proof.reason() != StaleReason.OWNER_UNREACHABLE
             && nowNs - oldest.table.lastUpdateNs < LIVE_TABLE_NS;
+    if (!combined.hasTime()) {
+      // The logged estimate covers inputs whose table has no proof at all.
+      combined = applied;
+    }
     captured =
         combined
             .retainTimes(applied)
