@@ -39,6 +39,7 @@ public final class EventWriter implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(30);
   private static final int REGISTER_STEP_COUNT = 65_536;
+  private static final String CLOSED_REASON = "the writer is closed";
 
   private final ClientLoop loop;
   private final List<String> fieldNames;
@@ -101,7 +102,7 @@ public final class EventWriter implements AutoCloseable {
       int source, long generation, long sequence, long timestampMs, long[] fields, long tag)
       throws InterruptedException {
     checkArguments(fields, tag);
-    staging.addEvent(source, null, generation, sequence, timestampMs, fields, tag);
+    staging.addEvent(source, generation, sequence, timestampMs, fields, tag);
   }
 
   /** Like {@link #write(int, long, long, long, long[], long)}, for a source given by its id. */
@@ -109,7 +110,7 @@ public final class EventWriter implements AutoCloseable {
       String id, long generation, long sequence, long timestampMs, long[] fields, long tag)
       throws InterruptedException {
     checkArguments(fields, tag);
-    staging.addEvent(0, id, generation, sequence, timestampMs, fields, tag);
+    staging.addEvent(id, generation, sequence, timestampMs, fields, tag);
   }
 
   /** Writes an event. Its future completes on the client's thread; the listener is not called. */
@@ -122,13 +123,7 @@ public final class EventWriter implements AutoCloseable {
     futures.put(tag, future);
     try {
       staging.addEvent(
-          0,
-          event.sourceId(),
-          event.generation(),
-          event.sequence(),
-          event.timestampMs(),
-          fields,
-          tag);
+          event.sourceId(), event.generation(), event.sequence(), event.timestampMs(), fields, tag);
     } catch (InterruptedException | RuntimeException exception) {
       futures.remove(tag);
       throw exception;
@@ -191,7 +186,7 @@ public final class EventWriter implements AutoCloseable {
     if (closed.getAndSet(true)) {
       return;
     }
-    staging.refuseEvents();
+    staging.refuseEvents(CLOSED_REASON);
     try {
       if (loop.isRunning() && !loop.getLoop().isLoopThread()) {
         flush(CLOSE_TIMEOUT);
@@ -203,7 +198,7 @@ public final class EventWriter implements AutoCloseable {
   }
 
   private void abortWrites() {
-    staging.refuseEvents();
+    staging.refuseEvents(CLOSED_REASON);
     List<Long> tags = new ArrayList<>();
     stream.close(tags::add);
     staging.discardEvents(tags::add);

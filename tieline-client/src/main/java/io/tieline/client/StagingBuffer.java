@@ -36,6 +36,7 @@ final class StagingBuffer {
   private int blockedCount;
   private boolean roundRequested;
   private boolean closed;
+  private String closeReason = "";
 
   // Used on the loop only.
   private EventBuffer draining;
@@ -53,11 +54,15 @@ final class StagingBuffer {
     draining = new EventBuffer(fieldCount);
   }
 
-  /**
-   * Adds an event of the source {@code id}, or of the registered {@code source} if that is null.
-   */
   synchronized void addEvent(
-      int source,
+      int source, long generation, long sequence, long timestampMs, long[] fields, long tag)
+      throws InterruptedException {
+    waitForSpace();
+    filling.addEvent(source, generation, sequence, timestampMs, fields, tag);
+    requestTransfer();
+  }
+
+  synchronized void addEvent(
       @Nullable String id,
       long generation,
       long sequence,
@@ -65,6 +70,16 @@ final class StagingBuffer {
       long[] fields,
       long tag)
       throws InterruptedException {
+    if (id == null) {
+      throw new IllegalArgumentException("the event's source id must not be null");
+    }
+    waitForSpace();
+    filling.addEvent(id, generation, sequence, timestampMs, fields, tag);
+    requestTransfer();
+  }
+
+  /** The caller holds the monitor. */
+  private void waitForSpace() throws InterruptedException {
     // A listener that writes runs on the loop, which must not wait for itself.
     while (filling.getCount() >= MAX_EVENT_COUNT && !closed && !loop.isLoopThread()) {
       blockedCount++;
@@ -75,13 +90,12 @@ final class StagingBuffer {
       }
     }
     if (closed) {
-      throw new IllegalStateException("the writer is closed");
+      throw new IllegalStateException(closeReason);
     }
-    if (id == null) {
-      filling.addEvent(source, generation, sequence, timestampMs, fields, tag);
-    } else {
-      filling.addEvent(id, generation, sequence, timestampMs, fields, tag);
-    }
+  }
+
+  /** The caller holds the monitor. */
+  private void requestTransfer() {
     if (!roundRequested) {
       roundRequested = true;
       loop.execute(() -> router.runBeforeRound(roundTask));
@@ -94,8 +108,9 @@ final class StagingBuffer {
     feedMarkNs = markNs;
   }
 
-  /** Makes present and later calls of {@link #addEvent} fail. */
-  synchronized void refuseEvents() {
+  /** Makes present and later calls of {@code addEvent} fail with the first {@code reason}. */
+  synchronized void refuseEvents(String reason) {
+    closeReason = closed ? closeReason : reason;
     closed = true;
     notifyAll();
   }

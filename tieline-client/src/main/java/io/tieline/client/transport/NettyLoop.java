@@ -169,6 +169,11 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   }
 
   @Override
+  public long getMaxHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
   public EventLog getLog() {
     return this;
   }

@@ -57,7 +57,7 @@ final class LocateBatch {
       idOffsets = Arrays.copyOf(idOffsets, 2 * idCount + newIds.size() + 1);
     }
     for (String id : newIds) {
-      idOffsets[++idCount] = encodedIds.writeString(id).getLength();
+      idOffsets[++idCount] = LookupCodec.writeId(encodedIds, id).getLength();
     }
   }
 

@@ -1,7 +1,10 @@
 package io.tieline.protocol.cluster;
 
+import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The look-up requests that any node answers for its whole site. */
@@ -25,7 +28,36 @@ public final class LookupCodec {
   /** The limit on the ids in one request or reply, which keeps a node's work near 2 ms. */
   public static final int MAX_ID_COUNT = 4096;
 
+  /** The limit on the UTF-8 length of an id, with which a full request takes half of a frame. */
+  public static final int MAX_ID_BYTES = 512;
+
   private LookupCodec() {}
+
+  /** Writes an id. An oversized one is replaced by the empty id, which no actor has either. */
+  static WireWriter writeId(WireWriter output, String id) {
+    boolean fits =
+        id.length() <= MAX_ID_BYTES / 3
+            || id.getBytes(StandardCharsets.UTF_8).length <= MAX_ID_BYTES;
+    return output.writeString(fits ? id : "");
+  }
+
+  public static String readId(WireReader input) {
+    int length = input.readIndex(MAX_ID_BYTES + 1);
+    return new String(input.getArray(), input.skipBytes(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** Reads the ids of a query, and checks their count before it allocates them. */
+  public static List<String> readIds(WireReader input) {
+    int count = input.readVarInt();
+    if (count == 0 || count > MAX_ID_COUNT) {
+      throw new MalformedDataException("expected 1 to " + MAX_ID_COUNT + " ids, got " + count);
+    }
+    List<String> ids = new ArrayList<>(count);
+    while (ids.size() < count) {
+      ids.add(readId(input));
+    }
+    return ids;
+  }
 
   public static WireWriter writeQuery(WireWriter output, int typeIndex, List<String> ids) {
     return output.writeVarLong(typeIndex).writeList(ids, WireWriter::writeString);

@@ -35,6 +35,12 @@ public final class ControlClient {
   /** Sends a request. The callback runs later, within {@code timeoutNs}. */
   public void call(
       Endpoint target, String method, WireWriter body, long timeoutNs, ControlCallback callback) {
+    if (body.getLength() > MAX_BODY_BYTES) {
+      String message =
+          method + " request has " + body.getLength() + " bytes; the limit is " + MAX_BODY_BYTES;
+      loop.createTimer(() -> callback.onFailure(message)).scheduleBy(loop.getNowNs());
+      return;
+    }
     channels.computeIfAbsent(target, Channel::new).send(method, body, timeoutNs, callback);
   }
 

@@ -22,6 +22,9 @@ public final class ControlServer implements ConnectionListener {
 
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
+  /** A failure message may quote the request, and must still fit in a frame. */
+  private static final int MAX_MESSAGE_LENGTH = 16 << 10;
+
   /** Answers one method, at once or later. The request's bytes are valid only during the call. */
   @FunctionalInterface
   public interface Handler {
@@ -89,7 +92,10 @@ public final class ControlServer implements ConnectionListener {
     @Override
     public void onFailure(String message) {
       connection.send(
-          new WireWriter().writeVarLong(requestId).writeBoolean(false).writeString(message));
+          new WireWriter()
+              .writeVarLong(requestId)
+              .writeBoolean(false)
+              .writeString(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
     }
   }
 }

@@ -16,6 +16,12 @@ import java.util.List;
 record Batch(
     Lane lane, long number, long oldestNs, long feedNs, byte[] bytes, int[] sources, long[] tags)
     implements Comparable<Batch> {
+  /**
+   * Replaces the source of an event that another partition's batch has taken over. The event stays
+   * in {@code bytes}, and its result there is ignored.
+   */
+  static final int REDIRECTED = -1;
+
   /** This many events fit in a batch whatever their fields, and pass a slow link in time. */
   static final int SMALL_EVENT_COUNT = 1024;
 

@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.runtime.HeapShare;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -12,10 +13,17 @@ final class BatchBuilder {
     /** The limit on the sum of the free builders' capacities, in events. */
     private static final int MAX_FREE_CAPACITY = 1 << 20;
 
+    private static final int EVENT_BYTES = 64;
+
     private final ArrayDeque<BatchBuilder> freeBuilders = new ArrayDeque<>();
     private final WireWriter encoded = new WireWriter();
 
+    private final int maxFreeCapacity;
     private int freeCapacity;
+
+    Pool(long maxHeapBytes) {
+      maxFreeCapacity = HeapShare.POOL.computeCount(maxHeapBytes, EVENT_BYTES, MAX_FREE_CAPACITY);
+    }
 
     BatchBuilder acquireBuilder(int typeIndex, int fieldCount) {
       BatchBuilder builder = freeBuilders.poll();
@@ -29,7 +37,7 @@ final class BatchBuilder {
     }
 
     void releaseBuilder(BatchBuilder builder) {
-      if (freeCapacity + builder.tags.length <= MAX_FREE_CAPACITY) {
+      if (freeCapacity + builder.tags.length <= maxFreeCapacity) {
         freeCapacity += builder.tags.length;
         freeBuilders.push(builder);
       }
@@ -62,6 +70,15 @@ final class BatchBuilder {
         rows,
         offset + EventBuffer.FIRST_FIELD);
     return index + 1;
+  }
+
+  int getCount() {
+    return columns.getCount();
+  }
+
+  /** The first {@link #getCount} elements are valid. */
+  int[] getSources() {
+    return sources;
   }
 
   /** Returns one batch, or several if one would be too long. */

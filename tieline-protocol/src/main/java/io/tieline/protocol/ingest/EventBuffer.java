@@ -1,8 +1,10 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * Events of one source type on their way to an {@link IngestStream}, in flat arrays. An absent
@@ -23,6 +25,7 @@ public final class EventBuffer {
   private final WireWriter ids = new WireWriter(0);
   private long[] rows = new long[0];
   private int count;
+  private LongConsumer growthListener = byteCount -> {};
 
   public EventBuffer(int fieldCount) {
     rowLength = FIRST_FIELD + fieldCount;
@@ -39,8 +42,26 @@ public final class EventBuffer {
 
   public void addEvent(
       String id, long generation, long sequence, long timestampMs, long[] fields, long tag) {
-    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    byte[] bytes = normalizeId(id).getBytes(StandardCharsets.UTF_8);
     addEvent(bytes, 0, bytes.length, generation, sequence, timestampMs, fields, tag);
+  }
+
+  /**
+   * Returns {@code id}, or the empty string, which streams reject, if no source can have that id.
+   * UTF-8 encoding replaces an unpaired surrogate by '?', which could name another source.
+   */
+  static String normalizeId(String id) {
+    if (!ActorAddress.isValidId(id)) {
+      return "";
+    }
+    for (int index = 0; index < id.length(); ) {
+      int codePoint = id.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return "";
+      }
+      index += Character.charCount(codePoint);
+    }
+    return id;
   }
 
   /** Adds an event whose source id is given as UTF-8. */
@@ -55,6 +76,9 @@ public final class EventBuffer {
       long tag) {
     addRow(
         ~((long) ids.getLength() << 32 | idLength), generation, sequence, timestampMs, fields, tag);
+    if (ids.getLength() + idLength > ids.getArray().length) {
+      growthListener.accept((long) ids.getArray().length + idLength);
+    }
     ids.writeRaw(id, idOffset, idLength);
   }
 
@@ -62,7 +86,7 @@ public final class EventBuffer {
       long source, long generation, long sequence, long timestampMs, long[] fields, long tag) {
     int offset = count * rowLength;
     if (offset == rows.length) {
-      rows = Arrays.copyOf(rows, Math.max(16, 2 * count) * rowLength);
+      reserveEvents(Math.max(16, 2 * count));
     }
     rows[offset + SOURCE] = source;
     rows[offset + TAG] = tag;
@@ -73,6 +97,11 @@ public final class EventBuffer {
       rows[offset + index] = fields[index - FIRST_FIELD];
     }
     count++;
+  }
+
+  /** {@code listener} gets the added bytes before each growth, and may throw to refuse it. */
+  public void setGrowthListener(LongConsumer listener) {
+    growthListener = listener;
   }
 
   public int getCount() {
@@ -105,6 +134,7 @@ public final class EventBuffer {
    */
   public void reserveEvents(int eventCount) {
     if (rows.length < eventCount * rowLength) {
+      growthListener.accept((long) Long.BYTES * (eventCount * rowLength - rows.length));
       rows = Arrays.copyOf(rows, eventCount * rowLength);
     }
   }

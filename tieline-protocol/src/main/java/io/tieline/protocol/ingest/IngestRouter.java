@@ -6,6 +6,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.HeapShare;
 import io.tieline.protocol.runtime.Timer;
 import io.tieline.protocol.wire.MalformedDataException;
 import java.util.ArrayDeque;
@@ -34,9 +35,12 @@ public final class IngestRouter {
   /** A larger table is replaced, which bounds a node that sees every source of a large fleet. */
   private static final int MAX_CACHED_SOURCES = 4_000_000;
 
+  /** The memory of a buffered event whose source is being located. */
+  private static final int LOCATING_EVENT_BYTES = 200;
+
   final EventLoop loop;
   final Directory directory;
-  final BatchBuilder.Pool builders = new BatchBuilder.Pool();
+  final BatchBuilder.Pool builders;
   private final RouterOptions options;
   private final Timer flushTimer;
   private final Timer tickTimer;
@@ -53,14 +57,25 @@ public final class IngestRouter {
   private int bufferedCount;
   private long nextFlushNs;
 
+  /** Creates a router with the default options, and a smaller buffer if the heap requires that. */
   public IngestRouter(EventLoop loop, Directory directory) {
-    this(loop, directory, RouterOptions.DEFAULT);
+    this(
+        loop,
+        directory,
+        new RouterOptions(
+            HeapShare.ROUTER_BUFFER.computeCount(
+                loop.getMaxHeapBytes(),
+                LOCATING_EVENT_BYTES,
+                RouterOptions.DEFAULT.maxBufferedEvents()),
+            RouterOptions.DEFAULT.minLingerNs(),
+            RouterOptions.DEFAULT.framesPerSecond()));
   }
 
   public IngestRouter(EventLoop loop, Directory directory, RouterOptions options) {
     this.loop = loop;
     this.directory = directory;
     this.options = options;
+    builders = new BatchBuilder.Pool(loop.getMaxHeapBytes());
     flushTimer = loop.createTimer(this::flushRound);
     tickTimer = loop.createTimer(this::runTick);
   }
@@ -76,6 +91,8 @@ public final class IngestRouter {
       int typeIndex, String feed, boolean backfill, ResultListener listener) {
     checkFeed(feed);
     IngestStream stream = new IngestStream(this, typeIndex, feed, backfill, listener);
+    // All streams of a type share their source numbers, whenever each was opened.
+    stream.sources.pinSources();
     if (!feed.isEmpty() && !backfill) {
       feeds.computeIfAbsent(feed, name -> new Feed(this, name)).streams.add(stream);
       scheduleTick(ACTIVE_TICK_NS);
@@ -148,6 +165,7 @@ public final class IngestRouter {
     boolean active = !feeds.isEmpty();
     for (PartitionQueue queue : queues) {
       if (queue.isActive()) {
+        queue.verifyRoutes(false);
         scheduleFlush(queue);
         active = true;
       }
@@ -236,11 +254,21 @@ public final class IngestRouter {
 
   SourceTable getSourceTable(int typeIndex) {
     SourceTable table = sourceTables.get(typeIndex);
-    if (table == null || (table.getCount() > MAX_CACHED_SOURCES && !table.isPinned())) {
+    if (table == null || (!table.isPinned() && exceedsLimit(table))) {
       table = new SourceTable(loop.getRandom().nextLong());
       sourceTables.put(typeIndex, table);
     }
     return table;
+  }
+
+  private boolean exceedsLimit(SourceTable table) {
+    return table.getCount() > MAX_CACHED_SOURCES
+        || table.estimateBytes() > HeapShare.ROUTES.computeBytes(loop.getMaxHeapBytes());
+  }
+
+  /** Moves the events that wait for a stalled partition to the new routes of their sources. */
+  void onRoutesChanged() {
+    queues.forEach(queue -> queue.verifyRoutes(true));
   }
 
   UnknownSources getUnknownSources(int typeIndex) {

@@ -1,10 +1,12 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.PartitionInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,8 @@ public final class IngestStream {
     /** No space now, but a reachable owner is making some. */
     BUSY,
     REFUSED,
-    UNREGISTERED
+    UNREGISTERED,
+    INVALID_ID
   }
 
   final IngestRouter router;
@@ -29,6 +32,7 @@ public final class IngestStream {
   final String feed;
   final SourceTable sources;
   final SourceLocator locator;
+  final RouteVerifier verifier;
 
   /** The feed of this stream's request, once every event of that request has been offered. */
   @Nullable RequestFeed requestFeed;
@@ -50,21 +54,25 @@ public final class IngestStream {
     this.listener = listener;
     fieldCount = router.countFields(typeIndex);
     sources = router.getSourceTable(typeIndex);
+    verifier = sources.getVerifier(router, typeIndex);
     locator = new SourceLocator(this);
   }
 
   /**
    * Returns a number for each id, for {@link EventBuffer#addEvent(int, long, long, long, long[],
-   * long)}, and starts to locate the sources. The numbers hold for this stream and for every stream
-   * of the type that the router opens while it has fewer than four million cached ids.
+   * long)}, and starts to locate the sources. The numbers hold for every stream of the type that
+   * the router opens.
    */
   public int[] registerSources(List<String> ids) {
-    sources.pinSources();
+
     int[] numbers = new int[ids.size()];
     for (int index = 0; index < numbers.length; index++) {
-      numbers[index] = sources.addSource(ids.get(index));
-      if (sources.getRoute(numbers[index]) == SourceTable.NO_ROUTE) {
-        locator.prefetchSource(ids.get(index));
+      String id =
+          EventBuffer.normalizeId(
+              Objects.requireNonNull(ids.get(index), "ids must not contain null"));
+      numbers[index] = sources.registerSource(id);
+      if (!id.isEmpty() && sources.getRoute(numbers[index]) == SourceTable.NO_ROUTE) {
+        locator.prefetchSource(id);
       }
     }
     return numbers;
@@ -106,7 +114,11 @@ public final class IngestStream {
       if (admission != Admission.ACCEPTED) {
         reportResult(
             tag,
-            admission == Admission.REFUSED ? EventResult.OVERLOADED : EventResult.UNKNOWN_SOURCE);
+            switch (admission) {
+              case REFUSED -> EventResult.OVERLOADED;
+              case INVALID_ID -> EventResult.INVALID_FIELD;
+              default -> EventResult.UNKNOWN_SOURCE;
+            });
       }
     }
     return toIndex;
@@ -121,7 +133,7 @@ public final class IngestStream {
         reference >= 0
             ? (int) reference
             : sources.findSource(events.getIdBytes(), idOffset, idLength);
-    if (source >= sources.getCount()) {
+    if (reference >= 0 && !sources.isRegistered(source)) {
       return Admission.UNREGISTERED;
     }
     long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
@@ -135,7 +147,9 @@ public final class IngestStream {
           source >= 0
               ? sources.getId(source)
               : new String(events.getIdBytes(), idOffset, idLength, StandardCharsets.UTF_8);
-      return locator.offerEvent(id, rows, offset, tag);
+      return ActorAddress.isValidId(id)
+          ? locator.offerEvent(id, rows, offset, tag)
+          : Admission.INVALID_ID;
     }
     Lane lane = getLane((int) (route >>> 32));
     if (lane.queue.hasSpace(backfill)) {

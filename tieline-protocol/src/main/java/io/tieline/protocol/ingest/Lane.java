@@ -74,10 +74,8 @@ final class Lane {
 
   /** Queues small batches instead of {@code batch}, which is neither queued nor in flight. */
   void splitBatch(Batch batch) {
-    EventColumns events = new EventColumns();
-    EventBatchCodec.decode(batch.bytes(), 0, batch.bytes().length, events);
     batches.remove(batch.number());
-    batch.split(events).forEach(this::addBatch);
+    batch.split(decodeBatch(batch)).forEach(this::addBatch);
   }
 
   private void addBatch(Batch batch) {
@@ -114,20 +112,68 @@ final class Lane {
     queue.addBufferedEvents(-batch.getCount(), stream.isBackfill());
     EventColumns decoded = null;
     for (int index = 0; index < batch.getCount() && !stream.isClosed(); index++) {
+      if (batch.sources()[index] == Batch.REDIRECTED) {
+        continue;
+      }
       EventResult result = RESULTS[results[offset + index * stride]];
       if (result.isRetryable()) {
         if (decoded == null) {
-          decoded = new EventColumns();
-          EventBatchCodec.decode(batch.bytes(), 0, batch.bytes().length, decoded);
+          decoded = decodeBatch(batch);
         }
-        relocateEvent(batch, decoded, index);
+        stream.locator.relocateEvent(
+            batch.sources()[index], createRow(batch, decoded, index), batch.oldestNs());
       } else {
         stream.reportResult(batch.tags()[index], result);
       }
     }
   }
 
-  private void relocateEvent(Batch batch, EventColumns decoded, int index) {
+  /** Verifies the routes of the waiting events, and redirects those whose source has moved. */
+  void verifyRoutes() {
+    if (builder != null
+        && stream.verifier.verifyRoutes(queue, builder.getSources(), builder.getCount())) {
+      sealBatch();
+    }
+    for (Batch batch : batches.values().stream().sorted().toList()) {
+      if (stream.verifier.verifyRoutes(queue, batch.sources(), batch.getCount())) {
+        redirectEvents(batch);
+      }
+    }
+  }
+
+  private void redirectEvents(Batch batch) {
+    EventColumns decoded = decodeBatch(batch);
+    for (int index = 0; index < batch.getCount(); index++) {
+      int source = batch.sources()[index];
+      if (stream.verifier.hasMoved(source, queue)) {
+        long route = stream.sources.getRoute(source);
+        batch.sources()[index] = Batch.REDIRECTED;
+        stream
+            .getLane((int) (route >>> 32))
+            .addEvent(
+                source,
+                (int) route,
+                createRow(batch, decoded, index),
+                0,
+                batch.tags()[index],
+                batch.oldestNs(),
+                stream.router.loop.getNowNs());
+      }
+    }
+    if (Arrays.stream(batch.sources()).allMatch(source -> source == Batch.REDIRECTED)) {
+      batches.remove(batch.number());
+      queue.removeBatch(batch);
+    }
+  }
+
+  private static EventColumns decodeBatch(Batch batch) {
+    EventColumns events = new EventColumns();
+    EventBatchCodec.decode(batch.bytes(), 0, batch.bytes().length, events);
+    return events;
+  }
+
+  /** Returns an event in the layout of {@link EventBuffer}. */
+  private long[] createRow(Batch batch, EventColumns decoded, int index) {
     long[] row = new long[EventBuffer.FIRST_FIELD + stream.fieldCount];
     row[EventBuffer.TAG] = batch.tags()[index];
     row[EventBuffer.GENERATION] = decoded.getGenerations()[index];
@@ -136,7 +182,7 @@ final class Lane {
     for (int field = 0; field < stream.fieldCount; field++) {
       row[EventBuffer.FIRST_FIELD + field] = decoded.getField(field)[index];
     }
-    stream.locator.relocateEvent(batch.sources()[index], row, batch.oldestNs());
+    return row;
   }
 
   /** Drops every event without a result, and passes its tag to {@code tagConsumer}. */

@@ -23,6 +23,10 @@ final class OwnerRoute {
   private static final long QUERY_INTERVAL_NS = 25_000_000L;
   private static final long STALLED_QUERY_INTERVAL_NS = 50_000_000L;
   private static final long STALL_DELAY_NS = 600_000_000L;
+  private static final long MIN_VERIFICATION_INTERVAL_NS = 100_000_000L;
+
+  /** Keeps the scans of waiting events below 1% of the loop's time. */
+  private static final long VERIFICATION_INTERVAL_NS_PER_EVENT = 1_000;
 
   private final IngestRouter router;
   private final int partitionId;
@@ -35,6 +39,7 @@ final class OwnerRoute {
 
   private String ownerHint = "";
   private long nextQueryNs;
+  private long nextVerificationNs;
 
   /** Since when an answer from the owner is due; 0 if none is. */
   private long waitingSinceNs;
@@ -58,6 +63,17 @@ final class OwnerRoute {
   /** Returns whether the owner has made no progress for longer than a failover takes. */
   boolean isStalled() {
     return hasWaited(STALL_DELAY_NS);
+  }
+
+  /** Returns whether a scan of {@code eventCount} waiting events for moved sources is due. */
+  boolean tryStartVerification(int eventCount) {
+    long nowNs = router.loop.getNowNs();
+    if (nowNs < nextVerificationNs) {
+      return false;
+    }
+    nextVerificationNs =
+        nowNs + MIN_VERIFICATION_INTERVAL_NS + VERIFICATION_INTERVAL_NS_PER_EVENT * eventCount;
+    return true;
   }
 
   private boolean hasWaited(long durationNs) {

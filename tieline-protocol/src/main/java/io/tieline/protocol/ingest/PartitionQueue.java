@@ -103,6 +103,25 @@ final class PartitionQueue {
     waitingBatches.add(batch);
   }
 
+  void removeBatch(Batch batch) {
+    waitingBatches.remove(batch);
+    sentBatches.remove(batch.number());
+    addBufferedEvents(-batch.getCount(), batch.isBackfill());
+  }
+
+  /** While the route is stalled, looks for waiting events whose source has moved. */
+  void verifyRoutes(boolean routesChanged) {
+    if (bufferedCount > 0
+        && route.isStalled()
+        && (routesChanged || route.tryStartVerification(bufferedCount))) {
+      Set<Lane> lanes = new LinkedHashSet<>();
+      sentBatches.values().forEach(batch -> lanes.add(batch.lane()));
+      waitingBatches.forEach(batch -> lanes.add(batch.lane()));
+      lanes.addAll(openLanes);
+      lanes.forEach(Lane::verifyRoutes);
+    }
+  }
+
   void removeLane(Lane lane, boolean hasBatches) {
     if (lane.listed) {
       openLanes.remove(lane);

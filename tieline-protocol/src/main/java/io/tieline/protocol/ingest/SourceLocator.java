@@ -333,8 +333,7 @@ final class SourceLocator {
   /** Returns the source's number. */
   private int cacheRoute(String id, long location) {
     int source = stream.sources.addSource(id);
-    int queueIndex = router.getQueue(Directory.getPartitionId(location)).queueIndex;
-    stream.sources.setRoute(source, (long) queueIndex << 32 | Directory.getHandle(location));
+    stream.verifier.setLocation(source, location);
     return source;
   }
 }

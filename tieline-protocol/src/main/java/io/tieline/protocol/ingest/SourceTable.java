@@ -3,6 +3,8 @@ package io.tieline.protocol.ingest;
 import io.tieline.protocol.wire.IdHash;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the source ids of one type and caches their routes, in flat arrays: about 30 bytes per
@@ -13,6 +15,9 @@ final class SourceTable {
   static final long NO_ROUTE = -1;
 
   static final int PREFETCH_COUNT = 64;
+
+  /** The memory of an entry without its id. */
+  private static final int ENTRY_BYTES = 30;
 
   private final long hashSeed;
   private final int[] staged = new int[PREFETCH_COUNT];
@@ -28,6 +33,9 @@ final class SourceTable {
   private byte[] idBytes = new byte[256];
   private long[] routes = new long[32];
   private int count;
+  private final BitSet registeredSources = new BitSet();
+  private int registeredCount;
+  private @Nullable RouteVerifier verifier;
   private boolean pinned;
 
   SourceTable(long hashSeed) {
@@ -38,13 +46,39 @@ final class SourceTable {
     return count;
   }
 
-  /** Returns whether callers hold source numbers, so that the table must not be replaced. */
+  long estimateBytes() {
+    return (long) ENTRY_BYTES * count + idOffsets[count];
+  }
+
+  /** Returns whether callers may hold source numbers, so that the table must not be replaced. */
   boolean isPinned() {
     return pinned;
   }
 
   void pinSources() {
     pinned = true;
+  }
+
+  /** Like {@link #addSource}, for a number that is passed to the caller. */
+  int registerSource(String id) {
+    int source = addSource(id);
+    if (!registeredSources.get(source)) {
+      registeredSources.set(source);
+      registeredCount++;
+    }
+    return source;
+  }
+
+  /** Returns whether {@link #registerSource} has returned {@code source}. */
+  boolean isRegistered(int source) {
+    return registeredCount == count ? source < count : registeredSources.get(source);
+  }
+
+  RouteVerifier getVerifier(IngestRouter router, int typeIndex) {
+    if (verifier == null) {
+      verifier = new RouteVerifier(router, typeIndex, this);
+    }
+    return verifier;
   }
 
   long getRoute(int source) {

@@ -1,6 +1,7 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.HeapShare;
 import io.tieline.protocol.runtime.Timer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,17 +14,16 @@ import org.jspecify.annotations.Nullable;
  * request therefore uses the ids only after one of its own look-ups has returned the same versions.
  */
 final class UnknownSources {
-  /** Above the readings and the bytes of the largest request. */
-  private static final int MAX_ID_COUNT = 2_000_000;
+  /** Above what the ids of the largest request take. */
+  private static final long MAX_BYTES = 92 << 20;
 
-  private static final int MAX_CHARACTER_COUNT = 32 << 20;
   private static final long IDLE_TIMEOUT_NS = 60_000_000_000L;
 
   private final EventLoop loop;
   private final Timer expiryTimer;
   private @Nullable SourceTable ids;
   private List<Long> topologyVersions = List.of();
-  private long characterCount;
+
   private long lastUseNs;
 
   UnknownSources(EventLoop loop) {
@@ -35,14 +35,12 @@ final class UnknownSources {
   void addId(String id, List<Long> versions) {
     if (ids == null
         || !versions.equals(topologyVersions)
-        || ids.getCount() >= MAX_ID_COUNT
-        || characterCount > MAX_CHARACTER_COUNT) {
+        || ids.estimateBytes()
+            > Math.min(MAX_BYTES, HeapShare.UNKNOWN_IDS.computeBytes(loop.getMaxHeapBytes()))) {
       ids = new SourceTable(loop.getRandom().nextLong());
       topologyVersions = versions;
-      characterCount = 0;
     }
-    int previousCount = ids.getCount();
-    characterCount += ids.addSource(id) == previousCount ? id.length() : 0;
+    ids.addSource(id);
     lastUseNs = loop.getNowNs();
     expiryTimer.scheduleBy(lastUseNs + IDLE_TIMEOUT_NS);
   }

@@ -32,6 +32,11 @@ public interface EventLoop {
     return Connection.MAX_FRAME_BYTES;
   }
 
+  /** Returns the process's maximum heap, from which each {@link HeapShare} is computed. */
+  default long getMaxHeapBytes() {
+    return 4L << 30;
+  }
+
   /** Creates a timer that is not scheduled. */
   Timer createTimer(Runnable task);
 

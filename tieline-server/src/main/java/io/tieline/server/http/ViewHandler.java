@@ -5,6 +5,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.csv.CsvException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource;
@@ -234,7 +235,8 @@ final class ViewHandler {
           cursor.isEmpty()
               ? "1"
               : new String(Base64.getUrlDecoder().decode(cursor), StandardCharsets.UTF_8);
-      if (text.startsWith("1")) {
+      if (text.startsWith("1")
+          && text.getBytes(StandardCharsets.UTF_8).length <= LookupCodec.MAX_ID_BYTES + 1) {
         return text.substring(1);
       }
     } catch (IllegalArgumentException exception) {

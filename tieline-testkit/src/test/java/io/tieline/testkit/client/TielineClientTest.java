@@ -65,7 +65,7 @@ class TielineClientTest {
   @BeforeAll
   static void startCluster() throws Exception {
     List<Transformer> transformers =
-        IntStream.rangeClosed(1, 6)
+        IntStream.rangeClosed(1, 7)
             .mapToObj(number ->
                 new Transformer("T" + number, "S1", "R1", "a", 400_000, List.of("M" + number)))
             .toList();
@@ -122,6 +122,37 @@ class TielineClientTest {
     assertThat(getTransformer("T1").getField("power_w")).isEqualTo(5000);
     waitUntil(() ->
         assertThatThrownBy(() -> getTransformer("T9")).isInstanceOf(NoSuchElementException.class));
+  }
+
+  @Test
+  void refusesInvalidIdsAndUnregisteredSourceNumbers() throws Exception {
+    ClientOptions options = ClientOptions.forUrls(List.of(cluster.getNodes().getFirst().httpUrl()));
+    CompletableFuture<EventResult> numberedResult = new CompletableFuture<>();
+    try (TielineClient newClient = TielineClient.connect(options);
+        EventWriter writer =
+            newClient.openWriter(
+                METER.withListener((tag, result) -> numberedResult.complete(result)))) {
+      assertThat(sendEvent(writer, createReading("M7", 1, 100))).isEqualTo(SAVED);
+      String nullId = (new String[1])[0];
+      assertThatThrownBy(() -> writer.send(createReading(nullId, 2, 200)))
+          .hasMessageContaining("must not be null");
+      // M7 has the number 0 in the route cache, but no call has returned that number.
+      long[] fields = new long[writer.getFieldNames().size()];
+      writer.write(0, 0, 3, 3_000, fields, 0);
+      assertThat(numberedResult).succeedsWithin(TIMEOUT).isEqualTo(UNKNOWN_SOURCE);
+      List<CompletableFuture<EventResult>> results = new ArrayList<>();
+      for (String id : List.of("", "M7\ud800", "x".repeat(4_194_283))) {
+        results.add(writer.send(createReading(id, 4, 400)));
+      }
+      for (int index = 0; index < 4_096; index++) {
+        results.add(writer.send(createReading(index + "x".repeat(1_100), 4, 400)));
+      }
+      assertThat(writer.flush(TIMEOUT)).isTrue();
+      assertThat(results).extracting(CompletableFuture::join).containsOnly(INVALID_FIELD);
+      assertThat(sendEvent(writer, createReading("M7", 2, 500))).isEqualTo(SAVED);
+    }
+    waitUntil(() -> assertThat(getTransformer("T7").getField("power_w")).isEqualTo(500));
+    assertThat(getTransformer("T7").getField("reading_count")).isEqualTo(2);
   }
 
   @Test

@@ -14,12 +14,14 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -156,6 +158,44 @@ final class RequestIngestTest {
     assertThat(cluster.getWorld().getTimeNs() - startNs).isLessThan(300 * MS);
     assertThat(reply.getResult(0).isRetryable()).isTrue();
     assertThat(reply.getResult(1)).isEqualTo(EventResult.SAVED);
+  }
+
+  @Test
+  void aMovedMeterIsSavedThroughAnOldRouteWhileItsFormerSiteIsCutOff() {
+    assertThat(
+            countResults(
+                postEvents(createEvents(List.of("M12", "M13"), 1), "", false), EventResult.SAVED))
+        .isEqualTo(2);
+    draft.transformers[12] = 0;
+    cluster.waitForResult(startChange());
+    cluster.getWorld().runFor(70_000 * MS);
+    cluster.getNetwork().isolate("b");
+    for (int sequence = 2; sequence <= 3; sequence++) {
+      IngestReply reply = postEvents(createEvents(List.of("M12", "M13"), sequence), "", false);
+      assertThat(reply.getResult(0)).isEqualTo(EventResult.SAVED);
+      assertThat(reply.getResult(1).isRetryable()).isTrue();
+    }
+  }
+
+  @Test
+  void aStreamRedirectsOnlyTheMovedMeterAndReportsEachEventOnce() {
+    cluster.waitUntil(
+        "the client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
+    List<EventResult> results = new ArrayList<>();
+    IngestStream stream =
+        client.getIngestRouter().openStream(0, "", false, (tag, result) -> results.add(result));
+    stream.offer(createEvents(List.of("M12", "M13"), 1), 0);
+    cluster.waitUntil("both results", 5_000 * MS, () -> results.size() == 2);
+    draft.transformers[12] = 0;
+    cluster.waitForResult(startChange());
+    cluster.getNetwork().isolate("b");
+    stream.offer(createEvents(List.of("M12", "M13"), 2), 0);
+    cluster.getWorld().runFor(2_000 * MS);
+    assertThat(results).hasSize(3);
+    cluster.getNetwork().heal();
+    cluster.getWorld().runFor(3_000 * MS);
+    assertThat(results).hasSize(4).containsOnly(EventResult.SAVED);
+    assertThat(client.getIngestRouter().getBufferedCount()).isZero();
   }
 
   private static long countResults(IngestReply reply, EventResult result) {

@@ -12,9 +12,9 @@ import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.control.ControlServer;
 import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.HeapShare;
 import io.tieline.protocol.runtime.Role;
 import io.tieline.protocol.runtime.Timer;
-import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -43,6 +43,9 @@ public final class LookupService {
 
   private static final int MAX_SEARCH_COUNT = 4096;
 
+  /** The memory of an id in an open search, without its characters. */
+  private static final int ID_OVERHEAD_BYTES = 56;
+
   private final NodeDirectory directory;
   private final SitePeers peers;
   private final IdIndex index;
@@ -51,6 +54,7 @@ public final class LookupService {
   private final Timer queueTimer;
   private final FanOutQueue fanOutQueue = new FanOutQueue();
   private int openSearchCount;
+  private long openSearchBytes;
 
   public LookupService(
       EventLoop loop,
@@ -86,21 +90,23 @@ public final class LookupService {
   private void handleLocate(WireReader request, ControlCallback reply) {
     boolean confirming = request.readBoolean();
     int typeIndex = readTypeIndex(request);
-    List<String> ids = request.readList(WireReader::readString);
-    if (ids.isEmpty() || ids.size() > LookupCodec.MAX_ID_COUNT) {
-      throw new MalformedDataException(
-          "expected 1 to " + LookupCodec.MAX_ID_COUNT + " ids, got " + ids.size());
-    }
+    int requestBytes = request.getRemaining();
+    List<String> ids = LookupCodec.readIds(request);
+    long searchBytes = requestBytes + (long) ID_OVERHEAD_BYTES * ids.size();
     boolean bulk = ids.size() > MAX_IMMEDIATE_ID_COUNT;
-    if (openSearchCount >= (bulk ? MAX_BULK_SEARCH_COUNT : MAX_SEARCH_COUNT)) {
+    long maxBytes = HeapShare.LOOKUPS.computeBytes(peers.getLoop().getMaxHeapBytes());
+    if (openSearchCount >= (bulk ? MAX_BULK_SEARCH_COUNT : MAX_SEARCH_COUNT)
+        || openSearchBytes + searchBytes > (bulk ? maxBytes / 4 * 3 : maxBytes)) {
       reply.onFailure(
           "node " + directory.getSelf().name() + " has " + openSearchCount + " open look-ups");
       return;
     }
     openSearchCount++;
+    openSearchBytes += searchBytes;
     Consumer<WireWriter> resultHandler =
         result -> {
           openSearchCount--;
+          openSearchBytes -= searchBytes;
           reply.onSuccess(result);
         };
     if (bulk) {
@@ -177,7 +183,7 @@ public final class LookupService {
   /** A page states that no other id lies between its ids, so only proven owners answer. */
   private void handleList(WireReader request, ControlCallback reply) {
     int typeIndex = readTypeIndex(request);
-    String afterId = request.readString();
+    String afterId = LookupCodec.readId(request);
     int limit = request.readIndex(LookupCodec.MAX_ID_COUNT + 1);
     SiteMap site = Objects.requireNonNull(directory.getOwnSite());
     long version = site.getStableVersion();

@@ -1,0 +1,173 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Timer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locates again the sources whose cached route leads to a stalled partition and predates a topology
+ * change. A former owner that is cut off cannot answer {@link EventResult#MOVED}.
+ *
+ * <p>A route stays in use until another partition is found to have its source, so the events of a
+ * source that has not moved keep their order and keep holding back their feed.
+ */
+final class RouteVerifier {
+  /** With one look-up batch per interval, a router verifies 40,000 routes per second. */
+  private static final long LOOKUP_INTERVAL_NS = 100_000_000L;
+
+  private static final long RETRY_INTERVAL_NS = 3_000_000_000L;
+
+  private final IngestRouter router;
+  private final int typeIndex;
+  private final SourceTable sources;
+  private final Timer timer;
+
+  /** The sources that were located at {@link #topologyVersions}, or are being located. */
+  private final BitSet verifiedSources = new BitSet();
+
+  /** The sources whose look-up missed a site other than the stalled partition's. */
+  private final BitSet inconclusiveSources = new BitSet();
+
+  private final BitSet pendingSources = new BitSet();
+  private final Map<Integer, Long> newLocations = new LinkedHashMap<>();
+  private @Nullable ClusterMap map;
+  private List<Long> topologyVersions = List.of();
+  private int nextSource;
+  private long nextLookupNs;
+  private long nextRetryNs;
+
+  RouteVerifier(IngestRouter router, int typeIndex, SourceTable sources) {
+    this.typeIndex = typeIndex;
+    this.router = router;
+    this.sources = sources;
+    timer = router.loop.createTimer(this::runStep);
+  }
+
+  /** Caches a location that a look-up has just returned. */
+  void setLocation(int source, long location) {
+    detectTopologyChange();
+    int queueIndex = router.getQueue(Directory.getPartitionId(location)).queueIndex;
+    sources.setRoute(source, (long) queueIndex << 32 | Directory.getHandle(location));
+    verifiedSources.set(source);
+  }
+
+  /**
+   * Starts to verify the routes of events that wait in the stalled {@code queue}, and returns
+   * whether one of them already leads to another partition.
+   */
+  boolean verifyRoutes(PartitionQueue queue, int[] eventSources, int eventCount) {
+    detectTopologyChange();
+    if (router.loop.getNowNs() >= nextRetryNs) {
+      nextRetryNs = router.loop.getNowNs() + RETRY_INTERVAL_NS;
+      verifiedSources.andNot(inconclusiveSources);
+      inconclusiveSources.clear();
+    }
+    boolean moved = false;
+    for (int index = 0; index < eventCount; index++) {
+      int source = eventSources[index];
+      if (hasMoved(source, queue)) {
+        moved = true;
+      } else if (source != Batch.REDIRECTED && !verifiedSources.get(source)) {
+        verifiedSources.set(source);
+        pendingSources.set(source);
+        timer.scheduleBy(nextLookupNs);
+      }
+    }
+    return moved;
+  }
+
+  /** Returns whether the source has a route, which does not lead to {@code queue}. */
+  boolean hasMoved(int source, PartitionQueue queue) {
+    long route = source == Batch.REDIRECTED ? SourceTable.NO_ROUTE : sources.getRoute(source);
+    return route != SourceTable.NO_ROUTE && route >>> 32 != queue.queueIndex;
+  }
+
+  private void detectTopologyChange() {
+    ClusterMap current = router.directory.getMap();
+    if (current != null && current != map) {
+      map = current;
+      List<Long> versions = current.getSites().stream().map(SiteMap::getStableVersion).toList();
+      if (!versions.equals(topologyVersions)) {
+        topologyVersions = versions;
+        verifiedSources.clear();
+      }
+    }
+  }
+
+  private void runStep() {
+    if (!newLocations.isEmpty()) {
+      // Waiting events move in the same callback, so that no newer event precedes them.
+      newLocations.forEach(this::setLocation);
+      newLocations.clear();
+      router.onRoutesChanged();
+    }
+    if (!pendingSources.isEmpty() && router.loop.getNowNs() >= nextLookupNs) {
+      nextLookupNs = router.loop.getNowNs() + LOOKUP_INTERVAL_NS;
+      startLookup();
+    }
+    if (!pendingSources.isEmpty()) {
+      timer.scheduleBy(nextLookupNs);
+    }
+  }
+
+  private void startLookup() {
+    List<Integer> batch = new ArrayList<>();
+    while (batch.size() < LookupCodec.MAX_ID_COUNT && !pendingSources.isEmpty()) {
+      int source = pendingSources.nextSetBit(nextSource);
+      nextSource = source + 1;
+      if (source >= 0) {
+        pendingSources.clear(source);
+        batch.add(source);
+      }
+    }
+    BitSet[] absences = new BitSet[topologyVersions.size()];
+    Arrays.setAll(absences, siteIndex -> new BitSet());
+    router.directory.locate(
+        typeIndex,
+        batch.stream().map(sources::getId).toList(),
+        new Directory.LocationListener() {
+          @Override
+          public void onAbsent(int idIndex, int siteIndex) {
+            absences[siteIndex].set(idIndex);
+          }
+
+          @Override
+          public void onLocation(int idIndex, long location) {
+            completeLookup(
+                batch.get(idIndex), location, siteIndex -> absences[siteIndex].get(idIndex));
+          }
+        });
+  }
+
+  private void completeLookup(int source, long location, IntPredicate absentInSite) {
+    long route = sources.getRoute(source);
+    if (route == SourceTable.NO_ROUTE) {
+      return;
+    }
+    int partitionId = router.getQueueByIndex((int) (route >>> 32)).partitionId;
+    if (location >= 0) {
+      if (Directory.getPartitionId(location) != partitionId) {
+        newLocations.put(source, location);
+        timer.scheduleBy(router.loop.getNowNs());
+      }
+      return;
+    }
+    for (int siteIndex = 0; siteIndex < topologyVersions.size(); siteIndex++) {
+      if (siteIndex != PartitionInfo.getSiteIndex(partitionId)
+          && (topologyVersions.get(siteIndex) == 0 || !absentInSite.test(siteIndex))) {
+        inconclusiveSources.set(source);
+      }
+    }
+  }
+}
