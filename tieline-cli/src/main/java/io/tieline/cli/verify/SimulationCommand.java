@@ -4,8 +4,10 @@ import io.tieline.cli.OutputOptions;
 import io.tieline.cli.ProgressBar;
 import io.tieline.testkit.simulation.SeedResult;
 import io.tieline.testkit.simulation.SimulationBatch;
+import io.tieline.testkit.simulation.WorkloadKind;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -47,7 +49,13 @@ final class SimulationCommand implements Callable<Integer> {
       description = "Print each seed's scenario, faults and node logs, on one thread.")
   private boolean verbose;
 
-  private long finishedCount;
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "Run only this workload: ${COMPLETION-CANDIDATES}.")
+  private List<WorkloadKind> workloads = List.of(WorkloadKind.HISTORY);
+
+  private long finishedRunCount;
   private long lastProgressNs = System.nanoTime();
 
   @Override
@@ -61,6 +69,7 @@ final class SimulationCommand implements Callable<Integer> {
     ProgressBar progress = new ProgressBar(errors);
     SimulationBatch.Summary summary =
         SimulationBatch.runSeeds(
+            workloads,
             firstSeed,
             seedCount,
             verbose ? 1 : (int) Math.min(threadCount, seedCount),
@@ -86,7 +95,7 @@ final class SimulationCommand implements Callable<Integer> {
         failure.printStackTrace(errors);
       }
     }
-    finishedCount++;
+    long finishedCount = ++finishedRunCount / workloads.size();
     String label = finishedCount + " of " + seedCount + " seeds";
     if (progress.isEnabled() && !verbose) {
       progress.showProgress(finishedCount, seedCount, label);

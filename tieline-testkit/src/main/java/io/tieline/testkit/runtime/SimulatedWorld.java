@@ -70,6 +70,11 @@ public final class SimulatedWorld {
     return (wallClockMs - WALL_CLOCK_ORIGIN_MS) * 1_000_000;
   }
 
+  /** Returns what a correct wall clock reads at true time {@code timeNs}. */
+  public static long convertToWallClockMs(long timeNs) {
+    return WALL_CLOCK_ORIGIN_MS + timeNs / 1_000_000;
+  }
+
   /** Returns the true time, which no simulated process can read. */
   public long getTimeNs() {
     return timeNs;

@@ -1,13 +1,24 @@
 package io.tieline.testkit.simulation;
 
+import io.tieline.api.Graph;
+import io.tieline.core.catalog.operation.ClusterDefinition;
+import io.tieline.core.catalog.placement.PlacementLimits;
 import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.RegionInputs;
 import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.fault.FaultKind;
+import io.tieline.testkit.simulation.fault.InitializationFaults;
 import io.tieline.testkit.simulation.oracle.MeterHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -97,6 +108,78 @@ public record Scenario(
         kinds.stream().limit(drawLogUniform(random, 2, 20)).sorted().toList(),
         drawLogUniform(random, 150, 5_000) * (isLong ? 8 : 1),
         isLong ? random.nextLong(20_000, 150_000) : random.nextLong(4_000, 14_000));
+  }
+
+  /** Returns a smaller cluster and a longer run, with few faults of the cluster or none. */
+  Scenario adaptToGroundTruth(RandomGenerator random) {
+    List<Integer> counts = nodeCounts.stream().limit(random.nextInt(8) == 0 ? 3 : 2).toList();
+    Set<FaultKind> kinds = EnumSet.range(FaultKind.KILL, FaultKind.CONNECTION_RESET);
+    kinds.addAll(List.of(FaultKind.GRACEFUL_RESTART, FaultKind.LEADERSHIP_TRANSFER));
+    kinds.removeAll(List.of(FaultKind.CLOCK_STEP, FaultKind.SITE_SPLIT_WITH_CHANGES));
+    // Together with a site rollback, a damaged disk would exceed what P1 assumes.
+    kinds.removeAll(EnumSet.range(FaultKind.EMPTY_DISK, FaultKind.MISSING_FILE));
+    return new Scenario(
+        counts,
+        1,
+        regionsLinkSubstations,
+        random.nextInt(12, 40),
+        segmentBytes,
+        replicationLimits,
+        frameLimitBytes,
+        maxSyncUs,
+        inSiteDelayUs,
+        crossSiteDelayMs,
+        random.nextBoolean()
+            ? ClusterSettings.DEFAULT_SILENT_AFTER_MS
+            : random.nextLong(4_000, 6_000),
+        replaceAfterMs,
+        false,
+        random.nextBoolean() ? List.of() : faultKinds.stream().filter(kinds::contains).toList(),
+        drawLogUniform(random, 2_000, 20_000),
+        random.nextLong(12_000, 35_000));
+  }
+
+  /** Starts the nodes, with empty disks. */
+  SimulatedCluster startNodes(SimulatedWorld world) {
+    world.setFrameLimitBytes(frameLimitBytes);
+    SimulatedCluster cluster =
+        new SimulatedCluster(world, new GridApplication(), segmentBytes, replicationLimits);
+    long inSiteDelayNs = inSiteDelayUs * 1_000;
+    cluster
+        .getNetwork()
+        .setBaseConditions(
+            new PathConditions(inSiteDelayNs / 2, inSiteDelayNs, 0, 0),
+            PathConditions.withDelay(crossSiteDelayMs * 1_000_000));
+    List<String> sites = listSites();
+    for (int index = 0; index < sites.size(); index++) {
+      for (SimulatedNode node : cluster.addNodes(sites.get(index), nodeCounts.get(index))) {
+        node.getDisk().setSyncLatency(maxSyncUs * 100, maxSyncUs * 1_000);
+      }
+    }
+    return cluster;
+  }
+
+  void initializeCluster(SimulatedCluster cluster, Graph graph) {
+    cluster.initialize(
+        graph,
+        getSettings(),
+        defaults -> {
+          ClusterDefinition definition =
+              defaults
+                  .withThresholds(
+                      ClusterSettings.DEFAULT_STALE_AFTER_MS, silentAfterMs, replaceAfterMs)
+                  .withLimits(
+                      new PlacementLimits(maxPartitionSourceCount, maxPartitionSourceCount));
+          if (interruptsInitialization) {
+            new InitializationFaults(cluster).interruptInitialization(definition);
+          }
+          return definition;
+        });
+  }
+
+  /** Returns the settings of the grid application. */
+  Map<String, String> getSettings() {
+    return regionsLinkSubstations ? Map.of(RegionInputs.SETTING, "substations") : Map.of();
   }
 
   /** Returns the shortest interval at which a meter's readings last for the whole run. */

@@ -3,7 +3,7 @@ package io.tieline.testkit.simulation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of one seed.
+ * The outcome of one seed under one workload.
  *
  * @param failure the violation or the product's exception; null if the seed passed
  * @param timeMs the simulated time at which the run ended
@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param frameDigest a hash of the times and lengths of all frames; equal in each replay
  */
 public record SeedResult(
+    WorkloadKind workload,
     long seed,
     @Nullable Throwable failure,
     int faultCount,
@@ -19,6 +20,10 @@ public record SeedResult(
     long recoveryMs,
     long frameDigest) {
   public String getReplayCommand() {
-    return "bin/tieline verify simulation --first-seed " + seed + " --seeds 1 --verbose";
+    return "bin/tieline verify simulation --workload "
+        + workload
+        + " --first-seed "
+        + seed
+        + " --seeds 1 --verbose";
   }
 }

@@ -1,17 +1,9 @@
 package io.tieline.testkit.simulation;
 
-import io.tieline.core.catalog.operation.ClusterDefinition;
-import io.tieline.core.catalog.placement.PlacementLimits;
-import io.tieline.grid.GridApplication;
-import io.tieline.grid.topology.RegionInputs;
-import io.tieline.protocol.cluster.ClusterSettings;
-import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
-import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.fault.FaultInjector;
 import io.tieline.testkit.simulation.fault.FaultKind;
-import io.tieline.testkit.simulation.fault.InitializationFaults;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.simulation.workload.GridModel;
@@ -19,15 +11,13 @@ import io.tieline.testkit.simulation.workload.RuleWorkload;
 import io.tieline.testkit.simulation.workload.Workload;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * A cluster under a checked workload. One seed initializes it, injects faults, repairs them, and
  * demands that it converges under load and then becomes exact.
  */
-public final class Simulation {
+public final class Simulation implements SeedRun {
   private static final long NS_PER_MS = 1_000_000;
   private static final long POLL_INTERVAL_NS = 50 * NS_PER_MS;
 
@@ -46,6 +36,7 @@ public final class Simulation {
           FaultKind.PARTITION_SPLIT);
 
   private final SimulatedWorld world;
+  private final Scenario scenario;
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
@@ -53,44 +44,15 @@ public final class Simulation {
   /** Initializes the cluster and starts the workload. */
   public Simulation(SimulatedWorld world, Scenario scenario) {
     this.world = world;
-    world.setFrameLimitBytes(scenario.frameLimitBytes());
-    cluster =
-        new SimulatedCluster(
-            world, new GridApplication(), scenario.segmentBytes(), scenario.replicationLimits());
-    long inSiteDelayNs = scenario.inSiteDelayUs() * 1_000;
-    cluster
-        .getNetwork()
-        .setBaseConditions(
-            new PathConditions(inSiteDelayNs / 2, inSiteDelayNs, 0, 0),
-            PathConditions.withDelay(scenario.crossSiteDelayMs() * NS_PER_MS));
-    List<String> sites = scenario.listSites();
-    for (int index = 0; index < sites.size(); index++) {
-      for (SimulatedNode node :
-          cluster.addNodes(sites.get(index), scenario.nodeCounts().get(index))) {
-        node.getDisk().setSyncLatency(scenario.maxSyncUs() * 100, scenario.maxSyncUs() * 1_000);
-      }
-    }
-    Map<String, String> settings =
-        scenario.regionsLinkSubstations() ? Map.of(RegionInputs.SETTING, "substations") : Map.of();
-    GridModel grid = new GridModel(world.getRandom(), sites, scenario.regionCount(), settings);
-    cluster.initialize(
-        grid.getGraph(),
-        settings,
-        defaults -> {
-          ClusterDefinition definition =
-              defaults
-                  .withThresholds(
-                      ClusterSettings.DEFAULT_STALE_AFTER_MS,
-                      scenario.silentAfterMs(),
-                      scenario.replaceAfterMs())
-                  .withLimits(
-                      new PlacementLimits(
-                          scenario.maxPartitionSourceCount(), scenario.maxPartitionSourceCount()));
-          if (scenario.interruptsInitialization()) {
-            new InitializationFaults(cluster).interruptInitialization(definition);
-          }
-          return definition;
-        });
+    this.scenario = scenario;
+    cluster = scenario.startNodes(world);
+    GridModel grid =
+        new GridModel(
+            world.getRandom(),
+            scenario.listSites(),
+            scenario.regionCount(),
+            scenario.getSettings());
+    scenario.initializeCluster(cluster, grid.getGraph());
     Disruptions disruptions = new Disruptions();
     if (Collections.disjoint(scenario.faultKinds(), KINDS_WITHOUT_RULES)
         && world.getRandom().nextInt(3) == 0) {
@@ -107,38 +69,22 @@ public final class Simulation {
     world.runFor(WARM_UP_NS);
   }
 
-  /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
-  public static SeedResult runSeed(long seed, Consumer<String> log) {
-    SimulatedWorld world = new SimulatedWorld(seed);
-    world.setLogSink(line -> {
-      log.accept(line);
-      if (line.contains("malformed frame")) {
-        throw new Violation("protocol", line);
-      }
-    });
-    Scenario scenario = Scenario.pick(world.getRandom());
-    log.accept(scenario.toString());
-    Simulation simulation = null;
-    Throwable failure = null;
-    long recoveryNs = 0;
-    try {
-      simulation = new Simulation(world, scenario);
-      long phaseNs = scenario.faultPhaseMs() * NS_PER_MS;
-      simulation.faults.scheduleFaults(
-          scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
-      world.runFor(phaseNs);
-      recoveryNs = simulation.checkRecovery();
-    } catch (RuntimeException | AssertionError | StackOverflowError exception) {
-      failure = exception;
-    }
-    return new SeedResult(
-        seed,
-        failure,
-        simulation == null ? 0 : simulation.faults.getFaultCount(),
-        simulation == null ? 0 : simulation.workload.getOperationCount(),
-        world.getTimeNs() / NS_PER_MS,
-        recoveryNs / NS_PER_MS,
-        world.getFrameDigest());
+  @Override
+  public long runFaults() {
+    long phaseNs = scenario.faultPhaseMs() * NS_PER_MS;
+    faults.scheduleFaults(scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
+    world.runFor(phaseNs);
+    return checkRecovery();
+  }
+
+  @Override
+  public int getFaultCount() {
+    return faults.getFaultCount();
+  }
+
+  @Override
+  public long getOperationCount() {
+    return workload.getOperationCount();
   }
 
   public SimulatedCluster getCluster() {

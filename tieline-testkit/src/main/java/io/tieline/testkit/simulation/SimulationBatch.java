@@ -30,7 +30,7 @@ public final class SimulationBatch {
   private final Consumer<SeedResult> listener;
   private final Histogram recoveryTimesMs = new Histogram(3);
   private final List<Long> failedSeeds = new ArrayList<>();
-  private long seedCount;
+
   private long violationCount;
   private long faultCount;
   private long operationCount;
@@ -40,8 +40,11 @@ public final class SimulationBatch {
     this.listener = listener;
   }
 
-  /** {@code listener} gets each result, on one thread at a time. */
+  /**
+   * Runs each seed under each workload. {@code listener} gets each result, on one thread at a time.
+   */
   public static Summary runSeeds(
+      List<WorkloadKind> workloads,
       long firstSeed,
       long count,
       int threadCount,
@@ -57,7 +60,9 @@ public final class SimulationBatch {
                     for (long index = nextIndex.getAndIncrement();
                         index < count;
                         index = nextIndex.getAndIncrement()) {
-                      batch.addResult(Simulation.runSeed(firstSeed + index, log));
+                      for (WorkloadKind workload : workloads) {
+                        batch.addResult(workload.runSeed(firstSeed + index, log));
+                      }
                     }
                   },
                   threads))
@@ -67,7 +72,7 @@ public final class SimulationBatch {
     Histogram times = batch.recoveryTimesMs;
     return new Summary(
         firstSeed,
-        batch.seedCount,
+        count,
         batch.violationCount,
         batch.faultCount,
         batch.operationCount,
@@ -75,16 +80,18 @@ public final class SimulationBatch {
         times.getValueAtPercentile(50),
         times.getValueAtPercentile(99),
         times.getMaxValue(),
-        batch.failedSeeds.stream().sorted().toList());
+        batch.failedSeeds.stream().distinct().sorted().toList());
   }
 
   private synchronized void addResult(SeedResult result) {
-    seedCount++;
+
     faultCount += result.faultCount();
     operationCount += result.operationCount();
     simulatedMs += result.timeMs();
     if (result.failure() == null) {
-      recoveryTimesMs.recordValue(result.recoveryMs());
+      if (result.workload() == WorkloadKind.HISTORY) {
+        recoveryTimesMs.recordValue(result.recoveryMs());
+      }
     } else if (++violationCount <= MAX_LISTED_SEED_COUNT) {
       failedSeeds.add(result.seed());
     }

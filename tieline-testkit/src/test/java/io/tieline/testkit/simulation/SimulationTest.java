@@ -12,6 +12,7 @@ class SimulationTest {
     List<String> failures = new ArrayList<>();
     SimulationBatch.Summary summary =
         SimulationBatch.runSeeds(
+            List.of(WorkloadKind.HISTORY),
             1,
             40,
             2,
@@ -31,8 +32,8 @@ class SimulationTest {
     for (long seed = 1; seed <= 4; seed++) {
       List<String> firstLog = new ArrayList<>();
       List<String> secondLog = new ArrayList<>();
-      SeedResult first = Simulation.runSeed(seed, firstLog::add);
-      assertThat(Simulation.runSeed(seed, secondLog::add)).isEqualTo(first);
+      SeedResult first = WorkloadKind.HISTORY.runSeed(seed, firstLog::add);
+      assertThat(WorkloadKind.HISTORY.runSeed(seed, secondLog::add)).isEqualTo(first);
       assertThat(secondLog).isEqualTo(firstLog);
     }
   }

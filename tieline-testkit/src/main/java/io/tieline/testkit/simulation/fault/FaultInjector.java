@@ -2,10 +2,13 @@ package io.tieline.testkit.simulation.fault;
 
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedHost;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.workload.Workload;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Starts faults of the given kinds at random times. Every fault is repaired by the end. */
 public final class FaultInjector {
@@ -20,16 +23,18 @@ public final class FaultInjector {
   private final NodeFaults nodeFaults;
   private final NetworkFaults networkFaults;
   private final NodeOperations operations;
-  private final TopologyChanges topologyChanges;
-  private final Workload workload;
+  private final @Nullable TopologyChanges topologyChanges;
+  private final @Nullable Workload workload;
 
-  public FaultInjector(SimulatedCluster cluster, Workload workload, Disruptions disruptions) {
+  /** Without a {@code workload}, faults of clients and of the topology are not available. */
+  public FaultInjector(
+      SimulatedCluster cluster, @Nullable Workload workload, Disruptions disruptions) {
     this.workload = workload;
     context = new FaultContext(cluster, disruptions);
     nodeFaults = new NodeFaults(context);
     networkFaults = new NetworkFaults(context);
     operations = new NodeOperations(context);
-    topologyChanges = new TopologyChanges(context, workload.getGrid());
+    topologyChanges = workload == null ? null : new TopologyChanges(context, workload.getGrid());
   }
 
   /** Schedules the faults of the next {@code phaseNs}, on average {@code meanGapNs} apart. */
@@ -64,6 +69,10 @@ public final class FaultInjector {
     }
   }
 
+  public SiteFaults createSiteFaults() {
+    return new SiteFaults(context);
+  }
+
   public int getFaultCount() {
     return context.getFaultCount();
   }
@@ -81,8 +90,6 @@ public final class FaultInjector {
   public void injectFault(FaultKind kind, SimulatedNode node, long durationNs) {
     String site = node.getSite();
     context.selectFault(kind, site, durationNs);
-    SimulatedClient reader = findClient(workload.getReadingClients(), site);
-    SimulatedClient gateway = findClient(workload.getGateways(), site);
     switch (kind) {
       case KILL -> nodeFaults.crashNode(node, SimulatedNode::kill);
       case POWER_LOSS -> nodeFaults.crashNode(node, SimulatedNode::losePower);
@@ -96,13 +103,13 @@ public final class FaultInjector {
       case FULL_DISK -> nodeFaults.failWrites(node, node.getDisk()::setFull);
       case FAILED_SYNC -> nodeFaults.failWrites(node, node.getDisk()::setFailsNextSync);
       case STALLED_SYNC -> nodeFaults.stallSyncs(node);
-      case CLOCK_STEP -> nodeFaults.stepClock(context.pickElement(List.of(node, reader, gateway)));
-      case CLOCK_DRIFT ->
-          nodeFaults.driftClock(context.pickElement(List.of(node, reader, gateway)));
+      case CLOCK_STEP -> nodeFaults.stepClock(context.pickElement(listHosts(node)));
+      case CLOCK_DRIFT -> nodeFaults.driftClock(context.pickElement(listHosts(node)));
       case SITE_SPLIT -> networkFaults.splitSites(false);
       case ONE_WAY_SITE_SPLIT -> networkFaults.splitSites(true);
       case SITE_SPLIT_WITH_CHANGES ->
-          topologyChanges.changeBothSides(site, networkFaults.splitSites(false));
+          Objects.requireNonNull(topologyChanges)
+              .changeBothSides(site, networkFaults.splitSites(false));
       case SITE_PAIR_CUT -> networkFaults.cutSitePair();
       case FLAPPING_SITE -> {
         context.exemptCrossSiteLinks();
@@ -133,14 +140,16 @@ public final class FaultInjector {
       }
       case GRACEFUL_RESTART -> operations.restartGracefully(node);
       case LEADERSHIP_TRANSFER -> operations.transferLeadership(node);
-      case TOPOLOGY_CHANGE -> topologyChanges.changeTopology(site);
-      case VIEW_MOVE -> topologyChanges.moveView(site);
-      case PARTITION_SPLIT -> topologyChanges.splitPartitions(site);
+      case TOPOLOGY_CHANGE -> Objects.requireNonNull(topologyChanges).changeTopology(site);
+      case VIEW_MOVE -> Objects.requireNonNull(topologyChanges).moveView(site);
+      case PARTITION_SPLIT -> Objects.requireNonNull(topologyChanges).splitPartitions(site);
       case FORCED_RECOVERY -> new ForcedRecoveries(context, nodeFaults).forceRecovery(node);
       case ADD_NODE -> operations.addNode(site);
       case DRAIN_NODE -> operations.drainNode(node);
       case REMOVE_NODE -> operations.removeNode(node);
       case READER_PAUSE, READER_SLEEP, READER_RESTART, SLOW_READER -> {
+        SimulatedClient reader =
+            findClient(Objects.requireNonNull(workload).getReadingClients(), site);
         long recoveryNs =
             kind == FaultKind.SLOW_READER ? Disruptions.RECOVERY_NS : Disruptions.CLIENT_START_NS;
         context.disruptions.exemptHost(reader.getName(), context.getEndNs() + recoveryNs);
@@ -148,9 +157,18 @@ public final class FaultInjector {
       }
       case GATEWAY_PAUSE, GATEWAY_RESTART, GATEWAY_CUT -> {
         context.disruptions.exemptSite(site, context.getEndNs() + Disruptions.RECOVERY_NS);
-        injectClientFault(kind, gateway);
+        injectClientFault(kind, findClient(Objects.requireNonNull(workload).getGateways(), site));
       }
     }
+  }
+
+  private List<SimulatedHost> listHosts(SimulatedNode node) {
+    return workload == null
+        ? List.of(node)
+        : List.of(
+            node,
+            findClient(workload.getReadingClients(), node.getSite()),
+            findClient(workload.getGateways(), node.getSite()));
   }
 
   private void injectClientFault(FaultKind kind, SimulatedClient client) {

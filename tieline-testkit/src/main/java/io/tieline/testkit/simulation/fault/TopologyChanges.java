@@ -59,20 +59,28 @@ final class TopologyChanges {
     startChange(
         site,
         (admin, map) ->
-            new TopologyEditor(admin, map)
-                .applyChange(
-                    id -> true,
-                    current -> {
-                      Integer partitionId = current.locateViews().get(address);
-                      if (partitionId == null) {
-                        throw new AdminException(address + " is unreachable");
-                      }
-                      List<PartitionInfo> partitions =
-                          current.map().getHomeSite(partitionId).partitions();
-                      grid.beginViewMove(address);
-                      return TopologyPlanner.planMove(
-                          current, Map.of(address, context.pickElement(partitions).id()));
-                    }));
+            moveView(
+                context,
+                new TopologyEditor(admin, map),
+                address,
+                () -> grid.beginViewMove(address)));
+  }
+
+  /** Calls {@code planListener} whenever the move is planned. */
+  static CompletableFuture<?> moveView(
+      FaultContext context, TopologyEditor editor, ActorAddress address, Runnable planListener) {
+    return editor.applyChange(
+        id -> true,
+        current -> {
+          Integer partitionId = current.locateViews().get(address);
+          if (partitionId == null) {
+            throw new AdminException(address + " is unreachable");
+          }
+          List<PartitionInfo> partitions = current.map().getHomeSite(partitionId).partitions();
+          planListener.run();
+          return TopologyPlanner.planMove(
+              current, Map.of(address, context.pickElement(partitions).id()));
+        });
   }
 
   /** Splits partitions until the site has one for each node. */

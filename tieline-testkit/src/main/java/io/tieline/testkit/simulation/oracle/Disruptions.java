@@ -23,7 +23,7 @@ public final class Disruptions {
   private static final long STALE_FLAG_NS = 1_200_000_000L;
 
   /** The time in which writers and readers must have found an actor that has moved. */
-  private static final long RELOCATION_NS = 3_000_000_000L;
+  public static final long RELOCATION_NS = 3_000_000_000L;
 
   private record Cut(
       Set<String> sendingSites, Set<String> receivingSites, long startNs, long endNs) {}
@@ -74,6 +74,10 @@ public final class Disruptions {
    */
   public void recordOwnerTimeDelay(String site, long untilNs) {
     ownerTimeDelaysNs.merge(site, untilNs, Math::max);
+  }
+
+  public long getOwnerTimeDelayEndNs(String site) {
+    return ownerTimeDelaysNs.getOrDefault(site, 0L);
   }
 
   /** A moving meter carries the age that it had at its export, so it loses the transfer's time. */
@@ -130,7 +134,10 @@ public final class Disruptions {
     return nowNs - RELOCATION_NS <= view.getChangeEndNs();
   }
 
-  private boolean isPathExempt(Collection<String> sites, String localSite, long nowNs) {
+  /**
+   * Returns whether a fault may cut a reader in {@code localSite} off from any of {@code sites}.
+   */
+  public boolean isPathExempt(Collection<String> sites, String localSite, long nowNs) {
     return sites.size() == 1 && sites.contains(localSite)
         ? isSiteExempt(localSite, nowNs)
         : nowNs <= crossSiteExemptionNs;
@@ -154,7 +161,7 @@ public final class Disruptions {
     return view.isPinned() && !isSiteExempt(site, nowNs) && !sitesWithoutPinnedViews.contains(site);
   }
 
-  boolean mayHaveLostOwnerTime(String site, long sinceNs) {
+  public boolean mayHaveLostOwnerTime(String site, long sinceNs) {
     return ownerTimeLossesNs.getOrDefault(site, 0L) >= sinceNs;
   }
 

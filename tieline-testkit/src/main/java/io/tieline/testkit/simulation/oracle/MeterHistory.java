@@ -17,7 +17,7 @@ import java.util.TreeSet;
  * {@code energy_wh}, and a reading's value is its number in that digit. The sums of any view
  * therefore show exactly which reading of each meter the view holds.
  */
-public final class MeterHistory {
+public final class MeterHistory implements ReadingHistory {
   /** The largest base whose four digits fit in the range of {@code power_w}. */
   public static final int RADIX = 316;
 
@@ -136,7 +136,7 @@ public final class MeterHistory {
     return withheldNumbers.nextClearBit(number + 1);
   }
 
-  /** Records that the gateway has a reading from {@code nowNs} on, which it sends later. */
+  @Override
   public void recordArrival(int number, long nowNs) {
     arrivalTimesNs[number] = nowNs;
   }
@@ -146,7 +146,7 @@ public final class MeterHistory {
     return number < RADIX ? Math.min(arrivalTimesNs[number], sendTimesNs[number]) : NEVER;
   }
 
-  /** Adds a reading to {@code events}, and records that it is sent at {@code nowNs}. */
+  @Override
   public void sendReading(int number, EventBuffer events, long tag, long nowNs) {
     sendTimesNs[number] = Math.min(sendTimesNs[number], nowNs);
     sentNumbers.set(number);
@@ -165,6 +165,7 @@ public final class MeterHistory {
   }
 
   /** Records a writer's result. Every reading is valid, so a rejection is a violation. */
+  @Override
   public void recordResult(int number, EventResult result, long nowNs) {
     if (result.isRetryable()) {
       return;

@@ -4,7 +4,7 @@ package io.tieline.testkit.simulation.oracle;
 public final class Violation extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  /** {@code promise} is P1 to P6, or the name of another property. */
+  /** {@code promise} is P1 to P7, or the name of a check. */
   public Violation(String promise, String message) {
     super(promise + ": " + message);
   }

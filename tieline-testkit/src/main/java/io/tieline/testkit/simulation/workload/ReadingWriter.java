@@ -1,6 +1,11 @@
 package io.tieline.testkit.simulation.workload;
 
-/** Sends readings until they are acknowledged. */
-interface ReadingWriter {
+/** Sends readings until each has a final result. Pending readings survive a stop. */
+public interface ReadingWriter {
   void addReading(Reading reading);
+
+  /** While {@code behind} is true, a feed confirms nothing. */
+  void setBehind(boolean behind);
+
+  void setStopped(boolean stopped);
 }

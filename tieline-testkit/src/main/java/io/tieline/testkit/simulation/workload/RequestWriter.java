@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * An HTTP gateway. Each request has all unacknowledged readings and goes to a random node without
  * waiting for earlier requests, so retries through different nodes race each other.
  */
-final class RequestWriter implements ReadingWriter {
+public final class RequestWriter implements ReadingWriter {
   private static final long REQUEST_TIMEOUT_NS = 1_200_000_000L;
   private static final long REPLY_LIMIT_NS = 1_500_000_000L;
   private static final long INTERVAL_NS = 200_000_000;
@@ -30,8 +30,10 @@ final class RequestWriter implements ReadingWriter {
   private final List<Reading> pendingReadings = new ArrayList<>();
   private @Nullable FeedToken feedToken;
   private long tokenRequestNs;
+  private boolean isBehind;
+  private boolean isStopped;
 
-  RequestWriter(
+  public RequestWriter(
       SimulatedWorld world,
       Supplier<List<SimulatedNode>> nodeSupplier,
       Disruptions disruptions,
@@ -51,6 +53,20 @@ final class RequestWriter implements ReadingWriter {
     }
   }
 
+  @Override
+  public void setBehind(boolean behind) {
+    isBehind = behind;
+  }
+
+  @Override
+  public void setStopped(boolean stopped) {
+    isStopped = stopped;
+    // A process that was paused keeps its token, and one that was restarted has none.
+    if (stopped && world.getRandom().nextBoolean()) {
+      feedToken = null;
+    }
+  }
+
   private void sendRequests() {
     long nowNs = world.getTimeNs();
     List<SimulatedNode> nodes = nodeSupplier.get();
@@ -66,7 +82,7 @@ final class RequestWriter implements ReadingWriter {
     }
     candidates = candidates.isEmpty() ? nodes : candidates;
     SimulatedNode node = candidates.get(world.getRandom().nextInt(candidates.size()));
-    if (node.isRunning() && node.getNode().getDirectory().getMap() != null) {
+    if (!isStopped && node.isRunning() && node.getNode().getDirectory().getMap() != null) {
       sendRequest(node, false);
       sendRequest(node, true);
     }
@@ -111,11 +127,11 @@ final class RequestWriter implements ReadingWriter {
     for (int index = 0; index < readings.size(); index++) {
       Reading reading = readings.get(index);
       reading.meter().recordResult(reading.number(), reply.getResult(index), world.getTimeNs());
-      if (reply.getResult(index).isAcknowledged()) {
+      if (!reply.getResult(index).isRetryable()) {
         pendingReadings.remove(reading);
       }
     }
-    if (reply.feedToken() != null && sendNs >= tokenRequestNs) {
+    if (!isBehind && reply.feedToken() != null && sendNs >= tokenRequestNs) {
       feedToken = reply.feedToken();
       tokenRequestNs = sendNs;
     }

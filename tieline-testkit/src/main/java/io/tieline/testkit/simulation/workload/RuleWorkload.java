@@ -23,6 +23,13 @@ import java.util.random.RandomGenerator;
  * retried, expire and are decided again all the time. No node's wall clock may step.
  */
 public final class RuleWorkload {
+  /**
+   * The receiver of commands. {@code callback} takes a failure, or an empty string to acknowledge.
+   */
+  public interface Webhook {
+    void receiveCommand(SimulatedLoop sender, Decision command, Consumer<String> callback);
+  }
+
   private static final long EXPIRY_MS = 1_000;
   private static final long MAX_REPLY_DELAY_NS = 100_000_000;
 
@@ -55,11 +62,16 @@ public final class RuleWorkload {
             name, new CommandChecker(grid.getView(view.address()), view.site(), disruptions));
       }
     }
+    applyRules(cluster, rules, workload::receiveCommand);
+  }
+
+  /** Replaces the cluster's rules, and sends their commands to {@code webhook}. */
+  public static void applyRules(SimulatedCluster cluster, List<Rule> rules, Webhook webhook) {
     cluster.addNodeStartListener(node ->
         node.getNode()
             .getPartitionHost()
             .setWebhookSender((url, command, callback) ->
-                workload.receiveCommand(node.getLoop(), command, callback)));
+                webhook.receiveCommand(node.getLoop(), command, callback)));
     AdminClient admin = cluster.createAdminClient(cluster.listSites().getFirst());
     cluster.waitForResult(
         new RuleAdministration(admin, cluster.getNewestMap(cluster.listSites().getFirst()))

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway on the Java client. Its unacknowledged readings survive its restarts. */
-final class StreamWriter implements ReadingWriter {
+public final class StreamWriter implements ReadingWriter {
   private final SimulatedWorld world;
   private final SimulatedClient client;
   private final String feed;
@@ -22,8 +22,9 @@ final class StreamWriter implements ReadingWriter {
   private @Nullable IngestStream currentStream;
   private @Nullable IngestStream backfillStream;
   private long nextTag;
+  private boolean isBehind;
 
-  StreamWriter(SimulatedWorld world, SimulatedClient client, String feed) {
+  public StreamWriter(SimulatedWorld world, SimulatedClient client, String feed) {
     this.world = world;
     this.client = client;
     this.feed = feed;
@@ -43,6 +44,20 @@ final class StreamWriter implements ReadingWriter {
     client.getLoop().execute(this::offerReadings);
   }
 
+  @Override
+  public void setBehind(boolean behind) {
+    isBehind = behind;
+  }
+
+  @Override
+  public void setStopped(boolean stopped) {
+    if (stopped) {
+      client.kill();
+    } else {
+      client.start();
+    }
+  }
+
   private void offerReadings() {
     if (client.getDirectory().getMap() == null) {
       return;
@@ -52,6 +67,8 @@ final class StreamWriter implements ReadingWriter {
           client.getIngestRouter().openStream(Reading.TYPE_INDEX, feed, false, this::recordResult);
       backfillStream =
           client.getIngestRouter().openStream(Reading.TYPE_INDEX, feed, true, this::recordResult);
+      currentStream.setWatermark(
+          () -> isBehind || !unofferedTags.isEmpty() ? Long.MIN_VALUE : Long.MAX_VALUE);
     }
     for (Long tag = unofferedTags.poll(); tag != null; tag = unofferedTags.poll()) {
       Reading reading = Objects.requireNonNull(pendingReadings.get(tag));

@@ -1,0 +1,69 @@
+package io.tieline.testkit.simulation;
+
+import io.tieline.api.Graph;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.fault.FaultInjector;
+import io.tieline.testkit.simulation.groundtruth.GroundTruthFaults;
+import io.tieline.testkit.simulation.groundtruth.GroundTruthWorkload;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+
+/**
+ * A small cluster that runs long enough for silence timeouts, holds and backlogs to follow each
+ * other.
+ */
+final class GroundTruthSimulation implements SeedRun {
+  private static final long NS_PER_MS = 1_000_000;
+
+  /** The time for which the run continues after the last exemption has ended. */
+  private static final long UNEXEMPTED_NS = 2_000 * NS_PER_MS;
+
+  private final SimulatedWorld world;
+  private final Scenario scenario;
+  private final GroundTruthWorkload workload;
+  private final FaultInjector clusterFaults;
+  private final GroundTruthFaults faults;
+
+  GroundTruthSimulation(SimulatedWorld world, Scenario scenario) {
+    this.world = world;
+    this.scenario = scenario;
+    SimulatedCluster cluster = scenario.startNodes(world);
+    Graph graph =
+        GroundTruthWorkload.createGraph(
+            world.getRandom(), scenario.listSites(), scenario.getSettings());
+    scenario.initializeCluster(cluster, graph);
+    Disruptions disruptions = new Disruptions();
+    workload = new GroundTruthWorkload(cluster, graph, disruptions, scenario.silentAfterMs());
+    clusterFaults = new FaultInjector(cluster, null, disruptions);
+    faults =
+        new GroundTruthFaults(
+            cluster,
+            workload,
+            clusterFaults.createSiteFaults(),
+            scenario.faultPhaseMs() * NS_PER_MS);
+  }
+
+  @Override
+  public long runFaults() {
+    long phaseNs = scenario.faultPhaseMs() * NS_PER_MS;
+    if (!scenario.faultKinds().isEmpty()) {
+      clusterFaults.scheduleFaults(
+          scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
+    }
+    world.runFor(phaseNs);
+    long healNs = world.getTimeNs();
+    world.runFor(Disruptions.RECOVERY_NS + UNEXEMPTED_NS);
+    workload.checkResults(healNs);
+    return 0;
+  }
+
+  @Override
+  public int getFaultCount() {
+    return clusterFaults.getFaultCount() + faults.getFaultCount();
+  }
+
+  @Override
+  public long getOperationCount() {
+    return workload.getOperationCount();
+  }
+}

@@ -1,0 +1,60 @@
+package io.tieline.testkit.simulation;
+
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.oracle.Violation;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** The workloads of the simulator. Each has its own faults and oracles. */
+public enum WorkloadKind {
+  /** Many faults of the cluster, checked against the history of acknowledgements. */
+  HISTORY,
+
+  /**
+   * Faults of meters and gateways and a few of the cluster, checked against the measured values.
+   */
+  GROUND_TRUTH;
+
+  /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
+  public SeedResult runSeed(long seed, Consumer<String> log) {
+    SimulatedWorld world = new SimulatedWorld(seed);
+    world.setLogSink(line -> {
+      log.accept(line);
+      if (line.contains("malformed frame")) {
+        throw new Violation("protocol", line);
+      }
+    });
+    Scenario scenario = Scenario.pick(world.getRandom());
+    if (this == GROUND_TRUTH) {
+      scenario = scenario.adaptToGroundTruth(world.getRandom());
+    }
+    log.accept(scenario.toString());
+    SeedRun run = null;
+    Throwable failure = null;
+    long recoveryNs = 0;
+    try {
+      run =
+          this == HISTORY
+              ? new Simulation(world, scenario)
+              : new GroundTruthSimulation(world, scenario);
+      recoveryNs = run.runFaults();
+    } catch (RuntimeException | AssertionError | StackOverflowError exception) {
+      failure = exception;
+    }
+    return new SeedResult(
+        this,
+        seed,
+        failure,
+        run == null ? 0 : run.getFaultCount(),
+        run == null ? 0 : run.getOperationCount(),
+        world.getTimeNs() / 1_000_000,
+        recoveryNs / 1_000_000,
+        world.getFrameDigest());
+  }
+
+  /** Returns the value of the option {@code --workload}. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

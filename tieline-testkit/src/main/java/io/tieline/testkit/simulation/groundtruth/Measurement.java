@@ -1,0 +1,117 @@
+package io.tieline.testkit.simulation.groundtruth;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.testkit.runtime.SimulatedWorld;
+
+/**
+ * One reading, with the true times of its way to the cluster. Its {@code energy_wh} is its number.
+ */
+final class Measurement {
+  static final long NEVER = Long.MAX_VALUE / 2;
+
+  /** What a device reports when it has no data. */
+  static final long NO_DATA_POWER_W = Integer.MAX_VALUE;
+
+  final int number;
+  final long measuredNs;
+  final long powerW;
+  final long generation;
+  final long sequence;
+  final long timestampMs;
+  Gateway gateway;
+  boolean isLastGasp;
+
+  /** The meter's clock stepped just before this reading. */
+  boolean followsClockStep;
+
+  /**
+   * The meter's sequences contradict each other, so {@code sequence_conflict} is a valid result.
+   */
+  boolean mayConflict;
+
+  /** A site rollback may have undone the reading, whatever its result. */
+  boolean mayBeLost;
+
+  /** The gateway dropped the reading or sends it late, so no feed's proof covers it. */
+  boolean isWithheld;
+
+  boolean isSentAsCurrent;
+  boolean isSentAsBackfill;
+  boolean isSaved;
+  long sentNs = NEVER;
+  long acknowledgedNs = NEVER;
+  long rejectedNs = NEVER;
+
+  /** The latest time at which an owner may apply it as current; negative if there is none. */
+  long currentUntilNs = -1;
+
+  /** Nothing before the reading gives an owner a reason to doubt that it is current. */
+  boolean hasSteadyOffset;
+
+  Measurement(
+      int number,
+      long measuredNs,
+      long powerW,
+      long generation,
+      long sequence,
+      long timestampMs,
+      Gateway gateway) {
+    this.number = number;
+    this.measuredNs = measuredNs;
+    this.powerW = powerW;
+    this.generation = generation;
+    this.sequence = sequence;
+    this.timestampMs = timestampMs;
+    this.gateway = gateway;
+  }
+
+  /** Returns by how much the timestamp is ahead of the true time of the measurement. */
+  long getClockErrorNs() {
+    return SimulatedWorld.convertToTrueTimeNs(timestampMs) - measuredNs;
+  }
+
+  boolean hasResult() {
+    return acknowledgedNs != NEVER || rejectedNs != NEVER;
+  }
+
+  boolean isDurableBefore(long timeNs) {
+    return acknowledgedNs < timeNs && !mayBeLost;
+  }
+
+  /** Returns whether the meter must show this reading or a later one at {@code timeNs}. */
+  boolean mustShowAt(long timeNs) {
+    return isDurableBefore(timeNs) && powerW != NO_DATA_POWER_W && !(mayConflict && isWithheld);
+  }
+
+  boolean mayBeSavedAt(long timeNs) {
+    return sentNs <= timeNs && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost);
+  }
+
+  @Override
+  public String toString() {
+    return "#"
+        + number
+        + " "
+        + powerW
+        + " W, sequence "
+        + (sequence == ActorSchema.NULL ? "absent" : sequence)
+        + ", clock error "
+        + getClockErrorNs() / 1_000_000
+        + " ms, measured "
+        + formatTime(measuredNs)
+        + ", sent "
+        + formatTime(sentNs)
+        + (isSentAsBackfill ? " as backfill" : "")
+        + " by "
+        + gateway
+        + (rejectedNs == NEVER
+            ? ", acknowledged " + formatTime(acknowledgedNs)
+            : ", rejected " + formatTime(rejectedNs))
+        + (mayBeLost ? ", rolled back" : "")
+        + (isLastGasp ? ", last gasp" : "");
+  }
+
+  static String formatTime(long timeNs) {
+    return timeNs == NEVER ? "never" : "at " + timeNs / 1_000_000 + " ms";
+  }
+}

@@ -1,0 +1,47 @@
+package io.tieline.testkit.simulation.groundtruth;
+
+/**
+ * Every state of one meter that the promises allow during a time interval. A state is mandatory
+ * where its opposite is not allowed.
+ */
+final class MeterBounds {
+  int minNumber = Integer.MAX_VALUE;
+  int maxNumber;
+  long minPowerW = Long.MAX_VALUE;
+  long maxPowerW = Long.MIN_VALUE;
+
+  /** The range of power among the readings that may be live. */
+  long minLivePowerW = Long.MAX_VALUE;
+
+  long maxLivePowerW = Long.MIN_VALUE;
+  boolean mayBeLive;
+  boolean mayBeHeld;
+  boolean mayBeSilent;
+  boolean mustBeSilent = true;
+  boolean mayBeUnreachable;
+  boolean mustBeUnreachable;
+
+  /** The proof of the meter's feed has expired, although the owner may not have logged that yet. */
+  boolean hasExpiredFeed;
+
+  boolean mayBeLastGasp;
+
+  /** The meter shows a last gasp, and its feed is confirmed. */
+  boolean isKnownZero;
+
+  boolean mustBeHeld() {
+    return !mayBeLive && !mayBeLastGasp;
+  }
+
+  /** Returns the highest value of {@code sign * power_w} that a rule may count. */
+  long getMaxContribution(int sign) {
+    long heldW = Math.min(0, sign > 0 ? maxPowerW : -minPowerW);
+    return mayBeLive ? Math.max(heldW, sign > 0 ? maxLivePowerW : -minLivePowerW) : heldW;
+  }
+
+  /** Returns the lowest value of {@code sign * power_w} that a rule may count. */
+  long getMinContribution(int sign) {
+    long valueW = sign > 0 ? minPowerW : -maxPowerW;
+    return mayBeHeld ? Math.min(0, valueW) : valueW;
+  }
+}

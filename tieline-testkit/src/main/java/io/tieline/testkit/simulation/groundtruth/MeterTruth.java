@@ -1,0 +1,341 @@
+package io.tieline.testkit.simulation.groundtruth;
+
+import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.ReadingHistory;
+import io.tieline.testkit.simulation.oracle.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** What one meter measured, and which states of its actor that justifies. */
+final class MeterTruth implements ReadingHistory {
+  private static final long SECOND_NS = 1_000_000_000L;
+
+  /** The tolerance on the silence timeout, for the granularity of owner time and for failovers. */
+  private static final long SILENCE_TOLERANCE_NS = SECOND_NS;
+
+  /** A reading whose delay has risen by more than 6 s is not current. This adds a tolerance. */
+  private static final long MAX_DELAY_RISE_NS = 7 * SECOND_NS;
+
+  /** A reading that is acknowledged within this time of its measurement has no relevant delay. */
+  private static final long TIMELY_NS = SECOND_NS;
+
+  /** After a delay above this, an owner may wait for {@link #SETTLING_NS} of timely readings. */
+  private static final long LONG_DELAY_NS = 5 * SECOND_NS;
+
+  private static final long SETTLING_NS = 8 * SECOND_NS;
+
+  /** The limit of a timestamp that serves as a sequence, in either direction. */
+  private static final long MAX_CLOCK_ERROR_NS = 60 * SECOND_NS;
+
+  private final String id;
+  private final String site;
+  private final boolean hasRunningClock;
+  private final long silentAfterNs;
+  private final Disruptions disruptions;
+  private final List<Measurement> measurements = new ArrayList<>();
+  private boolean isClassified;
+
+  /** {@code hasRunningClock} is false for a coarse or stopped clock, which shows no delay. */
+  MeterTruth(
+      String id,
+      String site,
+      boolean hasRunningClock,
+      long silentAfterNs,
+      Disruptions disruptions) {
+    this.id = id;
+    this.site = site;
+    this.hasRunningClock = hasRunningClock;
+    this.silentAfterNs = silentAfterNs;
+    this.disruptions = disruptions;
+  }
+
+  String getId() {
+    return id;
+  }
+
+  String getSite() {
+    return site;
+  }
+
+  List<Measurement> getMeasurements() {
+    return measurements;
+  }
+
+  void addMeasurement(Measurement measurement) {
+    measurements.add(measurement);
+  }
+
+  /** A gateway has each reading from its measurement on. */
+  @Override
+  public void recordArrival(int number, long nowNs) {}
+
+  @Override
+  public void sendReading(int number, EventBuffer events, long tag, long nowNs) {
+    Measurement reading = measurements.get(number - 1);
+    reading.sentNs = Math.min(reading.sentNs, nowNs);
+    isClassified = false;
+    long[] fields = {reading.powerW, reading.isLastGasp ? 0 : 230_000, number};
+    events.addEvent(id, reading.generation, reading.sequence, reading.timestampMs, fields, tag);
+  }
+
+  @Override
+  public void recordResult(int number, EventResult result, long nowNs) {
+    Measurement reading = measurements.get(number - 1);
+    isClassified = false;
+    if (result.isAcknowledged()) {
+      if (result == EventResult.SAVED && reading.isSaved && !reading.mayBeLost) {
+        throw new Violation("SAVED_TWICE", "reading " + reading + "; " + describeReadings());
+      }
+      reading.isSaved |= result == EventResult.SAVED;
+      reading.acknowledgedNs = Math.min(reading.acknowledgedNs, nowNs);
+    } else if (!result.isRetryable()) {
+      if (!mayBeRejected(reading, result)) {
+        throw new Violation(
+            "REJECTED_READING", result + " for reading " + reading + "; " + describeReadings());
+      }
+      reading.rejectedNs = Math.min(reading.rejectedNs, nowNs);
+    }
+  }
+
+  private static boolean mayBeRejected(Measurement reading, EventResult result) {
+    return switch (result) {
+      case SEQUENCE_CONFLICT -> reading.mayConflict;
+      case EXPIRED -> reading.mayConflict && (reading.isWithheld || reading.hasResult());
+      case TIMESTAMP_IN_FUTURE ->
+          reading.sequence == ActorSchema.NULL && reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
+      default -> reading.powerW == Measurement.NO_DATA_POWER_W;
+    };
+  }
+
+  /** Records that the disks of the site return to their state of {@code imageNs}. */
+  void recordRollback(long imageNs) {
+    for (Measurement reading : measurements) {
+      reading.mayBeLost |=
+          reading.sentNs != NEVER
+              && Math.min(reading.acknowledgedNs, reading.rejectedNs) >= imageNs;
+    }
+    isClassified = false;
+  }
+
+  /**
+   * Returns the states that a copy may show at {@code toNs} if it is proven up to {@code fromNs}.
+   */
+  MeterBounds computeBounds(long fromNs, long toNs) {
+    classifyReadings();
+    MeterBounds bounds = new MeterBounds();
+    addFeedBounds(bounds, fromNs, toNs);
+    bounds.isKnownZero = !bounds.mayBeUnreachable;
+    int index = measurements.size() - 1;
+    for (; index >= 0; index--) {
+      Measurement reading = measurements.get(index);
+      if (reading.mayBeSavedAt(toNs)) {
+        addCandidate(bounds, reading, fromNs, toNs);
+        if (reading.mustShowAt(fromNs)) {
+          break;
+        }
+      }
+    }
+    if (index < 0) {
+      bounds.minNumber = 0;
+      bounds.minPowerW = Math.min(bounds.minPowerW, 0);
+      bounds.maxPowerW = Math.max(bounds.maxPowerW, 0);
+      bounds.isKnownZero = false;
+    }
+    addSilenceBounds(bounds, fromNs, toNs);
+    bounds.mayBeHeld |= bounds.mayBeSilent || bounds.mayBeUnreachable;
+    return bounds;
+  }
+
+  private void addCandidate(MeterBounds bounds, Measurement reading, long fromNs, long toNs) {
+    bounds.minNumber = reading.number;
+    bounds.maxNumber = Math.max(bounds.maxNumber, reading.number);
+    bounds.minPowerW =
+        Math.min(
+            bounds.minPowerW, reading.powerW == Measurement.NO_DATA_POWER_W ? 0 : reading.powerW);
+    bounds.maxPowerW = Math.max(bounds.maxPowerW, reading.powerW);
+    bounds.mayBeLastGasp |=
+        reading.isLastGasp && reading.gateway.isFeed() && !bounds.mustBeUnreachable;
+    boolean mustBeCurrent = mustBeCurrent(reading, toNs);
+    bounds.mayBeHeld |= !mustBeCurrent || reading.isLastGasp;
+    bounds.isKnownZero &= mustBeCurrent && reading.isLastGasp && reading.gateway.isFeed();
+    if (!bounds.mustBeUnreachable && mayPreventSilence(reading, fromNs)) {
+      bounds.mayBeLive |= reading.powerW != Measurement.NO_DATA_POWER_W;
+      long powerW = reading.powerW == Measurement.NO_DATA_POWER_W ? 0 : reading.powerW;
+      bounds.minLivePowerW = Math.min(bounds.minLivePowerW, powerW);
+      bounds.maxLivePowerW = Math.max(bounds.maxLivePowerW, powerW);
+    }
+  }
+
+  /** The meter belongs to the gateway of its last current reading, or of any later reading. */
+  private void addFeedBounds(MeterBounds bounds, long fromNs, long toNs) {
+    boolean hasExpiredFeed = true;
+    boolean mustBeUnreachable = true;
+    Gateway previous = null;
+    for (Measurement reading : measurements.reversed()) {
+      if (!reading.mayBeSavedAt(toNs)) {
+        continue;
+      }
+      if (reading.gateway != previous) {
+        previous = reading.gateway;
+        bounds.mayBeUnreachable |= previous.mayBeLost(fromNs, toNs);
+        hasExpiredFeed &= previous.hasExpiredProof(toNs);
+        mustBeUnreachable &= previous.mustBeLost(toNs);
+      }
+      if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
+        bounds.hasExpiredFeed = hasExpiredFeed;
+        bounds.mustBeUnreachable = mustBeUnreachable;
+        return;
+      }
+    }
+  }
+
+  private void addSilenceBounds(MeterBounds bounds, long fromNs, long toNs) {
+    bounds.mayBeSilent = true;
+    for (Measurement reading : measurements.reversed()) {
+      if (reading.mayBeSavedAt(toNs)) {
+        bounds.mustBeSilent &= !mayPreventSilence(reading, fromNs) && !reading.isLastGasp;
+        if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
+          bounds.mayBeSilent =
+              reading.measuredNs < toNs - silentAfterNs + SILENCE_TOLERANCE_NS
+                  || disruptions.mayHaveLostOwnerTime(site, reading.sentNs);
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean mayPreventSilence(Measurement reading, long timeNs) {
+    long appliedNs =
+        Math.max(
+            reading.mayBeLost ? NEVER : reading.acknowledgedNs,
+            disruptions.getOwnerTimeDelayEndNs(site));
+    return reading.currentUntilNs >= 0
+        && Math.min(appliedNs, reading.currentUntilNs)
+            >= timeNs - silentAfterNs - SILENCE_TOLERANCE_NS;
+  }
+
+  private static boolean mustBeCurrent(Measurement reading, long nowNs) {
+    return reading.hasSteadyOffset
+        && reading.currentUntilNs >= 0
+        && !reading.isWithheld
+        && !reading.mayBeLost
+        && reading.powerW != Measurement.NO_DATA_POWER_W
+        && Math.min(reading.acknowledgedNs, nowNs) - reading.measuredNs <= TIMELY_NS;
+  }
+
+  /** Returns whether an owner may have applied a current reading between the two times. */
+  boolean mayBeConfirmed(long fromNs, long toNs) {
+    classifyReadings();
+    for (Measurement reading : measurements.reversed()) {
+      if (reading.mayBeSavedAt(toNs)
+          && Math.min(reading.acknowledgedNs, reading.currentUntilNs) >= fromNs) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the highest number that the meter's feed had at {@code timeNs} and must deliver, or 0.
+   */
+  int findNumberAtFeed(int shownNumber, long timeNs, long nowNs) {
+    if (shownNumber == 0 || !mustBeCurrent(measurements.get(shownNumber - 1), nowNs)) {
+      return 0;
+    }
+    Gateway gateway = measurements.get(shownNumber - 1).gateway;
+    int number = 0;
+    for (Measurement reading : measurements.subList(shownNumber, measurements.size())) {
+      if (reading.gateway != gateway || !gateway.isFeed()) {
+        return 0;
+      }
+      if (reading.measuredNs < timeNs
+          && !reading.isWithheld
+          && !reading.mayConflict
+          && !reading.mayBeLost
+          && reading.powerW != Measurement.NO_DATA_POWER_W
+          && !mayBeRejected(reading, EventResult.TIMESTAMP_IN_FUTURE)) {
+        number = reading.number;
+      }
+    }
+    return number;
+  }
+
+  /**
+   * Sets {@code currentUntilNs} and {@code hasSteadyOffset} of each reading from the delays so far.
+   */
+  private void classifyReadings() {
+    if (isClassified) {
+      return;
+    }
+    isClassified = true;
+    Measurement previous = null;
+    // The highest delay that an owner may take for this meter's usual one; negative if unknown.
+    long usualDelayNs = -1;
+    long settledNs = -1;
+    for (Measurement reading : measurements) {
+      reading.currentUntilNs = -1;
+      if (reading.followsClockStep) {
+        usualDelayNs = -1;
+        settledNs = NEVER;
+      }
+      if (!reading.isSentAsCurrent
+          || !reading.mayBeSavedAt(NEVER - 1)
+          || (reading.sequence == ActorSchema.NULL
+              && reading.getClockErrorNs() < -MAX_CLOCK_ERROR_NS)) {
+        continue;
+      }
+      long delayNs = reading.acknowledgedNs - reading.measuredNs;
+      boolean hidesDelay =
+          !hasRunningClock
+              || usualDelayNs < 0
+              || (previous != null && hasSimilarDelay(previous, reading));
+      long limitNs = hidesDelay ? NEVER : reading.measuredNs + usualDelayNs + MAX_DELAY_RISE_NS;
+      reading.currentUntilNs = reading.sentNs <= limitNs ? limitNs : -1;
+      if (reading.isWithheld) {
+        continue;
+      }
+      if (reading.isDurableBefore(limitNs)) {
+        usualDelayNs = Math.max(usualDelayNs, delayNs);
+      }
+      settledNs = Math.min(settledNs, reading.measuredNs + SETTLING_NS);
+      reading.hasSteadyOffset =
+          reading.measuredNs > settledNs
+              && (previous == null
+                  || Math.min(previous.acknowledgedNs, reading.measuredNs + TIMELY_NS)
+                          - previous.measuredNs
+                      <= TIMELY_NS);
+      if (delayNs > LONG_DELAY_NS && (reading.acknowledgedNs != NEVER || reading.mayBeLost)) {
+        settledNs = NEVER;
+      }
+      previous = reading;
+    }
+  }
+
+  /** A constant delay cannot be distinguished from a clock that was set back. */
+  private static boolean hasSimilarDelay(Measurement previous, Measurement reading) {
+    long intervalNs = reading.measuredNs - previous.measuredNs;
+    return (reading.sentNs - reading.measuredNs > LONG_DELAY_NS
+            && Math.abs(reading.sentNs - previous.sentNs - intervalNs) < intervalNs * 2 / 3)
+        || (reading.acknowledgedNs != NEVER
+            && Math.abs(reading.acknowledgedNs - previous.acknowledgedNs - intervalNs)
+                < intervalNs * 2 / 3);
+  }
+
+  /** Lists the latest readings that were sent, one per line. */
+  String describeReadings() {
+    return "the latest sent readings of "
+        + id
+        + ":"
+        + measurements.reversed().stream()
+            .filter(reading -> reading.sentNs != NEVER)
+            .limit(8)
+            .map(reading -> "\n    " + reading)
+            .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,269 @@
+package io.tieline.testkit.simulation.groundtruth;
+
+import io.tieline.core.rule.Action;
+import io.tieline.core.rule.Decision;
+import io.tieline.core.rule.Rule;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.Violation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks P7 for one rule on {@code power_w}: each command is justified, and each justified one
+ * comes.
+ */
+final class RuleTruth {
+  static final long SAMPLE_INTERVAL_NS = 100_000_000;
+  private static final long NS_PER_MS = 1_000_000;
+
+  /** An owner decides on a copy that is at most this old. */
+  private static final long MAX_AGE_NS = 1_000 * NS_PER_MS;
+
+  private static final long MAX_PAUSE_NS = 2_000 * NS_PER_MS;
+
+  /** The time to save a confirming reading, publish it, log the decision and call the webhook. */
+  private static final long DECISION_NS = 1_500 * NS_PER_MS;
+
+  private static final int MAX_HELD_PERCENT = 50;
+
+  /** The states that the rule's owner may have seen in the sample interval up to {@code timeNs}. */
+  private record Sample(
+      long timeNs, List<MeterBounds> bounds, boolean mayBeStale, boolean mayExceedHeldLimit) {}
+
+  private final Rule rule;
+  private final ViewTruth view;
+  private final Disruptions disruptions;
+  private final long silentAfterNs;
+  private final long holdNs;
+  private final List<Sample> samples = new ArrayList<>();
+  private final Map<String, Decision> commandsById = new HashMap<>();
+  private @Nullable Decision lastCommand;
+  private long lastCommandNs;
+
+  /** {@link Action#NONE} while either action may follow. */
+  private Action expectedAction = Action.SHED;
+
+  private long rollbackNs = -1;
+  private boolean mayHaveMissedCommand;
+
+  RuleTruth(Rule rule, ViewTruth view, Disruptions disruptions, long silentAfterNs) {
+    this.rule = rule;
+    this.view = view;
+    this.disruptions = disruptions;
+    this.silentAfterNs = silentAfterNs;
+    holdNs = rule.holdMs() * NS_PER_MS;
+  }
+
+  int getCommandCount() {
+    return commandsById.size();
+  }
+
+  void recordRollback(String site, long nowNs) {
+    if (site.equals(view.getSite())) {
+      expectedAction = Action.NONE;
+      rollbackNs = nowNs;
+    }
+  }
+
+  /** Call this every {@link #SAMPLE_INTERVAL_NS}. Fails if a command is overdue. */
+  void recordSample(long nowNs) {
+    List<MeterBounds> bounds = view.computeBounds(nowNs - MAX_AGE_NS - SAMPLE_INTERVAL_NS, nowNs);
+    samples.add(
+        new Sample(
+            nowNs,
+            bounds,
+            view.mayBeCutOff(view.getSite(), nowNs)
+                || exceedsPercent(bounds, 10, meter -> meter.mayBeUnreachable),
+            exceedsPercent(
+                bounds, MAX_HELD_PERCENT, meter -> meter.mayBeHeld && !meter.isKnownZero)));
+    mayHaveMissedCommand |= disruptions.isSiteExempt(view.getSite(), nowNs);
+    if (expectedAction == Action.NONE) {
+      return;
+    }
+    // Each meter reports within a third of the silence timeout, and may skip one reading.
+    long deadlineNs = holdNs + MAX_AGE_NS + silentAfterNs * 2 / 3 + DECISION_NS;
+    // A source that turns held restarts a hold that began after the source's last reading.
+    if (isCommandDue(nowNs - deadlineNs, false)
+        || isCommandDue(nowNs - deadlineNs - silentAfterNs - MAX_AGE_NS, true)) {
+      throw new Violation(
+          "MISSING_COMMAND",
+          "live values have justified "
+              + expectedAction
+              + " for at least "
+              + deadlineNs / NS_PER_MS
+              + " ms: "
+              + rule);
+    }
+  }
+
+  /**
+   * Returns whether the meters that were live from {@code fromNs} on satisfied the condition
+   * throughout.
+   */
+  private boolean isCommandDue(long fromNs, boolean allowsNewlyHeld) {
+    if (fromNs < Math.max(lastCommandNs, samples.getFirst().timeNs())) {
+      return false;
+    }
+    int sign = getSign(expectedAction);
+    long[] contributions = new long[view.getMeters().size()];
+    Arrays.fill(contributions, Long.MAX_VALUE);
+    int firstIndex = findSampleIndex(fromNs);
+    for (Sample sample : samples.subList(firstIndex, samples.size()).reversed()) {
+      if (sample.mayBeStale() || sample.mayExceedHeldLimit()) {
+        return false;
+      }
+      long sum = 0;
+      for (int index = 0; index < contributions.length; index++) {
+        MeterBounds meter = sample.bounds().get(index);
+        if (!allowsNewlyHeld && meter.mayBeHeld && meter.mayBeLive) {
+          return false;
+        }
+        contributions[index] = Math.min(contributions[index], meter.getMinContribution(sign));
+        sum += contributions[index];
+      }
+      if (sum <= sign * getThreshold(expectedAction)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Checks one delivery. {@code clockErrorNs} is that of the site's node with a wrong clock, or 0.
+   */
+  void checkCommand(Decision command, long clockErrorNs, long nowNs) {
+    Decision known = commandsById.putIfAbsent(command.id(), command);
+    if (known != null) {
+      if (!known.equals(command)) {
+        throw new Violation("COMMAND_ORDER", "one id names " + known + " and " + command);
+      }
+      return;
+    }
+    long decidedNs = SimulatedWorld.convertToTrueTimeNs(command.decidedUnixMs());
+    if (decidedNs < 0 || decidedNs > nowNs + MAX_AGE_NS) {
+      decidedNs -= clockErrorNs;
+    }
+    decidedNs = Math.min(decidedNs + NS_PER_MS, nowNs);
+    String problem = findMissingJustification(command, decidedNs, nowNs);
+    if (!problem.isEmpty()) {
+      throw new Violation(
+          problem,
+          command
+              + " "
+              + Measurement.formatTime(decidedNs)
+              + " is not justified by current values: "
+              + rule);
+    }
+    if (lastCommand != null && command.sequence() <= lastCommand.sequence()) {
+      if (decidedNs > lastCommandNs) {
+        throw new Violation(
+            "COMMAND_ORDER", command + " has no higher sequence than " + lastCommand);
+      }
+      return;
+    }
+    if (expectedAction != Action.NONE
+        && command.action() != expectedAction
+        && !mayHaveMissedCommand) {
+      throw new Violation("COMMAND_ORDER", "expected " + expectedAction + ", got " + command);
+    }
+    lastCommand = command;
+    lastCommandNs = nowNs;
+    mayHaveMissedCommand = false;
+    if (decidedNs > rollbackNs) {
+      expectedAction = command.action() == Action.SHED ? Action.RESTORE : Action.SHED;
+    }
+  }
+
+  /** Returns the name of the check that the command fails; empty if there is none. */
+  private String findMissingJustification(Decision command, long decidedNs, long nowNs) {
+    Action action = command.action();
+    long latestNs = Math.min(decidedNs + SAMPLE_INTERVAL_NS, nowNs);
+    List<MeterBounds> bounds =
+        view.computeBounds(
+            decidedNs - command.evidence().ageMs() * NS_PER_MS - SAMPLE_INTERVAL_NS, latestNs);
+    if (command.evidence().status() == ViewStatus.STALE
+        || command.evidence().ageMs() * NS_PER_MS > MAX_AGE_NS
+        || exceedsPercent(bounds, 10, meter -> meter.mustBeUnreachable)
+        || exceedsPercent(bounds, MAX_HELD_PERCENT, MeterBounds::mustBeHeld)) {
+      return "COMMAND_WHILE_BLOCKED";
+    }
+    if (!mayHoldCondition(action, bounds, index -> true)) {
+      return "COMMAND_ON_HELD_VALUE";
+    }
+    if (holdNs == 0) {
+      return "";
+    }
+    long earliestEndNs = decidedNs - silentAfterNs - 2 * MAX_AGE_NS - MAX_PAUSE_NS;
+    for (int endIndex = findSampleIndex(decidedNs);
+        endIndex >= findSampleIndex(earliestEndNs);
+        endIndex--) {
+      if (mayEndHold(action, endIndex, latestNs)) {
+        return "";
+      }
+    }
+    return "FROZEN_HOLD";
+  }
+
+  /** Counts only the meters that a current reading between the sample and the decision confirms. */
+  private boolean mayEndHold(Action action, int endIndex, long decidedNs) {
+    long endNs = samples.get(endIndex).timeNs();
+    List<Boolean> confirmations =
+        view.getMeters().stream()
+            .map(meter -> meter.mayBeConfirmed(endNs - SAMPLE_INTERVAL_NS, decidedNs))
+            .toList();
+    // The hold may begin and end between samples.
+    long remainingNs = holdNs - 2 * SAMPLE_INTERVAL_NS;
+    long pausedNs = 0;
+    for (int index = endIndex; index >= 0 && remainingNs > 0; index--) {
+      Sample sample = samples.get(index);
+      if (mayHoldCondition(action, sample.bounds(), confirmations::get)) {
+        remainingNs -= SAMPLE_INTERVAL_NS;
+      } else {
+        pausedNs += SAMPLE_INTERVAL_NS;
+        if (!sample.mayBeStale() || pausedNs > MAX_PAUSE_NS) {
+          return false;
+        }
+      }
+    }
+    return remainingNs <= 0;
+  }
+
+  private boolean mayHoldCondition(
+      Action action, List<MeterBounds> bounds, IntPredicate isConfirmed) {
+    int sign = getSign(action);
+    long sum = 0;
+    for (int index = 0; index < bounds.size(); index++) {
+      long contribution = bounds.get(index).getMaxContribution(sign);
+      sum += isConfirmed.test(index) ? contribution : Math.min(0, contribution);
+    }
+    return sum > sign * getThreshold(action);
+  }
+
+  /** Returns the index of the last sample up to {@code timeNs}, or 0. */
+  private int findSampleIndex(long timeNs) {
+    return Math.clamp(
+        (timeNs - samples.getFirst().timeNs()) / SAMPLE_INTERVAL_NS, 0, samples.size() - 1);
+  }
+
+  /** Returns 1 if {@code action} needs a value above its threshold, and -1 for one below. */
+  private int getSign(Action action) {
+    return (rule.threshold() > rule.restoreThreshold()) == (action == Action.SHED) ? 1 : -1;
+  }
+
+  private long getThreshold(Action action) {
+    return action == Action.SHED ? rule.threshold() : rule.restoreThreshold();
+  }
+
+  private static boolean exceedsPercent(
+      List<MeterBounds> bounds, int percent, Predicate<MeterBounds> condition) {
+    return 100 * bounds.stream().filter(condition).count() > (long) percent * bounds.size();
+  }
+}

@@ -1,0 +1,16 @@
+package io.tieline.testkit.simulation.oracle;
+
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.EventResult;
+
+/** The numbered readings of one meter, as a writer sees them. Times are true times. */
+public interface ReadingHistory {
+  /** Records that the gateway has a reading from {@code nowNs} on, which it sends later. */
+  void recordArrival(int number, long nowNs);
+
+  /** Adds a reading to {@code events}, and records that it is sent at {@code nowNs}. */
+  void sendReading(int number, EventBuffer events, long tag, long nowNs);
+
+  /** Records and checks the result of one attempt to save a reading. */
+  void recordResult(int number, EventResult result, long nowNs);
+}
