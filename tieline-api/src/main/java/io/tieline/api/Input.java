@@ -5,15 +5,22 @@ public interface Input extends Row {
   /** Returns the input's type, for a view that links several. */
   ActorSchema getSchema();
 
-  /** Returns whether this is a source without a newest event during the silence timeout. */
+  /** Returns whether this is a source without a current event during the silence timeout. */
   boolean isSilent();
 
-  /** Returns whether this is a silent source whose feed is lost. */
+  /** Returns whether this is a source whose feed is lost, silent or not. */
   boolean isUnreachable();
 
   /**
-   * Returns whether the row is held because a link or a feed behind it is cut off. A linked view
-   * whose row has never arrived is stale, and has the row of a view without inputs.
+   * Returns whether this is a source whose row may be out of date: its feed is lost, its newest
+   * event was not current, or it is silent and {@link SourceType#isHeldWhileSilent} is true.
+   */
+  boolean isHeld();
+
+  /**
+   * Returns whether this is an unreachable source, or a view that is cut off or has more than 10%
+   * of unreachable sources. A linked view whose row has never arrived is stale, and has the row of
+   * a view without inputs.
    */
   boolean isStale();
 }

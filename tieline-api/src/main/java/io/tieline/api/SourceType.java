@@ -13,4 +13,21 @@ public non-sealed interface SourceType extends ActorType {
 
   /** Applies an event that is older than one already applied. It must replace no newer value. */
   void applyLateEvent(Event event, MutableRow row);
+
+  /**
+   * Returns whether a silent source is {@linkplain Input#isHeld held}. Return true for sources that
+   * report periodically, and false for those that report only changes.
+   */
+  default boolean isHeldWhileSilent() {
+    return false;
+  }
+
+  /**
+   * Returns whether {@code row} announces the source's silence and stays true during it, like the
+   * last gasp of a meter. While its feed is confirmed, such a source does not count toward a rule's
+   * {@code max_held_percent}.
+   */
+  default boolean isKnownZero(Row row) {
+    return false;
+  }
 }

@@ -24,6 +24,23 @@ public non-sealed interface ViewType extends ActorType {
   }
 
   /**
+   * Returns the sums whose held parts the row states. A rule on such a field acts if its condition
+   * holds without the held contributions that favor it.
+   */
+  default List<HeldSums> getHeldSums() {
+    return List.of();
+  }
+
+  /**
+   * Returns the fields to which no {@linkplain Input#isHeld held} value contributes, with bit
+   * {@code n} for field {@code n}. A rule on a field that is neither here nor in {@link
+   * #getHeldSums} is blocked while any source is held.
+   */
+  default long getLiveFieldMask() {
+    return 0;
+  }
+
+  /**
    * Adds the contribution of {@code input}. The engine may call this any number of times for one
    * row, so the contribution must depend on {@code input} alone.
    */

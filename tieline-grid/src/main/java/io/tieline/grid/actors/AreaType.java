@@ -11,10 +11,11 @@ final class AreaType extends GridViewType {
     super(name, LinkPriority.HIGH, Aggregation.SUM, degradedPercent);
   }
 
-  /** The two stale fields describe direct inputs only. All fields before them are inherited. */
+  /** The two stale fields describe direct inputs only. All others are inherited. */
   @Override
   public long getInheritedFieldMask() {
-    return (1L << STALE_INPUT_COUNT) - 1;
+    return ((1L << getSchema().fields().size()) - 1)
+        & ~(1L << STALE_INPUT_COUNT | 1L << STALE_POWER_W);
   }
 
   @Override

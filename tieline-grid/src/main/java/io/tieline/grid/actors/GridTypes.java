@@ -16,7 +16,7 @@ public final class GridTypes {
   public static final String REGION_LOCAL = "region_local";
   public static final String REGION = "region";
 
-  /** The setting for the share of silent meters above which a view is degraded. */
+  /** The setting for the share of held meters above which a view is degraded. */
   public static final String DEGRADED_PERCENT = "degraded_percent";
 
   private static final String DEFAULT_DEGRADED_PERCENT = "10";

@@ -2,6 +2,7 @@ package io.tieline.grid.actors;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Aggregation;
+import io.tieline.api.HeldSums;
 import io.tieline.api.LinkPriority;
 import io.tieline.api.Row;
 import io.tieline.api.ViewType;
@@ -25,6 +26,13 @@ abstract class GridViewType implements ViewType {
   static final int DEENERGIZED_METER_COUNT = 11;
   static final int STALE_INPUT_COUNT = 12;
   static final int STALE_POWER_W = 13;
+  static final int HELD_METER_COUNT = 14;
+  static final int HELD_POWER_W = 15;
+  static final int HELD_POSITIVE_POWER_W = 16;
+  static final int HELD_NEGATIVE_POWER_W = 17;
+
+  static final HeldSums HELD_POWER_SUMS =
+      new HeldSums(POWER_W, HELD_POSITIVE_POWER_W, HELD_NEGATIVE_POWER_W);
 
   private static final List<String> FIELDS =
       List.of(
@@ -41,7 +49,11 @@ abstract class GridViewType implements ViewType {
           "unreachable_meter_count",
           "deenergized_meter_count",
           "stale_input_count",
-          "stale_power_w");
+          "stale_power_w",
+          "held_meter_count",
+          "held_power_w",
+          "held_positive_power_w",
+          "held_negative_power_w");
 
   private final ActorSchema schema;
   private final List<Aggregation> aggregations;
@@ -71,7 +83,24 @@ abstract class GridViewType implements ViewType {
   }
 
   @Override
+  public final List<HeldSums> getHeldSums() {
+    return List.of(HELD_POWER_SUMS);
+  }
+
+  @Override
+  public final long getLiveFieldMask() {
+    return 1L << METER_COUNT
+        | 1L << READING_COUNT
+        | 1L << MIN_VOLTAGE_MV
+        | 1L << MAX_VOLTAGE_MV
+        | 1L << SILENT_METER_COUNT
+        | 1L << UNREACHABLE_METER_COUNT
+        | 1L << STALE_INPUT_COUNT
+        | 1L << HELD_METER_COUNT;
+  }
+
+  @Override
   public final boolean isDegraded(Row row) {
-    return 100.0 * row.get(SILENT_METER_COUNT) > degradedPercent * row.get(METER_COUNT);
+    return 100.0 * row.get(HELD_METER_COUNT) > degradedPercent * row.get(METER_COUNT);
   }
 }

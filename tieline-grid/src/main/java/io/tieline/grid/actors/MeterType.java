@@ -8,6 +8,7 @@ import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
 import io.tieline.api.LinkPriority;
 import io.tieline.api.MutableRow;
+import io.tieline.api.Row;
 import io.tieline.api.SourceType;
 import java.util.List;
 
@@ -80,6 +81,16 @@ final class MeterType implements SourceType {
   @Override
   public void applyLateEvent(Event event, MutableRow row) {
     countReading(row);
+  }
+
+  @Override
+  public boolean isHeldWhileSilent() {
+    return true;
+  }
+
+  @Override
+  public boolean isKnownZero(Row row) {
+    return row.get(VOLTAGE_MV) == LAST_GASP_VOLTAGE_MV && row.get(POWER_W) == 0;
   }
 
   private static void countReading(MutableRow row) {

@@ -26,16 +26,26 @@ final class TransformerType extends GridViewType {
     accumulator.addToSum(ENERGY_WH, meter.get(MeterType.ENERGY_WH));
     if (voltageMv == MeterType.LAST_GASP_VOLTAGE_MV) {
       accumulator.addToSum(DEENERGIZED_METER_COUNT, 1);
-    } else if (!meter.isSilent()) {
+    } else if (!meter.isHeld()) {
       accumulator.addToMinimum(MIN_VOLTAGE_MV, voltageMv);
       accumulator.addToMaximum(MAX_VOLTAGE_MV, voltageMv);
     }
+    if (meter.isHeld()) {
+      addHeldMeter(meter, powerW, accumulator);
+    }
+  }
+
+  /** A separate method keeps {@link #addInput} small enough for the compiler to inline. */
+  private static void addHeldMeter(Input meter, long powerW, Accumulator accumulator) {
+    accumulator.addToSum(HELD_METER_COUNT, 1);
+    accumulator.addToSum(HELD_POWER_W, powerW);
+    HELD_POWER_SUMS.addHeldValue(accumulator, powerW);
     if (meter.isSilent()) {
       accumulator.addToSum(SILENT_METER_COUNT, 1);
       accumulator.addToSum(SILENT_POWER_W, powerW);
-      accumulator.addToSum(UNREACHABLE_METER_COUNT, meter.isUnreachable() ? 1 : 0);
     }
-    if (meter.isStale()) {
+    if (meter.isUnreachable()) {
+      accumulator.addToSum(UNREACHABLE_METER_COUNT, 1);
       accumulator.addToSum(STALE_INPUT_COUNT, 1);
       accumulator.addToSum(STALE_POWER_W, powerW);
     }

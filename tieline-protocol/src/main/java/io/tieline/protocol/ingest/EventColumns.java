@@ -77,7 +77,7 @@ public final class EventColumns {
     return columns[GENERATION];
   }
 
-  /** Returns the sequences. {@link EventValidator#validateBatch} replaces the absent ones. */
+  /** Returns the sequences. Where one is absent, the timestamp serves as the sequence. */
   public long[] getSequences() {
     return columns[SEQUENCE];
   }

@@ -28,7 +28,7 @@ public final class EventValidator {
 
   /**
    * Sets each event's entry of {@code results} to an {@link EventResult} ordinal: {@code SAVED} (0)
-   * if the event is valid. Replaces absent generations by 0 and absent sequences by timestamps.
+   * if the event is valid. Replaces absent generations by 0.
    *
    * @param wallClockMs the logged wall-clock time of the batch
    * @return whether every event is valid
@@ -48,12 +48,9 @@ public final class EventValidator {
       if (generations[index] == NULL) {
         generations[index] = 0;
       }
-      if (sequences[index] == NULL) {
-        sequences[index] = timestampsMs[index];
-        if (timestampsMs[index] > wallClockMs + MAX_FUTURE_MS) {
-          results[index] = (byte) EventResult.TIMESTAMP_IN_FUTURE.ordinal();
-          valid = false;
-        }
+      if (sequences[index] == NULL && timestampsMs[index] > wallClockMs + MAX_FUTURE_MS) {
+        results[index] = (byte) EventResult.TIMESTAMP_IN_FUTURE.ordinal();
+        valid = false;
       }
     }
     valid &= validateColumn(GENERATION, generations, count, results);

@@ -15,8 +15,20 @@ public final class RowLayout {
    */
   public static final int TOPOLOGY_VERSION = 1;
 
+  /**
+   * The index of the number of sources behind the row; 1 for a source. This and the next two counts
+   * are sums over a view's inputs, so a source counts once for each path to it.
+   */
+  public static final int SOURCE_COUNT = 2;
+
+  /** The index of the number of sources whose feed is lost. */
+  public static final int UNREACHABLE_COUNT = 3;
+
+  /** The index of the number of held sources, without the known zeros behind confirmed feeds. */
+  public static final int HELD_COUNT = 4;
+
   /** The index of the application's first field. */
-  public static final int FIRST_FIELD = 2;
+  public static final int FIRST_FIELD = 5;
 
   /** The length of an array that can hold any row. */
   public static final int MAX_LENGTH = FIRST_FIELD + io.tieline.api.ActorSchema.MAX_FIELD_COUNT;
@@ -27,7 +39,17 @@ public final class RowLayout {
   /** The topology version of a row whose inputs disagree on the topology. Such a row is stale. */
   public static final long MIXED_TOPOLOGY = -1;
 
+  private static final int MAX_UNREACHABLE_PERCENT = 10;
+
   private RowLayout() {}
+
+  /**
+   * Returns whether lost feeds make the row that starts at {@code offset} of {@code rows} stale.
+   */
+  public static boolean exceedsUnreachableLimit(long[] rows, int offset) {
+    return 100 * rows[offset + UNREACHABLE_COUNT]
+        > MAX_UNREACHABLE_PERCENT * rows[offset + SOURCE_COUNT];
+  }
 
   /**
    * Returns whether {@code row} may count a moved actor twice or not at all, or lag an earlier row.

@@ -156,7 +156,7 @@ class EventBatchCodecTest {
     assertThat(results)
         .containsExactly(
             0, EventResult.TIMESTAMP_IN_FUTURE.ordinal(), 0, invalid, invalid, invalid);
-    assertThat(events.getSequences()[0]).isEqualTo(61_000);
+    assertThat(events.getSequences()[0]).isEqualTo(NULL);
     assertThat(events.getGenerations()[0]).isZero();
     assertThat(validator.findViolation(0, 8, 0, new long[] {6}, 0))
         .isEqualTo("value must be between -5 and 5, got 6");

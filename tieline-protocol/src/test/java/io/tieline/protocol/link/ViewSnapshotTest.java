@@ -15,7 +15,7 @@ class ViewSnapshotTest {
   private static final long SECOND_NS = 1_000_000_000;
 
   private static Freshness readMixedRow(Proof proof, long nowNs) {
-    long[] row = {0, RowLayout.MIXED_TOPOLOGY, 7};
+    long[] row = {0, RowLayout.MIXED_TOPOLOGY, 0, 0, 0, 7};
     return new ViewSnapshot(
             ActorAddress.parse("region/R1"),
             new ActorSchema("region", List.of("power_w"), LinkPriority.HIGH, true, null),

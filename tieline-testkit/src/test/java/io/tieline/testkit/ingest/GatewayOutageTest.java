@@ -105,7 +105,7 @@ class GatewayOutageTest {
     runRound(healthy, 1);
     assertThat(getStatus(affectedView)).isEqualTo(ViewStatus.STALE);
     IntStream.rangeClosed(2, 30).forEach(round -> runRound(healthy, round));
-    assertThat(getStatus(affectedView)).isEqualTo(ViewStatus.DEGRADED);
+    assertThat(getStatus(affectedView)).isEqualTo(ViewStatus.STALE);
     assertThat(getSnapshot(affectedView).getField("unreachable_meter_count"))
         .isEqualTo(METER_COUNT);
 

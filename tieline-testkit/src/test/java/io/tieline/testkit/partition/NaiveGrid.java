@@ -70,9 +70,11 @@ final class NaiveGrid {
       String address, Predicate<Meter> silent, Predicate<Meter> feedLost) {
     ViewDefinition view = Objects.requireNonNull(views.get(address));
     List<Meter> all = listMeters(view);
+    Predicate<Meter> held = silent.or(feedLost);
+    List<Meter> heldMeters = all.stream().filter(held).toList();
     List<Long> voltages =
         all.stream()
-            .filter(silent.negate())
+            .filter(held.negate())
             .map(meter -> meter.voltageMv)
             .filter(voltage -> voltage > 0)
             .sorted()
@@ -83,7 +85,7 @@ final class NaiveGrid {
             : listInputs(view).stream().map(this::listMeters).toList();
     List<List<Meter>> staleInputs =
         inputs.stream()
-            .filter(input -> input.stream().anyMatch(feedLost.and(silent.negate())))
+            .filter(input -> 10 * input.stream().filter(feedLost).count() > input.size())
             .toList();
     Map<String, Long> value = new HashMap<>();
     value.put("meter_count", (long) all.size());
@@ -92,7 +94,7 @@ final class NaiveGrid {
     value.put("energy_wh", sum(all, meter -> meter.energyWh));
     value.put("silent_meter_count", all.stream().filter(silent).count());
     value.put("silent_power_w", sum(all, meter -> silent.test(meter) ? meter.powerW : 0));
-    value.put("unreachable_meter_count", all.stream().filter(silent.and(feedLost)).count());
+    value.put("unreachable_meter_count", all.stream().filter(feedLost).count());
     value.put("deenergized_meter_count", sum(all, meter -> meter.voltageMv == 0 ? 1 : 0));
     value.put("min_voltage_mv", voltages.isEmpty() ? NULL : voltages.getFirst());
     value.put("max_voltage_mv", voltages.isEmpty() ? NULL : voltages.getLast());
@@ -104,6 +106,10 @@ final class NaiveGrid {
         sum(listTransformers(view), transformer -> overloadCounts.getOrDefault(transformer, 0L)));
     value.put("stale_input_count", (long) staleInputs.size());
     value.put("stale_power_w", sum(staleInputs, input -> sum(input, meter -> meter.powerW)));
+    value.put("held_meter_count", (long) heldMeters.size());
+    value.put("held_power_w", sum(heldMeters, meter -> meter.powerW));
+    value.put("held_positive_power_w", sum(heldMeters, meter -> Math.max(0, meter.powerW)));
+    value.put("held_negative_power_w", sum(heldMeters, meter -> Math.min(0, meter.powerW)));
     return value;
   }
 

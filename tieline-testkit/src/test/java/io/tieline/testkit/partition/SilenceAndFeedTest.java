@@ -127,7 +127,7 @@ class SilenceAndFeedTest {
   }
 
   @Test
-  void lostFeedMakesOnlyItsViewsStaleUntilItsMetersAreSilent() {
+  void lostFeedMakesOnlyItsViewsStaleUntilItReturns() {
     runFeed("lost", "M1", 200);
     runFeed("healthy", "M2", 1_200);
     assertThat(cluster.read("transformer/T2").status()).isEqualTo(FRESH);
@@ -137,9 +137,10 @@ class SilenceAndFeedTest {
         .containsEntry("stale_input_count", 1L)
         .containsEntry("stale_power_w", 100L);
     runFeed("healthy", "M2", 5_200);
-    assertThat(cluster.read("substation/S").status()).isEqualTo(DEGRADED);
+    assertThat(cluster.read("substation/S").status()).isEqualTo(STALE);
     assertThat(cluster.read("substation/S").value())
-        .containsEntry("stale_input_count", 0L)
+        .containsEntry("stale_input_count", 1L)
+        .containsEntry("silent_meter_count", 1L)
         .containsEntry("unreachable_meter_count", 1L);
     runFeed("lost", "M1", 100);
     assertThat(cluster.read("substation/S").status()).isEqualTo(FRESH);

@@ -15,6 +15,7 @@ import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlan;
 import io.tieline.core.topology.TopologyPlanner;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -144,7 +145,15 @@ final class TopologyChangeTest {
     fixture.world.runFor(500 * MS);
     fixture.runWhileLive(
         8_000, "a", "region_local/R0@a", "region_local/R1@a", "substation/S0", "transformer/T0");
-    fixture.runWhileLive(1_000, "b", "region_local/R0@b", "region_local/R1@b");
+    // One meter of this view has its gateway in site a. The others keep being saved and shown.
+    String cutFeedView = "region_local/R0@b";
+    long readingCount = fixture.getSnapshot("b", cutFeedView).getField("reading_count");
+    fixture.runWhileLive(1_000, "b", "region_local/R1@b");
+    assertThat(fixture.getFreshness("b", cutFeedView).reason()).isEqualTo(StaleReason.FEED_BEHIND);
+    assertThat(fixture.getSnapshot("b", cutFeedView).getField("unreachable_meter_count")).isOne();
+    assertThat(fixture.getSnapshot("b", cutFeedView).getField("held_meter_count")).isOne();
+    assertThat(fixture.getSnapshot("b", cutFeedView).getField("reading_count"))
+        .isGreaterThan(readingCount);
 
     assertThat(result).isNotDone();
     cluster.getNetwork().heal();

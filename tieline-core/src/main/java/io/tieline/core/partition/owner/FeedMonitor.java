@@ -1,6 +1,7 @@
 package io.tieline.core.partition.owner;
 
 import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.FeedStatus;
 import io.tieline.core.partition.state.FeedTable;
 import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.protocol.link.Proof;
@@ -170,7 +171,10 @@ final class FeedMonitor {
       boolean lost = isExpired(proof) || (feed.isLost() && proof.confirmedNs == Proof.NO_TIME);
       if (lost != feed.isLost()) {
         ActorGraph.writeFeedStatus(
-            output, feed.getName(), lost, lost ? estimateWallClockMs(proof) : 0);
+            output,
+            feed.getName(),
+            lost ? FeedStatus.LOST : FeedStatus.RESTORED,
+            lost ? estimateWallClockMs(proof) : 0);
       }
     }
   }

@@ -140,7 +140,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
       return groups.getViewGroup(view).getNumber();
     }
     Slot slot = getSlot(number);
-    int feedId = graph.getSources().getProofFeedId(slot.handle);
+    int feedId = graph.getSources().getFeedId(slot.handle);
     ProofGroups.Group oldGroup = slot.sourceGroup;
     if (oldGroup != null && feedId == slot.feedId) {
       return oldGroup.getNumber();

@@ -165,7 +165,7 @@ public final class PartitionOwner implements IngestTarget {
       callback.onRefused(EventResult.OVERLOADED);
       return;
     }
-    log.startEntry(EntryType.EVENTS).writeString(feed);
+    log.startEntry(EntryType.EVENTS).writeString(feed).writeBoolean(backfill);
     int[] order = sorter.sortEvents(reader);
     long index =
         log.proposeEntry(

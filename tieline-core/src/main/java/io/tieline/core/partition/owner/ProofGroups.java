@@ -136,7 +136,7 @@ final class ProofGroups {
     scratch.clear();
     ViewNode node = graph.getViews().getNode(view);
     for (int index = 0; index < node.sources().size(); index++) {
-      addFeed(graph.getSources().getProofFeedId(node.sources().getInt(index)));
+      addFeed(graph.getSources().getFeedId(node.sources().getInt(index)));
     }
     for (int index = 0; index < node.inputs().size(); index++) {
       scratch.or(groupsByView[node.inputs().getInt(index)].dependencies);

@@ -71,7 +71,7 @@ final class ViewInspector {
   }
 
   private Explanation explainSource(ActorAddress address, int handle) {
-    int feedId = sources.getProofFeedId(handle);
+    int feedId = sources.getFeedId(handle);
     Proof proof = groups.getOwnerProof();
     if (graph.getFeeds().findFeed(feedId) != null) {
       proof = proof.combineWith(feeds.getProof(feedId));

@@ -10,7 +10,6 @@ import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
-import java.util.BitSet;
 
 /**
  * The actors of an activated partition, and the owner time.
@@ -34,6 +33,7 @@ public final class ActorGraph {
   private final FeedTable feeds;
   private final EventColumns scratch;
   private final EventApplier eventApplier;
+  private final SourceCursor publishedSource;
   private final InputCodec inputCodec;
   private final EntryQueue entries;
   private long topologyVersion;
@@ -71,6 +71,7 @@ public final class ActorGraph {
     DerivedChanges derivedChanges = new DerivedChanges(views);
     evaluator = new ViewEvaluator(types, sources, views, derivedChanges);
     entries = new EntryQueue(this, derivedChanges, index);
+    publishedSource = new SourceCursor(sources, types);
     inputCodec = new InputCodec(views);
     statuses = new SourceStatuses(this);
     eventApplier = new EventApplier(this, scratch);
@@ -120,7 +121,7 @@ public final class ActorGraph {
             .addInt(handle);
       }
     }
-    statuses.countActiveSources();
+    statuses.indexSources();
     evaluator.onTopologyChanged();
   }
 
@@ -216,7 +217,7 @@ public final class ActorGraph {
 
   /** Copies a source's row in {@link RowLayout} and returns its length. */
   public int readSourceRow(int handle, long[] destination) {
-    return sources.readRow(handle, topologyVersion, destination);
+    return publishedSource.moveTo(handle).readRow(topologyVersion, destination);
   }
 
   /** Brings the published row of every view up to date. On a follower, catch up first. */
@@ -254,8 +255,8 @@ public final class ActorGraph {
     timeMs = Math.max(timeMs, input.readVarLong());
     wallClockMs = input.readVarLong();
     switch (type) {
-      case EVENTS -> eventApplier.applyBatch(input, version);
-      case INPUTS -> inputCodec.applyBlocks(input, evaluator, version);
+      case EVENTS, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
+      case INPUTS, INPUTS_V1 -> inputCodec.applyBlocks(type, input, evaluator, version);
       default -> applyFeedStatuses(input, version);
     }
     if (timeMs / SILENCE_RESOLUTION_MS != previousTimeMs / SILENCE_RESOLUTION_MS) {
@@ -268,23 +269,18 @@ public final class ActorGraph {
 
   /** Writes one record of a {@link EntryType#TICK} entry. */
   public static void writeFeedStatus(
-      WireWriter output, String name, boolean lost, long proofWallClockMs) {
-    output.writeString(name).writeBoolean(lost).writeVarLong(proofWallClockMs);
+      WireWriter output, String name, FeedStatus status, long proofWallClockMs) {
+    output.writeString(name).writeByte(status.ordinal()).writeVarLong(proofWallClockMs);
   }
 
   private void applyFeedStatuses(WireReader input, long version) {
-    BitSet toggledIds = new BitSet(0);
     while (input.hasRemaining()) {
       Feed feed = feeds.findFeed(input.readString());
-      boolean lost = input.readBoolean();
+      FeedStatus status = input.readEnum(FeedStatus.VALUES);
       long proofWallClockMs = input.readVarLong();
-      if (feed != null && feed.isLost() != lost) {
-        feed.setStatus(lost, proofWallClockMs);
-        toggledIds.flip(feed.getId());
+      if (feed != null) {
+        statuses.applyFeedStatus(feed, status, proofWallClockMs, version);
       }
-    }
-    if (!toggledIds.isEmpty()) {
-      statuses.toggleFeeds(toggledIds, version);
     }
   }
 

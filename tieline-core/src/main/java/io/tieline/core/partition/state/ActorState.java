@@ -13,6 +13,9 @@ import java.util.Arrays;
  * time of last activity. Owner times differ between partitions, so that time is encoded as an age.
  */
 final class ActorState {
+  private static final long FLAG_MASK = SourceTable.SILENT | SourceTable.NOT_CURRENT;
+  private static final int FLAG_SHIFT = Long.numberOfTrailingZeros(FLAG_MASK);
+
   final ActorAddress address;
 
   /** A view's fields, or a source's row from {@link SourceTable#SEQUENCE_STATE} on. */
@@ -23,7 +26,10 @@ final class ActorState {
 
   private byte[] sequences = new byte[0];
   private long activityMs;
-  private boolean silent;
+
+  /** The source's bits of {@link #FLAG_MASK}. */
+  private long flags;
+
   String feedName = "";
   private boolean feedLost;
   private long feedProofWallClockMs;
@@ -51,7 +57,7 @@ final class ActorState {
     sources.sequences.exportSource(handle, sequences);
     state.sequences = sequences.toByteArray();
     state.activityMs = sources.rows[offset + SourceTable.ACTIVITY_MS];
-    state.silent = sources.isSilent(handle);
+    state.flags = sources.getMetadata(handle) & FLAG_MASK;
     Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
     if (feed != null) {
       state.feedName = feed.getName();
@@ -93,13 +99,12 @@ final class ActorState {
       feed = graph.getFeeds().findOrAddFeed(feedName);
       if (feed != null) {
         feed.setStatus(feedLost, feedProofWallClockMs);
+      } else {
+        feed = graph.getFeeds().findOrAddEvictedFeeds(feedProofWallClockMs);
       }
     }
     graph.statuses.setStatus(
-        handle,
-        SourceStatuses.createActiveStatus(feed)
-            | SourceTable.FROZEN
-            | (silent ? SourceTable.SILENT : 0));
+        handle, SourceStatuses.createActiveStatus(feed) | SourceTable.FROZEN | flags);
   }
 
   void write(WireWriter output, long timeMs) {
@@ -107,7 +112,10 @@ final class ActorState {
     for (long value : values) {
       output.writeSignedVarLong(value);
     }
-    output.writeBytes(sequences).writeSignedVarLong(timeMs - activityMs).writeBoolean(silent);
+    output
+        .writeBytes(sequences)
+        .writeSignedVarLong(timeMs - activityMs)
+        .writeByte((int) (flags >>> FLAG_SHIFT));
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
   }
 
@@ -118,7 +126,7 @@ final class ActorState {
     Arrays.setAll(state.values, index -> input.readSignedVarLong());
     state.sequences = input.readBytes();
     state.activityMs = timeMs - input.readSignedVarLong();
-    state.silent = input.readBoolean();
+    state.flags = ((long) input.readByte() << FLAG_SHIFT) & FLAG_MASK;
     state.feedName = input.readString();
     state.feedLost = input.readBoolean();
     state.feedProofWallClockMs = input.readVarLong();

@@ -9,12 +9,12 @@ public enum EntryType {
   TOPOLOGY_CHUNK,
   /** Applies all parts of a definition at once. */
   TOPOLOGY_ACTIVATION,
-  /** The time, and the feeds that were lost or restored. */
+  /** The time, and the feeds that were lost, restored or retired. */
   TICK,
-  /** The time, a feed name and a batch of events. */
-  EVENTS,
-  /** The time, and changes of remote inputs. */
-  INPUTS,
+  /** {@link #EVENTS} as release 0.1.0 wrote and applied it: every newest event is current. */
+  EVENTS_V1,
+  /** {@link #INPUTS} as release 0.1.0 wrote it, with rows that lack the engine's counts. */
+  INPUTS_V1,
   /** Replaces the partition's rules. */
   RULES,
   /** A rule's decision. */
@@ -24,7 +24,20 @@ public enum EntryType {
   /** One of the commands of a topology change. */
   CHANGE_STEP,
   /** Applies the sealed edit of a topology change. No earlier owner's entry may follow it. */
-  CHANGE_ACTIVATION;
+  CHANGE_ACTIVATION,
+  /** The time, a feed name, whether the events are backfill, and a batch of events. */
+  EVENTS,
+  /** The time, and changes of remote inputs. */
+  INPUTS;
 
   static final EntryType[] VALUES = values();
+
+  /** Returns whether the entry starts with the header of {@link EntryQueue#writeHeader}. */
+  public boolean hasOwnerTime() {
+    return this == EVENTS
+        || this == INPUTS
+        || this == TICK
+        || this == EVENTS_V1
+        || this == INPUTS_V1;
+  }
 }

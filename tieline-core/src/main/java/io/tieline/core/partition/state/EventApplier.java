@@ -60,28 +60,36 @@ public final class EventApplier {
   }
 
   /** Applies the body of an {@link EntryType#EVENTS} entry. */
-  void applyBatch(WireReader input, long version) {
+  void applyBatch(EntryType type, WireReader input, long version) {
     String feedName = input.readString();
+    boolean backfill = type != EntryType.EVENTS_V1 && input.readBoolean();
     batch.openBatch(input.getArray(), input.getPosition(), input.getRemaining());
     eventCount = batch.getCount();
     totalEventCount += eventCount;
     if (eventCount > results.length) {
       results = new byte[2 * Integer.highestOneBit(eventCount)];
     }
-    applyOpenBatch(feedName, version);
+    applyOpenBatch(type, feedName, backfill, version);
     batch.closeBatch();
   }
 
-  private void applyOpenBatch(String feedName, long version) {
+  private void applyOpenBatch(EntryType type, String feedName, boolean backfill, long version) {
     int typeIndex = batch.getTypeIndex();
     if (typeIndex >= validators.length || validators[typeIndex] == null) {
       refuseBatch(EventResult.UNKNOWN_SOURCE);
       return;
     }
-    Feed feed = feedName.isEmpty() ? null : graph.getFeeds().findOrAddFeed(feedName);
-    if (feed == null && !feedName.isEmpty()) {
-      refuseBatch(EventResult.OVERLOADED);
-      return;
+    boolean legacy = type == EntryType.EVENTS_V1;
+    Feed feed = null;
+    if (!feedName.isEmpty()) {
+      feed =
+          legacy
+              ? graph.getFeeds().findOrAddFeed(feedName)
+              : graph.statuses.admitFeed(feedName, version);
+      if (feed == null) {
+        refuseBatch(EventResult.OVERLOADED);
+        return;
+      }
     }
     int feedId = feed == null ? FeedTable.NO_FEED : feed.getId();
     EventValidator validator = validators[typeIndex];
@@ -89,7 +97,7 @@ public final class EventApplier {
     allSaved = true;
     // The reference removes a new feed again if it does not become the feed of any source.
     graph.getFeeds().addReferences(feedId, 1);
-    updater.startBatch(SourceStatuses.createActiveStatus(feed), version);
+    updater.startBatch(SourceStatuses.createActiveStatus(feed), version, backfill, legacy);
     for (int start = 0; start < eventCount; start += STAGE_EVENT_COUNT) {
       int count = Math.min(eventCount - start, STAGE_EVENT_COUNT);
       batch.decodeEvents(start, start + count, events);

@@ -1,5 +1,6 @@
 package io.tieline.core.partition.state;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.api.Event;
 import io.tieline.protocol.ingest.EventColumns;
 
@@ -33,7 +34,12 @@ final class EventCursor implements Event {
 
   @Override
   public long getSequence() {
-    return sequences[index];
+    return hasSequence() ? sequences[index] : timestampsMs[index];
+  }
+
+  /** Returns false if the timestamp serves as the sequence. */
+  boolean hasSequence() {
+    return sequences[index] != ActorSchema.NULL;
   }
 
   @Override

@@ -8,13 +8,22 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The feeds that wrote the last newest event of some source, under small ids that are reused. */
+/** The feeds that wrote the last current event of some source, under small ids that are reused. */
 public final class FeedTable {
   /** The id that stands for events without a feed. */
   public static final int NO_FEED = 0;
 
+  /**
+   * The name of the lost feed that takes the sources of the feeds that a full table has evicted.
+   * They stay unreachable until they report, or an operator retires this feed.
+   */
+  public static final String EVICTED_FEEDS = "(evicted feeds)";
+
+  /** The limit on the number of feeds, apart from {@link #EVICTED_FEEDS}. */
+  public static final int MAX_FEED_COUNT = 8191;
+
   /** Feed ids are below this limit. */
-  public static final int ID_LIMIT = 8192;
+  public static final int ID_LIMIT = MAX_FEED_COUNT + 2;
 
   /** The replicated state of one feed. */
   public static final class Feed {
@@ -37,6 +46,11 @@ public final class FeedTable {
       return name;
     }
 
+    /** Returns the number of this partition's sources that are behind the feed. */
+    public int getSourceCount() {
+      return sourceCount;
+    }
+
     /** Returns whether an owner has logged that the feed is cut off or behind. */
     public boolean isLost() {
       return lost;
@@ -52,6 +66,8 @@ public final class FeedTable {
       this.proofWallClockMs = proofWallClockMs;
     }
   }
+
+  final FeedMembers members = new FeedMembers();
 
   private final List<@Nullable Feed> feedsById = new ArrayList<>();
   private final Map<String, Feed> feedsByName = new HashMap<>();
@@ -77,17 +93,59 @@ public final class FeedTable {
     return feedsById.size();
   }
 
-  /** Returns the feed, which gets the lowest free id if it is new; null if no id is free. */
+  /** Returns the feed, which is added if it is new; null if the table is full. */
   @Nullable Feed findOrAddFeed(String name) {
     Feed feed = feedsByName.get(name);
-    if (feed != null || feedsByName.size() + 1 == ID_LIMIT) {
-      return feed;
+    return feed != null || isFull() ? feed : addFeed(findFreeId(), name);
+  }
+
+  /** Returns {@link #EVICTED_FEEDS}. If it is new, it has the proof {@code proofWallClockMs}. */
+  Feed findOrAddEvictedFeeds(long proofWallClockMs) {
+    Feed feed = feedsByName.get(EVICTED_FEEDS);
+    if (feed == null) {
+      feed = addFeed(findFreeId(), EVICTED_FEEDS);
+      feed.setStatus(true, proofWallClockMs);
     }
+    feed.proofWallClockMs = Math.min(feed.proofWallClockMs, proofWallClockMs);
+    return feed;
+  }
+
+  /** Returns the feed that has been lost for the longest time, or null if none can be evicted. */
+  @Nullable Feed findEvictionCandidate() {
+    Feed oldest = null;
+    for (Feed feed : feedsById) {
+      if (feed != null
+          && feed.lost
+          && (oldest == null || feed.proofWallClockMs < oldest.proofWallClockMs)
+          && !feed.name.equals(EVICTED_FEEDS)) {
+        oldest = feed;
+      }
+    }
+    return oldest;
+  }
+
+  private boolean isFull() {
+    return feedsByName.size() - (feedsByName.containsKey(EVICTED_FEEDS) ? 1 : 0) >= MAX_FEED_COUNT;
+  }
+
+  private int findFreeId() {
     int id = NO_FEED + 1;
     while (findFeed(id) != null) {
       id++;
     }
-    return addFeed(id, name);
+    return id;
+  }
+
+  /** Moves a source between two different feeds, either of which may be {@link #NO_FEED}. */
+  void moveSource(int handle, int oldFeedId, int feedId) {
+    if (oldFeedId != NO_FEED) {
+      members.removeSource(oldFeedId, handle);
+      addReferences(oldFeedId, -1);
+    }
+    if (feedId != NO_FEED) {
+      members.addSource(feedId, handle);
+      addReferences(feedId, 1);
+    }
   }
 
   /** Changes the number of references to a feed, and removes it if none remains. */

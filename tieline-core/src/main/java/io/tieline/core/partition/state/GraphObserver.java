@@ -19,6 +19,6 @@ public interface GraphObserver {
    */
   default void onViewPublished(int view, long changedMask) {}
 
-  /** {@link SourceTable#getProofFeedId} changed for one of the view's sources. */
+  /** {@link SourceTable#getFeedId} changed for one of the view's sources. */
   default void onFeedChanged(int view, int oldFeedId, int feedId) {}
 }

@@ -17,6 +17,9 @@ public final class InputCodec {
   /** The limit on the number of views in a block; each may have two records. */
   public static final int BLOCK_VIEW_COUNT = 32;
 
+  /** {@link RowLayout#FIRST_FIELD} in the rows of format version 1. */
+  static final int V1_FIRST_FIELD = 2;
+
   private static final int KIND_ROW = 0;
   private static final int KIND_FRESH = 1;
   private static final int KIND_STALE = 2;
@@ -93,8 +96,8 @@ public final class InputCodec {
     payloads.reset();
   }
 
-  /** Applies every block that remains in {@code input}. */
-  void applyBlocks(WireReader input, ViewEvaluator evaluator, long version) {
+  /** Applies every block that remains in {@code input}, the body of an entry of {@code type}. */
+  void applyBlocks(EntryType type, WireReader input, ViewEvaluator evaluator, long version) {
     boolean topologyChanged = false;
     while (input.hasRemaining()) {
       int count = input.readIndex(headers.length + 1);
@@ -110,7 +113,7 @@ public final class InputCodec {
         int kind = headers[index] & ((1 << KIND_BITS) - 1);
         boolean retracted = evaluator.startInputChange(view, version);
         long topologyVersion = views.getRowTopologyVersion(view);
-        long changedMask = applyRecord(input, view, kind);
+        long changedMask = applyRecord(type, input, view, kind);
         if (retracted) {
           evaluator.finishInputChange(view, changedMask, oldRow);
         }
@@ -124,13 +127,18 @@ public final class InputCodec {
   }
 
   /** Returns the bit mask of the changed values of the row, and saves those in {@link #oldRow}. */
-  private long applyRecord(WireReader input, int view, int kind) {
+  private long applyRecord(EntryType type, WireReader input, int view, int kind) {
     long changedMask = 0;
     long[] rows = views.working;
     int offset = views.getOffset(view);
     if (kind == KIND_ROW) {
       views.remoteVersions[view] += input.readVarLong();
       changedMask = input.readVarLong();
+      if (type == EntryType.INPUTS_V1) {
+        changedMask =
+            (changedMask & ((1L << V1_FIRST_FIELD) - 1))
+                | ((changedMask >>> V1_FIRST_FIELD) << RowLayout.FIRST_FIELD);
+      }
       for (long mask = changedMask; mask != 0; mask &= mask - 1) {
         int index = Long.numberOfTrailingZeros(mask);
         oldRow[index] = rows[offset + ROW + index];

@@ -93,8 +93,7 @@ public final class PartitionState {
   public String applyEntry(long index, byte[] command) {
     WireReader input = new WireReader(command);
     EntryType type = input.readEnum(EntryType.VALUES);
-    if (graph != null
-        && (type == EntryType.EVENTS || type == EntryType.INPUTS || type == EntryType.TICK)) {
+    if (graph != null && type.hasOwnerTime()) {
       graph.getEntries().addEntry(type, index, input);
       return "";
     }

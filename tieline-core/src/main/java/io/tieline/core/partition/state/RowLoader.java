@@ -24,13 +24,13 @@ final class RowLoader {
     rangeEnd = end;
   }
 
-  /** Reads from each cache line of a row of up to 24 values. */
+  /** Reads from each cache line of the first 25 values of a row. */
   void loadRow(long[] rows, int offset, int length) {
     int last = offset + length - 1;
     loadedSum +=
         rows[offset]
             + rows[Math.min(last, offset + 8)]
             + rows[Math.min(last, offset + 16)]
-            + rows[last];
+            + rows[Math.min(last, offset + 24)];
   }
 }

@@ -1,18 +1,21 @@
 package io.tieline.core.partition.state;
 
 import static io.tieline.core.partition.state.SourceTable.FEED_LOST;
+import static io.tieline.core.partition.state.SourceTable.NOT_CURRENT;
 import static io.tieline.core.partition.state.SourceTable.SILENT;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Input;
 import io.tieline.api.MutableRow;
+import io.tieline.api.SourceType;
+import io.tieline.protocol.link.RowLayout;
 import java.util.Objects;
 
 /** A flyweight that shows one source row to the application. */
 sealed class SourceCursor implements Input, MutableRow {
   /**
-   * For sources that are neither silent nor stale. The compiler drops the application's code for
-   * the other statuses, with which a loop over events is too large to be inlined and optimized.
+   * For sources that are neither silent nor held. The compiler drops the application's code for the
+   * other statuses, with which a loop over events is too large to be inlined and optimized.
    */
   static final class Healthy extends SourceCursor {
     Healthy(SourceTable sources, ActorTypes types) {
@@ -26,6 +29,11 @@ sealed class SourceCursor implements Input, MutableRow {
 
     @Override
     public boolean isUnreachable() {
+      return false;
+    }
+
+    @Override
+    public boolean isHeld() {
       return false;
     }
 
@@ -73,12 +81,47 @@ sealed class SourceCursor implements Input, MutableRow {
 
   @Override
   public boolean isUnreachable() {
-    return (getMetadata() & (SILENT | FEED_LOST)) == (SILENT | FEED_LOST);
+    return (getMetadata() & FEED_LOST) != 0;
+  }
+
+  @Override
+  public boolean isHeld() {
+    long flags = getMetadata() & (SILENT | FEED_LOST | NOT_CURRENT);
+    return flags != 0 && (flags != SILENT || getType().isHeldWhileSilent());
   }
 
   @Override
   public boolean isStale() {
-    return (getMetadata() & (SILENT | FEED_LOST)) == FEED_LOST;
+    return isUnreachable();
+  }
+
+  /** Returns whether a confirmed feed vouches that the row's announced silence continues. */
+  boolean isKnownZero() {
+    long metadata = getMetadata();
+    return (metadata & (FEED_LOST | NOT_CURRENT)) == 0
+        && SourceTable.extractFeedId(metadata) != FeedTable.NO_FEED
+        && getType().isKnownZero(this);
+  }
+
+  /** Copies the row in {@link RowLayout} and returns its length. */
+  int readRow(long topologyVersion, long[] destination) {
+    int fieldCount = getSchema().fields().size();
+    destination[RowLayout.FLAGS] = isSilent() || isHeld() ? RowLayout.FLAG_DEGRADED : 0;
+    destination[RowLayout.TOPOLOGY_VERSION] = topologyVersion;
+    destination[RowLayout.SOURCE_COUNT] = 1;
+    destination[RowLayout.UNREACHABLE_COUNT] = isUnreachable() ? 1 : 0;
+    destination[RowLayout.HELD_COUNT] = isHeld() && !isKnownZero() ? 1 : 0;
+    System.arraycopy(
+        sources.rows,
+        offset + SourceTable.FIRST_FIELD,
+        destination,
+        RowLayout.FIRST_FIELD,
+        fieldCount);
+    return RowLayout.FIRST_FIELD + fieldCount;
+  }
+
+  private SourceType getType() {
+    return types.getSourceType(SourceTable.extractTypeIndex(getMetadata()));
   }
 
   int getSequenceOffset() {

@@ -1,11 +1,11 @@
 package io.tieline.core.partition.state;
 
 import static io.tieline.core.partition.state.SourceTable.FEED_LOST;
+import static io.tieline.core.partition.state.SourceTable.FEED_MASK;
 import static io.tieline.core.partition.state.SourceTable.SILENT;
 import static io.tieline.core.partition.state.SourceTable.STATUS_MASK;
 
 import io.tieline.core.partition.state.FeedTable.Feed;
-import java.util.BitSet;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ final class SourceStatuses {
     silentAfterMs = graph.getSettings().silentAfterMs();
   }
 
-  /** Returns the status of a source whose newest event just came from {@code feed}. */
+  /** Returns the status of a source whose current event just came from {@code feed}. */
   static long createActiveStatus(@Nullable Feed feed) {
     return feed == null
         ? 0
@@ -45,10 +45,15 @@ final class SourceStatuses {
     return activeCount;
   }
 
-  void countActiveSources() {
+  /** Rebuilds the count of active sources and the feeds' lists of sources. */
+  void indexSources() {
     activeCount = 0;
+    graph.getFeeds().members.clear();
     for (int handle = 0; handle < sources.getCount(); handle++) {
       activeCount += sources.isSilent(handle) ? 0 : 1;
+      if (sources.getFeedId(handle) != FeedTable.NO_FEED) {
+        graph.getFeeds().members.addSource(sources.getFeedId(handle), handle);
+      }
     }
   }
 
@@ -59,8 +64,6 @@ final class SourceStatuses {
     long metadata = oldMetadata & ~STATUS_MASK | status;
     int view = SourceTable.extractView(metadata);
     sources.rows[offset + SourceTable.METADATA] = metadata;
-    graph.getFeeds().addReferences(SourceTable.extractFeedId(metadata), 1);
-    graph.getFeeds().addReferences(SourceTable.extractFeedId(oldMetadata), -1);
     if ((metadata & ~oldMetadata & SILENT) != 0) {
       activeCount--;
     } else if ((oldMetadata & ~metadata & SILENT) != 0) {
@@ -68,9 +71,10 @@ final class SourceStatuses {
       long deadlineMs = sources.rows[offset + SourceTable.ACTIVITY_MS] + silentAfterMs;
       views.silenceDeadlinesMs[view] = Math.min(views.silenceDeadlinesMs[view], deadlineMs);
     }
-    int oldFeedId = SourceTable.extractProofFeedId(oldMetadata);
-    int feedId = SourceTable.extractProofFeedId(metadata);
+    int oldFeedId = SourceTable.extractFeedId(oldMetadata);
+    int feedId = SourceTable.extractFeedId(metadata);
     if (feedId != oldFeedId) {
+      graph.getFeeds().moveSource(handle, oldFeedId, feedId);
       graph.observer.onFeedChanged(view, oldFeedId, feedId);
     }
   }
@@ -96,7 +100,7 @@ final class SourceStatuses {
       long deadlineMs =
           sources.rows[handle * sources.stride + SourceTable.ACTIVITY_MS] + silentAfterMs;
       if (deadlineMs <= timeMs) {
-        toggleFlag(handle, SILENT, version);
+        changeStatus(handle, 0, SILENT, version);
       } else {
         nextDeadlineMs = Math.min(nextDeadlineMs, deadlineMs);
       }
@@ -104,16 +108,39 @@ final class SourceStatuses {
     return nextDeadlineMs;
   }
 
-  /** Updates the sources of the feeds that were lost or restored, in one pass over all sources. */
-  void toggleFeeds(BitSet feedIds, long version) {
-    for (int handle = 0; handle < sources.getCount(); handle++) {
-      if (feedIds.get(sources.getFeedId(handle))) {
-        toggleFlag(handle, FEED_LOST, version);
-      }
+  /** Applies a record of a {@link EntryType#TICK} entry. It reads only the feed's own sources. */
+  void applyFeedStatus(Feed feed, FeedStatus status, long proofWallClockMs, long version) {
+    if (status == FeedStatus.RETIRED || status == FeedStatus.CLOSED) {
+      replaceFeedStatus(feed, status == FeedStatus.RETIRED || feed.isLost() ? SILENT : 0, version);
+    } else if (feed.isLost() != (status == FeedStatus.LOST)) {
+      feed.setStatus(status == FeedStatus.LOST, proofWallClockMs);
+      replaceFeedStatus(feed, createActiveStatus(feed), version);
     }
   }
 
-  private void toggleFlag(int handle, long flag, long version) {
+  /**
+   * Returns the feed, which is added if it is new. A full table evicts a lost feed for it. Returns
+   * null if the table is full of confirmed feeds.
+   */
+  @Nullable Feed admitFeed(String name, long version) {
+    FeedTable feeds = graph.getFeeds();
+    Feed feed = feeds.findOrAddFeed(name);
+    Feed evicted = feed == null ? feeds.findEvictionCandidate() : null;
+    if (evicted == null) {
+      return feed;
+    }
+    Feed successor = feeds.findOrAddEvictedFeeds(evicted.getProofWallClockMs());
+    replaceFeedStatus(evicted, createActiveStatus(successor), version);
+    return feeds.findOrAddFeed(name);
+  }
+
+  private void replaceFeedStatus(Feed feed, long status, long version) {
+    for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
+      changeStatus(handle, FEED_MASK | FEED_LOST, status, version);
+    }
+  }
+
+  private void changeStatus(int handle, long clearedBits, long setBits, long version) {
     long metadata = source.moveTo(handle).getMetadata();
     int view = SourceTable.extractView(metadata);
     if (!graph.evaluator.isSuspended()) {
@@ -121,7 +148,7 @@ final class SourceStatuses {
       graph.evaluator.selectView(view);
       graph.evaluator.retractSource(source);
     }
-    setStatus(handle, (metadata ^ flag) & STATUS_MASK);
+    setStatus(handle, (metadata & STATUS_MASK & ~clearedBits) | setBits);
     source.setVersion(version);
     if (!graph.evaluator.isSuspended()) {
       graph.evaluator.addSource(source);

@@ -1,7 +1,6 @@
 package io.tieline.core.partition.state;
 
 import io.tieline.core.sequence.SequenceTracker;
-import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -16,7 +15,7 @@ public final class SourceTable {
   /** The view in bits 0-31, the type index in bits 32-39, and the status above. */
   static final int METADATA = 0;
 
-  /** The owner time of the last newest event. */
+  /** The owner time of the last current event. */
   static final int ACTIVITY_MS = 1;
 
   static final int VERSION = 2;
@@ -32,9 +31,13 @@ public final class SourceTable {
   /** The row is a tombstone, which belongs to no view. */
   static final long REMOVED = 1L << 43;
 
-  static final int FEED_SHIFT = 48;
+  /** The newest event was not current. */
+  static final long NOT_CURRENT = 1L << 44;
 
-  /** The flags and the id of the feed that wrote the last newest event. */
+  static final int FEED_SHIFT = 48;
+  static final long FEED_MASK = -1L << FEED_SHIFT;
+
+  /** The flags and the id of the feed that wrote the last current event. */
   static final long STATUS_MASK = -SILENT;
 
   private static final int TYPE_SHIFT = 32;
@@ -45,7 +48,6 @@ public final class SourceTable {
   final int stride;
   long[] rows = new long[0];
 
-  private final ActorTypes types;
   private final RowLoader loader = new RowLoader();
   private int count;
 
@@ -53,7 +55,6 @@ public final class SourceTable {
   int tombstoneCount;
 
   SourceTable(ActorTypes types) {
-    this.types = types;
     stride = FIRST_FIELD + types.getMaxFieldCount(true);
   }
 
@@ -102,24 +103,14 @@ public final class SourceTable {
     return (getMetadata(handle) & SILENT) != 0;
   }
 
-  /** Returns the feed that wrote the last newest event, or {@link FeedTable#NO_FEED}. */
+  /** Returns the feed that wrote the last current event, or {@link FeedTable#NO_FEED}. */
   public int getFeedId(int handle) {
     return extractFeedId(getMetadata(handle));
   }
 
-  /** Returns the feed that the source's proof depends on: none once the source is silent. */
-  public int getProofFeedId(int handle) {
-    return extractProofFeedId(getMetadata(handle));
-  }
-
-  /** Copies the row in {@link RowLayout} and returns its length. A silent source is degraded. */
-  int readRow(int handle, long topologyVersion, long[] destination) {
-    int fieldCount = types.getSchema(getTypeIndex(handle)).fields().size();
-    destination[RowLayout.FLAGS] = isSilent(handle) ? RowLayout.FLAG_DEGRADED : 0;
-    destination[RowLayout.TOPOLOGY_VERSION] = topologyVersion;
-    System.arraycopy(
-        rows, handle * stride + FIRST_FIELD, destination, RowLayout.FIRST_FIELD, fieldCount);
-    return RowLayout.FIRST_FIELD + fieldCount;
+  /** Returns whether the newest event was not current, so that the row may be out of date. */
+  public boolean isNotCurrent(int handle) {
+    return (getMetadata(handle) & NOT_CURRENT) != 0;
   }
 
   /**
@@ -177,10 +168,6 @@ public final class SourceTable {
 
   static int extractFeedId(long metadata) {
     return (int) (metadata >>> FEED_SHIFT);
-  }
-
-  static int extractProofFeedId(long metadata) {
-    return (metadata & SILENT) != 0 ? FeedTable.NO_FEED : extractFeedId(metadata);
   }
 
   /** Adds a silent source whose id is the next string of {@code input}. Its fields are 0. */

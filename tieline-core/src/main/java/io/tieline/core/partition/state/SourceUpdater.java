@@ -36,6 +36,10 @@ final class SourceUpdater {
   private long version;
   private int selectedView = NO_VIEW;
   private boolean dense;
+  private boolean backfill;
+
+  /** Whether the batch is an {@link EntryType#EVENTS_V1} entry, which keeps its old outcomes. */
+  private boolean legacy;
 
   /**
    * Whether the last stage had many rare events, as in backfill or with timestamps as sequences.
@@ -50,8 +54,10 @@ final class SourceUpdater {
     healthySource = new SourceCursor.Healthy(sources, graph.types);
   }
 
-  /** {@code status} is what a source gets with a newest event of the batch. */
-  void startBatch(long status, long version) {
+  /** {@code status} is what a source gets with a current event of the batch. */
+  void startBatch(long status, long version, boolean backfill, boolean legacy) {
+    this.backfill = backfill;
+    this.legacy = legacy;
     this.status = status;
     this.version = version;
     selectedView = NO_VIEW;
@@ -83,6 +89,7 @@ final class SourceUpdater {
         allSaved = false;
         results[index++] = (byte) EventResult.MOVED.ordinal();
       } else if ((source.moveTo((int) handles[index]).getMetadata() & STATUS_MASK) == status
+          && !backfill
           && isNextInSequence(source, index)) {
         index = applyCommonEvents(type, index, count);
       } else {
@@ -146,7 +153,7 @@ final class SourceUpdater {
     int index = start;
     for (; index < end && moveToCommonEvent(source, index, metadata, ALL_BUT_VIEW_MASK); index++) {
       recordCommonEvent(source);
-      applyNewestEvent(type, source);
+      applyCurrentEvent(type, source);
     }
     return index;
   }
@@ -164,7 +171,7 @@ final class SourceUpdater {
   private void evaluateCommonEvent(SourceType type, SourceCursor cursor) {
     recordCommonEvent(cursor);
     evaluator.retractSource(cursor);
-    applyNewestEvent(type, cursor);
+    applyCurrentEvent(type, cursor);
     evaluator.addSource(cursor);
   }
 
@@ -185,7 +192,7 @@ final class SourceUpdater {
         sources.rows, cursor.getSequenceOffset(), event.getTimestampMs());
   }
 
-  private void applyNewestEvent(SourceType type, SourceCursor cursor) {
+  private void applyCurrentEvent(SourceType type, SourceCursor cursor) {
     cursor.setActivityMs(graph.getTimeMs());
     cursor.setVersion(version);
     type.applyEvent(event, cursor);
@@ -214,8 +221,14 @@ final class SourceUpdater {
     if (outcome == SequenceOutcome.LATE) {
       source.setVersion(version);
       type.applyLateEvent(event, source);
+    } else if (!legacy && backfill) {
+      // The source keeps its feed and its activity time, so this event ends no silence.
+      source.setVersion(version);
+      type.applyEvent(event, source);
+      graph.statuses.setStatus(
+          handle, (source.getMetadata() & STATUS_MASK) | SourceTable.NOT_CURRENT);
     } else {
-      applyNewestEvent(type, source);
+      applyCurrentEvent(type, source);
       if ((source.getMetadata() & STATUS_MASK) != status) {
         graph.statuses.setStatus(handle, status);
       }

@@ -7,6 +7,8 @@ import io.tieline.api.Accumulator;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Row;
 import io.tieline.api.ViewType;
+import io.tieline.protocol.link.RowLayout;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -68,13 +70,34 @@ final class ViewCursor implements Accumulator {
     return layout;
   }
 
-  /** Starts the contribution of one input; {@code sign} is one of this class's constants. */
-  ViewCursor startInput(int sign, boolean stale) {
+  /**
+   * Starts the contribution of a source; {@code sign} is one of this class's constants. It leaves
+   * out {@link RowLayout#SOURCE_COUNT}, which no event changes.
+   */
+  ViewCursor startSource(int sign, SourceCursor source) {
     this.sign = sign;
-    if (stale) {
-      views.working[offset + ViewTable.STALE_COUNT] += sign;
+    if (source.isHeld()) {
+      addToCount(RowLayout.UNREACHABLE_COUNT, source.isUnreachable() ? sign : 0);
+      addToCount(RowLayout.HELD_COUNT, source.isKnownZero() ? 0 : sign);
     }
     return this;
+  }
+
+  /** Starts the contribution of a linked view. */
+  ViewCursor startView(int sign, ViewInput input) {
+    this.sign = sign;
+    if (input.isCutOff()) {
+      views.working[offset + ViewTable.STALE_COUNT] += sign;
+    }
+    for (int index = RowLayout.SOURCE_COUNT; index < RowLayout.FIRST_FIELD; index++) {
+      addToCount(index, sign * input.getRowValue(index));
+    }
+    return this;
+  }
+
+  /** Adds to the engine's count at {@code index} in {@link RowLayout}. */
+  void addToCount(int index, long value) {
+    views.working[offset + ViewTable.ROW + index] += value;
   }
 
   @Override
@@ -174,12 +197,16 @@ final class ViewCursor implements Accumulator {
 
   void clearSums() {
     views.working[offset + ViewTable.STALE_COUNT] = 0;
+    Arrays.fill(
+        views.working, offset + ViewTable.ROW + RowLayout.SOURCE_COUNT, offset + FIRST_FIELD, 0);
     for (long mask = layout.sumMask(); mask != 0; mask &= mask - 1) {
       views.working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = 0;
     }
   }
 
+  /** Clears the extremes, so that every input can be added to them. */
   void clearExtremes() {
+    sign = ADD;
     for (long mask = extremeMask; mask != 0; mask &= mask - 1) {
       views.working[getMultiplicityOffset(Long.lowestOneBit(mask))] = 0;
       views.working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = NULL;

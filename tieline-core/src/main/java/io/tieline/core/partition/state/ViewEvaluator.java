@@ -115,12 +115,12 @@ final class ViewEvaluator {
    * compiler moves no check out of a loop from behind a branch that other callers take both ways.
    */
   void retractSource(SourceCursor source) {
-    cursor.getType().addInput(source, cursor.startInput(RETRACT, source.isStale()));
+    cursor.getType().addInput(source, cursor.startSource(RETRACT, source));
   }
 
   /** Adds a source to the selected view, and derives that view's fields. */
   void addSource(SourceCursor source) {
-    cursor.getType().addInput(source, cursor.startInput(ADD, source.isStale()));
+    cursor.getType().addInput(source, cursor.startSource(ADD, source));
     if (cursor.getLayout().derivedMask() != 0) {
       cursor.getType().deriveFields(derivedRow, parameters);
     }
@@ -157,7 +157,7 @@ final class ViewEvaluator {
     for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
       int parent = links.getParent(link);
       markDirty(parent, version);
-      cursor.moveTo(parent).type().addInput(input, cursor.startInput(RETRACT, input.isStale()));
+      cursor.moveTo(parent).type().addInput(input, cursor.startView(RETRACT, input));
     }
   }
 
@@ -166,7 +166,7 @@ final class ViewEvaluator {
     long changedFields = changedMask >>> RowLayout.FIRST_FIELD;
     for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
       ViewType type = cursor.moveTo(links.getParent(link)).type();
-      type.addInput(newInput, cursor.startInput(ADD, newInput.isStale()));
+      type.addInput(newInput, cursor.startView(ADD, newInput));
       cursor.replaceInheritedFields(
           changedFields, oldRows, oldOffset + RowLayout.FIRST_FIELD, newInput);
     }
@@ -253,7 +253,7 @@ final class ViewEvaluator {
    * Has call sites of its own, so that the compiler drops the code of {@code addInput} for sums.
    */
   private void scanExtremes(int view) {
-    ViewType type = cursor.startInput(ADD, false).getType();
+    ViewType type = cursor.getType();
     ViewNode node = views.getNode(view);
     IntArrayList handles = node.sources();
     cursor.clearExtremes();
@@ -280,13 +280,14 @@ final class ViewEvaluator {
   private void accumulateAllInputs(int view) {
     ViewType type = cursor.moveTo(view).type();
     ViewNode node = views.getNode(view);
+    cursor.addToCount(RowLayout.SOURCE_COUNT, node.sources().size());
     for (int index = 0; index < node.sources().size(); index++) {
       scannedSource.moveTo(node.sources().getInt(index));
-      type.addInput(scannedSource, cursor.startInput(ADD, scannedSource.isStale()));
+      type.addInput(scannedSource, cursor.startSource(ADD, scannedSource));
     }
     for (int index = 0; index < node.inputs().size(); index++) {
       scannedInput.moveToPublishedRow(node.inputs().getInt(index));
-      type.addInput(scannedInput, cursor.startInput(ADD, scannedInput.isStale()));
+      type.addInput(scannedInput, cursor.startView(ADD, scannedInput));
       cursor.addInheritedFields(scannedInput, cursor.getLayout().fieldMask());
     }
   }

@@ -2,6 +2,7 @@ package io.tieline.core.partition.state;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Input;
+import io.tieline.protocol.link.RowLayout;
 import java.util.Objects;
 
 /** A flyweight that shows the working or published row of one view to the application. */
@@ -52,7 +53,22 @@ final class ViewInput implements Input {
   }
 
   @Override
+  public boolean isHeld() {
+    return false;
+  }
+
+  @Override
   public boolean isStale() {
+    return isCutOff() || RowLayout.exceedsUnreachableLimit(rows, offset + ViewTable.ROW);
+  }
+
+  /** Returns whether the log says that a link between owners behind the row is cut. */
+  boolean isCutOff() {
     return rows[offset + ViewTable.STALE_COUNT] != 0;
+  }
+
+  /** Returns the value at {@code index} in {@link RowLayout}. */
+  long getRowValue(int index) {
+    return rows[offset + ViewTable.ROW + index];
   }
 }

@@ -29,7 +29,7 @@ public final class ViewTable {
   /** While the view is dirty, one more than the offset of its copy; otherwise 0. */
   private static final int COPY = 2;
 
-  /** The number of stale direct inputs; for a remote input, 1 if it is stale itself. */
+  /** The number of direct inputs that are cut off; for a remote input, 1 if it is cut off. */
   static final int STALE_COUNT = 3;
 
   /** The start of the row in {@link RowLayout}. */

@@ -226,11 +226,19 @@ public final class ViewHistory {
   }
 
   private void checkVoltages(ViewSnapshot snapshot, Version version) {
-    if (version.meterCount() == version.meters().size() && version.silentCount() == 0) {
-      var numbers = Arrays.stream(version.numbers()).summaryStatistics();
-      if (snapshot.getField("min_voltage_mv") != MeterHistory.BASE_VOLTAGE_MV + numbers.getMin()
-          || snapshot.getField("max_voltage_mv")
-              != MeterHistory.BASE_VOLTAGE_MV + numbers.getMax()) {
+    int heldCount = (int) getSum(snapshot, "held_meter_count");
+    if (version.meterCount() == version.meters().size() && heldCount < version.meterCount()) {
+      // Each held meter can remove one value from either end.
+      List<Long> voltagesMv =
+          Arrays.stream(version.numbers())
+              .sorted()
+              .mapToObj(number -> MeterHistory.BASE_VOLTAGE_MV + number)
+              .toList();
+      if (!voltagesMv.subList(0, heldCount + 1).contains(snapshot.getField("min_voltage_mv"))
+          || !voltagesMv
+              .reversed()
+              .subList(0, heldCount + 1)
+              .contains(snapshot.getField("max_voltage_mv"))) {
         throw new Violation(
             "value",
             snapshot
