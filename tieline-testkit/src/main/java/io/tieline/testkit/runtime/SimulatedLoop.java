@@ -296,7 +296,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
 
   @Override
   public Connection connect(Endpoint target, Service service, ConnectionListener listener) {
-    return SimulatedConnection.dial(this, target.host(), service, listener);
+    return SimulatedConnection.dial(this, world.resolveHost(target), service, listener);
   }
 
   @Override

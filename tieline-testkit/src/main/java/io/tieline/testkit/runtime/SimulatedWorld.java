@@ -43,6 +43,7 @@ public final class SimulatedWorld {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<String, SimulatedLoop> processes = new HashMap<>();
+  private final Map<Endpoint, String> hostsByAlias = new HashMap<>();
   private final SplittableRandom random;
   private BiFunction<SimulatedLoop, SimulatedLoop, PathConditions> conditions =
       (from, to) ->
@@ -157,6 +158,15 @@ public final class SimulatedWorld {
 
   PathConditions getConditions(SimulatedLoop from, SimulatedLoop to) {
     return from == to ? PathConditions.LOOPBACK : conditions.apply(from, to);
+  }
+
+  /** Makes connections to {@code alias} reach {@code host}. */
+  public void addAlias(Endpoint alias, String host) {
+    hostsByAlias.put(alias, host);
+  }
+
+  String resolveHost(Endpoint endpoint) {
+    return hostsByAlias.getOrDefault(endpoint, endpoint.host());
   }
 
   @Nullable SimulatedLoop findProcess(String host) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A production {@link Node} and its disk. */
 public final class SimulatedNode extends SimulatedHost {
-  private final NodeInfo info;
-  private final Application application;
+  private NodeInfo info;
+  private Application application;
   private final SimulatedDisk disk;
   private final ReplicationLimits limits;
   private @Nullable Node node;
@@ -38,6 +38,16 @@ public final class SimulatedNode extends SimulatedHost {
 
   public NodeInfo getInfo() {
     return info;
+  }
+
+  /** Sets the address that later processes advertise; see {@link SimulatedWorld#addAlias}. */
+  public void setInfo(NodeInfo info) {
+    this.info = info;
+  }
+
+  /** Sets the application of later processes. */
+  public void setApplication(Application application) {
+    this.application = application;
   }
 
   public SimulatedDisk getDisk() {
