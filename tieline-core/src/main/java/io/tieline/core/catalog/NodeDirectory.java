@@ -1,9 +1,11 @@
 package io.tieline.core.catalog;
 
+import io.tieline.api.Application;
 import io.tieline.core.storage.AtomicFile;
 import io.tieline.core.storage.Disk;
 import io.tieline.protocol.cluster.AbstractDirectory;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.MapCopy;
 import io.tieline.protocol.cluster.MapVersions;
@@ -36,10 +38,13 @@ public final class NodeDirectory extends AbstractDirectory {
   private static final int FILE_VERSION = 1;
 
   private final NodeInfo self;
-  private final String application;
+  private final Application application;
   private final AtomicFile file;
   private final MapCopy copy = new MapCopy();
   private final MapGossip gossip;
+
+  /** The version of {@link #copy} that was published last. */
+  private @Nullable ClusterMap publishedCopy;
 
   /**
    * Reads the map from {@code disk}. Listeners that are added in the same loop cycle see it arrive.
@@ -50,7 +55,7 @@ public final class NodeDirectory extends AbstractDirectory {
       EventLoop loop,
       Disk disk,
       NodeInfo self,
-      String application,
+      Application application,
       ControlServer server,
       ControlClient control) {
     super(loop, control);
@@ -72,7 +77,7 @@ public final class NodeDirectory extends AbstractDirectory {
   }
 
   public String getApplication() {
-    return application;
+    return application.getName();
   }
 
   /** Returns the map of this node's site, or null before the first map. */
@@ -128,19 +133,32 @@ public final class NodeDirectory extends AbstractDirectory {
               + ", but the configuration names "
               + describeNode(self.name(), self.site()));
     }
-    if (!map.getSettings().application().equals(application)) {
+    if (!map.getSettings().application().equals(getApplication())) {
       throw new IllegalStateException(describeApplicationConflict(map));
     }
     copy.setMap(map);
   }
 
+  /** Publishes the schemas of this node's application, which may append to those of the copy. */
   private void publishCopy() {
     ClusterMap map = Objects.requireNonNull(copy.getMap());
-    if (map != getMap()) {
+    if (map != publishedCopy) {
+      publishedCopy = map;
+      ClusterMap previous = getMap();
+      ClusterSettings settings =
+          previous == null
+              ? extendSchemas(map.getSettings())
+              : map.getSettings().withSchemas(previous.getSettings().schemas());
       SiteMap site = Objects.requireNonNull(map.findSite(self.site()));
-      publishMap(map, self.site(), site.findNodeIndex(self.name()));
+      publishMap(
+          new ClusterMap(settings, map.getSites()), self.site(), site.findNodeIndex(self.name()));
       gossip.requestSiteExchange();
     }
+  }
+
+  private ClusterSettings extendSchemas(ClusterSettings settings) {
+    ClusterSettings extended = settings.withSchemasOf(application);
+    return settings.findSchemaConflict(extended.schemas()).isEmpty() ? extended : settings;
   }
 
   private void handlePull(WireReader request, ControlCallback reply) {
@@ -148,7 +166,14 @@ public final class NodeDirectory extends AbstractDirectory {
     if (peer.conflictsWith(copy.getVersions())) {
       reply.onFailure(describeClusterConflict(peer.clusterId()));
     } else {
-      reply.onSuccess(copy.writeUpdate(copy.getVersions().write(new WireWriter()), peer));
+      MapCopy source = copy;
+      ClusterMap published = getMap();
+      if (peer.clusterId() == 0 && published != null) {
+        // A client gets the extended schemas.
+        source = new MapCopy();
+        source.setMap(published);
+      }
+      reply.onSuccess(source.writeUpdate(source.getVersions().write(new WireWriter()), peer));
     }
   }
 
@@ -175,7 +200,7 @@ public final class NodeDirectory extends AbstractDirectory {
     if (site == null || site.findNodeIndex(self.name()) < 0) {
       return "the offered map does not list " + describeNode(self.name(), self.site());
     }
-    return map.getSettings().application().equals(application)
+    return map.getSettings().application().equals(getApplication())
         ? ""
         : describeApplicationConflict(map);
   }
@@ -184,7 +209,7 @@ public final class NodeDirectory extends AbstractDirectory {
     return "node "
         + self.name()
         + " is configured for the application '"
-        + application
+        + getApplication()
         + "', but the cluster runs '"
         + map.getSettings().application()
         + "'";

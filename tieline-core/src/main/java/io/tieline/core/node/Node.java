@@ -49,8 +49,7 @@ public final class Node {
       EventLoop loop, Disk disk, NodeInfo self, Application application, ReplicationLimits limits) {
     controlServer = new ControlServer(loop);
     controlClient = new ControlClient(loop);
-    directory =
-        new NodeDirectory(loop, disk, self, application.getName(), controlServer, controlClient);
+    directory = new NodeDirectory(loop, disk, self, application, controlServer, controlClient);
     directory.addMapListener(this::startReplication);
     partitionHost = new PartitionHost(loop, application);
     partitionHost.registerControlMethods(controlServer);

@@ -1,6 +1,11 @@
 package io.tieline.protocol.cluster;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.api.ActorType;
+import io.tieline.api.Application;
+import io.tieline.api.EventField;
+import io.tieline.api.EventSchema;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -56,6 +61,67 @@ public record ClusterSettings(
         silentAfterMs,
         replaceAfterMs,
         newInputChecksum);
+  }
+
+  public ClusterSettings withSchemas(List<ActorSchema> newSchemas) {
+    return new ClusterSettings(
+        clusterId,
+        application,
+        applicationSettings,
+        newSchemas,
+        staleAfterMs,
+        silentAfterMs,
+        replaceAfterMs,
+        inputChecksum);
+  }
+
+  /** Returns these settings with the schemas that {@code code} creates for them. */
+  public ClusterSettings withSchemasOf(Application code) {
+    return withSchemas(
+        code.createTypes(applicationSettings).stream().map(ActorType::getSchema).toList());
+  }
+
+  /**
+   * Returns the first type, field or event field of these settings that {@code newSchemas} lacks or
+   * has at another index; empty if {@code newSchemas} only appends.
+   */
+  public String findSchemaConflict(List<ActorSchema> newSchemas) {
+    for (int index = 0; index < schemas.size(); index++) {
+      ActorSchema schema = schemas.get(index);
+      ActorSchema newSchema = index < newSchemas.size() ? newSchemas.get(index) : null;
+      if (newSchema == null
+          || !newSchema.name().equals(schema.name())
+          || newSchema.isSource() != schema.isSource()) {
+        return "type "
+            + index
+            + " must be the "
+            + (schema.isSource() ? "source" : "view")
+            + " type "
+            + schema.name();
+      }
+      if (Collections.indexOfSubList(newSchema.fields(), schema.fields()) != 0) {
+        return "the fields of "
+            + schema.name()
+            + " must start with "
+            + schema.fields()
+            + ", got "
+            + newSchema.fields();
+      }
+      if (Collections.indexOfSubList(listEventFields(newSchema), listEventFields(schema)) != 0) {
+        return "the event fields of "
+            + schema.name()
+            + " must start with "
+            + listEventFields(schema)
+            + ", got "
+            + listEventFields(newSchema);
+      }
+    }
+    return "";
+  }
+
+  private static List<String> listEventFields(ActorSchema schema) {
+    EventSchema events = schema.events();
+    return events == null ? List.of() : events.fields().stream().map(EventField::name).toList();
   }
 
   /** Returns the type index of {@code typeName}, or -1. */

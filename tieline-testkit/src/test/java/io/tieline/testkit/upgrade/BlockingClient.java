@@ -1,6 +1,7 @@
 package io.tieline.testkit.upgrade;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.ingest.EventBuffer;
@@ -17,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * A client whose methods run the simulation until they have a result. It checks that the versions
@@ -37,12 +36,17 @@ final class BlockingClient {
   BlockingClient(SimulatedCluster cluster, String site) {
     this.cluster = cluster;
     client = cluster.addClient(site);
-    cluster.waitUntil("the client has a map", 10 * SECOND_NS, () -> client.getDirectory().getMap() != null);
-    stream = client.getIngestRouter().openStream(0, "", false, (tag, result) -> results.get((int) tag).complete(result));
+    cluster.waitUntil(
+        "the client has a map", 10 * SECOND_NS, () -> client.getDirectory().getMap() != null);
+    stream =
+        client
+            .getIngestRouter()
+            .openStream(0, "", false, (tag, result) -> results.get((int) tag).complete(result));
   }
 
   /** Sends an event of type 0 without waiting. */
-  CompletableFuture<EventResult> sendEvent(String id, long generation, long sequence, long timestampMs, long... fields) {
+  CompletableFuture<EventResult> sendEvent(
+      String id, long generation, long sequence, long timestampMs, long... fields) {
     EventBuffer events = new EventBuffer(fields.length);
     events.addEvent(id, generation, sequence, timestampMs, fields, results.size());
     results.add(new CompletableFuture<>());
@@ -50,7 +54,8 @@ final class BlockingClient {
     return results.getLast();
   }
 
-  EventResult writeEvent(String id, long generation, long sequence, long timestampMs, long... fields) {
+  EventResult writeEvent(
+      String id, long generation, long sequence, long timestampMs, long... fields) {
     return cluster.waitForResult(sendEvent(id, generation, sequence, timestampMs, fields));
   }
 
@@ -67,9 +72,13 @@ final class BlockingClient {
   }
 
   ViewSnapshot waitForView(String address, Predicate<ViewSnapshot> condition) {
-    ViewSubscription subscription = subscriptions.computeIfAbsent(address,
-        key -> client.getLinkClient().subscribe(ActorAddress.parse(key), this::checkUpdate));
-    cluster.waitUntil(address + " has the expected value", 30 * SECOND_NS,
+    ViewSubscription subscription =
+        subscriptions.computeIfAbsent(
+            address,
+            key -> client.getLinkClient().subscribe(ActorAddress.parse(key), this::checkUpdate));
+    cluster.waitUntil(
+        address + " has the expected value",
+        30 * SECOND_NS,
         () -> subscription.getSnapshot() != null && condition.test(subscription.getSnapshot()));
     return requireNonNull(subscription.getSnapshot());
   }

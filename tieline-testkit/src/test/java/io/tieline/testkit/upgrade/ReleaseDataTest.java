@@ -1,6 +1,5 @@
 package io.tieline.testkit.upgrade;
 
-import io.tieline.protocol.cluster.NodeInfo;
 import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +11,7 @@ import io.tieline.core.rule.Decision;
 import io.tieline.core.rule.RuleAdministration;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
@@ -36,7 +36,13 @@ import tools.jackson.databind.json.JsonMapper;
 final class ReleaseDataTest {
   private static final List<String> TRANSFORMERS = List.of("T1", "T2", "T3", "T4");
   private static final Map<String, EventResult> RESULTS =
-      Map.of("saved", EventResult.SAVED, "duplicate", EventResult.DUPLICATE, "unknown_meter", EventResult.UNKNOWN_SOURCE);
+      Map.of(
+          "saved",
+          EventResult.SAVED,
+          "duplicate",
+          EventResult.DUPLICATE,
+          "unknown_meter",
+          EventResult.UNKNOWN_SOURCE);
 
   private final JsonNode answers = JsonMapper.shared().readTree(openResource("answers.json"));
   private final SimulatedWorld world = new SimulatedWorld(1);
@@ -66,16 +72,26 @@ final class ReleaseDataTest {
     try (ZipInputStream archive = new ZipInputStream(openResource("data.zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         String[] path = entry.getName().split("/", 2);
-        images.computeIfAbsent(path[0], name -> new TreeMap<>()).put(path[1], archive.readAllBytes());
+        images
+            .computeIfAbsent(path[0], name -> new TreeMap<>())
+            .put(path[1], archive.readAllBytes());
       }
     }
     cluster.addNodes("site-a", 3);
     cluster.addNodes("site-b", 3);
     cluster.listNodes().forEach(SimulatedNode::kill);
     SimulatedNode first = cluster.listNodes().getFirst();
-    first.getDisk().restoreImage(Map.of("cluster-map", requireNonNull(requireNonNull(images.get(first.getName())).get("cluster-map"))));
+    first
+        .getDisk()
+        .restoreImage(
+            Map.of(
+                "cluster-map",
+                requireNonNull(requireNonNull(images.get(first.getName())).get("cluster-map"))));
     first.start();
-    cluster.waitUntil("a node has read the addresses in its map", SECOND_NS, () -> first.getNode().getDirectory().getMap() != null);
+    cluster.waitUntil(
+        "a node has read the addresses in its map",
+        SECOND_NS,
+        () -> first.getNode().getDirectory().getMap() != null);
     first.kill();
     for (NodeInfo info : cluster.getNewestMap("site-a").listNodes()) {
       SimulatedNode node = cluster.getNode(info.name());
@@ -88,25 +104,38 @@ final class ReleaseDataTest {
   }
 
   private void waitUntilHealthy() {
-    cluster.waitUntil("every node is ready", 30 * SECOND_NS,
+    cluster.waitUntil(
+        "every node is ready",
+        30 * SECOND_NS,
         () -> cluster.listNodes().stream().allMatch(SimulatedNode::isReady));
     // The answers were recorded once every meter was silent.
     world.runFor(8 * SECOND_NS);
-    ClusterStatus status = cluster.waitForResult(
-        ClusterStatus.collect(cluster.createAdminClient("site-a"), cluster.getNewestMap("site-a")));
+    ClusterStatus status =
+        cluster.waitForResult(
+            ClusterStatus.collect(
+                cluster.createAdminClient("site-a"), cluster.getNewestMap("site-a")));
     assertThat(status.healthy()).as("%s", status).isTrue();
   }
 
   private void checkViews(BlockingClient client) {
     for (JsonNode expected : answers.get("views")) {
       ViewSnapshot view = client.readView(expected.get("view").asString());
-      assertThat(view.getVersion()).as("%s", view).isGreaterThanOrEqualTo(expected.get("version").asLong());
-      expected.get("value").forEachEntry((field, value) ->
-          assertThat(view.getField(field)).as("%s of %s", field, view).isEqualTo(readLong(value)));
+      assertThat(view.getVersion())
+          .as("%s", view)
+          .isGreaterThanOrEqualTo(expected.get("version").asLong());
+      expected
+          .get("value")
+          .forEachEntry((field, value) ->
+              assertThat(view.getField(field))
+                  .as("%s of %s", field, view)
+                  .isEqualTo(readLong(value)));
     }
     for (JsonNode expected : answers.get("acknowledged")) {
       long count = expected.get("reading_count").asLong();
-      assertThat(client.readView("meter/" + expected.get("meter_id").asString()).getField("reading_count"))
+      assertThat(
+              client
+                  .readView("meter/" + expected.get("meter_id").asString())
+                  .getField("reading_count"))
           .isBetween(count, count + 1);
     }
   }
@@ -114,23 +143,50 @@ final class ReleaseDataTest {
   private void checkProbes(BlockingClient client) {
     for (JsonNode probe : answers.get("probes")) {
       JsonNode reading = probe.get("reading");
-      EventResult result = client.writeEvent(reading.get("meter_id").asString(),
-          readLong(reading.path("generation")), readLong(reading.path("sequence")), readLong(reading.path("timestamp_ms")),
-          readLong(reading.path("power_w")), readLong(reading.path("voltage_mv")), readLong(reading.path("energy_wh")));
+      EventResult result =
+          client.writeEvent(
+              reading.get("meter_id").asString(),
+              readLong(reading.path("generation")),
+              readLong(reading.path("sequence")),
+              readLong(reading.path("timestamp_ms")),
+              readLong(reading.path("power_w")),
+              readLong(reading.path("voltage_mv")),
+              readLong(reading.path("energy_wh")));
       assertThat(result).as("%s", reading).isEqualTo(RESULTS.get(probe.get("result").asString()));
     }
   }
 
   /** Each rule had shed. One that had lost that state would not restore. */
   private void checkRules(BlockingClient client) {
-    assertThat(readDecisions()).extracting(Decision::id)
-        .containsAll(answers.get("decisions").valueStream().map(decision -> decision.get("id").asString()).toList());
-    List<String> meterIds = answers.get("views").valueStream().map(view -> view.get("view").asString())
-        .filter(view -> view.startsWith("meter/")).map(view -> view.substring("meter/".length())).toList();
+    assertThat(readDecisions())
+        .extracting(Decision::id)
+        .containsAll(
+            answers
+                .get("decisions")
+                .valueStream()
+                .map(decision -> decision.get("id").asString())
+                .toList());
+    List<String> meterIds =
+        answers
+            .get("views")
+            .valueStream()
+            .map(view -> view.get("view").asString())
+            .filter(view -> view.startsWith("meter/"))
+            .map(view -> view.substring("meter/".length()))
+            .toList();
     for (int sequence = 200; sequence < 205; sequence++) {
       for (String id : meterIds) {
-        assertThat(client.writeEvent(id, id.endsWith("generation") ? 1 : 0, id.endsWith("timestamp") ? NULL : sequence,
-            client.getWallClockMs(), 10, 230_000, NULL)).as(id).isEqualTo(EventResult.SAVED);
+        assertThat(
+                client.writeEvent(
+                    id,
+                    id.endsWith("generation") ? 1 : 0,
+                    id.endsWith("timestamp") ? NULL : sequence,
+                    client.getWallClockMs(),
+                    10,
+                    230_000,
+                    NULL))
+            .as(id)
+            .isEqualTo(EventResult.SAVED);
       }
       world.runFor(SECOND_NS);
     }
@@ -138,16 +194,26 @@ final class ReleaseDataTest {
     assertThat(region.getField("power_w")).isEqualTo(10L * meterIds.size());
     assertThat(client.getFreshness(region).status()).isEqualTo(ViewStatus.FRESH);
     for (String rule : TRANSFORMERS) {
-      List<Decision> decisions = readDecisions().stream()
-          .filter(decision -> decision.rule().equals(rule) && decision.outcome() == Decision.Outcome.SHADOW).toList();
-      assertThat(decisions).as(rule).extracting(Decision::action).containsExactly(Action.RESTORE, Action.SHED);
+      List<Decision> decisions =
+          readDecisions().stream()
+              .filter(decision ->
+                  decision.rule().equals(rule) && decision.outcome() == Decision.Outcome.SHADOW)
+              .toList();
+      assertThat(decisions)
+          .as(rule)
+          .extracting(Decision::action)
+          .containsExactly(Action.RESTORE, Action.SHED);
       assertThat(decisions.getFirst().sequence()).isGreaterThan(decisions.getLast().sequence());
     }
   }
 
   private List<Decision> readDecisions() {
-    return cluster.waitForResult(
-        new RuleAdministration(cluster.createAdminClient("site-a"), cluster.getNewestMap("site-a")).readAudit(1_000)).decisions();
+    return cluster
+        .waitForResult(
+            new RuleAdministration(
+                    cluster.createAdminClient("site-a"), cluster.getNewestMap("site-a"))
+                .readAudit(1_000))
+        .decisions();
   }
 
   private static long readLong(JsonNode value) {

@@ -284,6 +284,19 @@ public final class ActorGraph {
     }
   }
 
+  /**
+   * Continues from a snapshot that another version of the application may have written. Aggregates
+   * are recomputed, because this version could retract other contributions than that one added.
+   */
+  void adaptRows() {
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      sources.initializeFields(
+          handle, types.getLoggedSchema(sources.getTypeIndex(handle)).fields().size());
+    }
+    evaluator.suspend();
+    evaluator.rebuildViews();
+  }
+
   void writeSnapshot(WireWriter output) {
     entries.catchUp();
     publishViews();

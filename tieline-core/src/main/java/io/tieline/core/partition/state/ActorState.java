@@ -70,18 +70,22 @@ final class ActorState {
   /** Throws unless {@code graph} can import this state, whose address has a known type. */
   void validate(ActorGraph graph) {
     int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    int minimumCount = 0;
     int expectedCount = graph.types.getSchema(typeIndex).fields().size();
     if (graph.isSourceType(typeIndex)) {
+      minimumCount = SequenceTracker.ROW_LENGTH;
       expectedCount = graph.getSources().stride - SourceTable.SEQUENCE_STATE;
       new SequenceTracker().importSource(0, new WireReader(sequences));
     }
-    if (values.length != expectedCount) {
+    if (values.length < minimumCount || values.length > expectedCount) {
       throw new IllegalArgumentException(
           "the state of "
               + address
               + " has "
               + values.length
               + " values; expected "
+              + minimumCount
+              + " to "
               + expectedCount);
     }
   }
@@ -91,6 +95,7 @@ final class ActorState {
     SourceTable sources = graph.getSources();
     int offset = handle * sources.stride;
     System.arraycopy(values, 0, sources.rows, offset + SourceTable.SEQUENCE_STATE, values.length);
+    sources.initializeFields(handle, values.length - SequenceTracker.ROW_LENGTH);
     sources.sequences.importSource(handle, new WireReader(sequences));
     sources.rows[offset + SourceTable.ACTIVITY_MS] = activityMs;
     Feed feed = graph.getFeeds().findFeed(feedName);

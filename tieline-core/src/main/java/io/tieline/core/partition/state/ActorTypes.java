@@ -8,18 +8,22 @@ import io.tieline.api.ViewType;
 import io.tieline.protocol.cluster.ClusterSettings;
 import java.util.List;
 
-/** The application's types by type index, checked against the schemas of the cluster. */
+/**
+ * The types of this node's application, by type index. They can have more fields than the logged
+ * schemas until their version is activated.
+ */
 final class ActorTypes {
   private static final int MAX_TYPE_COUNT = 256;
 
   private final List<ActorType> types;
   private final ViewLayout[] layouts;
+  private final List<ActorSchema> loggedSchemas;
 
   /**
    * Creates the types.
    *
-   * @throws IllegalStateException if this node's application is not the cluster's, because applying
-   *     the log with it would make this replica diverge
+   * @throws IllegalStateException if this node's application is not the cluster's, or lacks a
+   *     logged type or field
    */
   ActorTypes(Application application, ClusterSettings settings) {
     if (!application.getName().equals(settings.application())) {
@@ -33,10 +37,11 @@ final class ActorTypes {
     types = List.copyOf(application.createTypes(settings.applicationSettings()));
     List<ActorSchema> schemas = types.stream().map(ActorType::getSchema).toList();
     int expectedCount = settings.schemas().size();
-    if (schemas.size() < expectedCount
-        || !schemas.subList(0, expectedCount).equals(settings.schemas())) {
+    loggedSchemas = settings.schemas();
+    String conflict = settings.findSchemaConflict(schemas);
+    if (!conflict.isEmpty()) {
       throw new IllegalStateException(
-          "the cluster has the types " + settings.schemas() + ", but this node has " + schemas);
+          "the application may only append to the stored schemas: " + conflict);
     }
     if (expectedCount > MAX_TYPE_COUNT) {
       throw new IllegalArgumentException(
@@ -67,6 +72,10 @@ final class ActorTypes {
 
   ActorSchema getSchema(int typeIndex) {
     return types.get(typeIndex).getSchema();
+  }
+
+  ActorSchema getLoggedSchema(int typeIndex) {
+    return loggedSchemas.get(typeIndex);
   }
 
   SourceType getSourceType(int typeIndex) {

@@ -261,7 +261,9 @@ final class GraphEditor {
         fields != null && mask != 0;
         mask &= mask - 1) {
       int field = Long.numberOfTrailingZeros(mask);
-      views.working[views.getOffset(view) + ViewTable.FIRST_FIELD + field] = fields[field];
+      if (field < fields.length) {
+        views.working[views.getOffset(view) + ViewTable.FIRST_FIELD + field] = fields[field];
+      }
     }
   }
 

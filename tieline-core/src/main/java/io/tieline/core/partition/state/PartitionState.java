@@ -195,5 +195,8 @@ public final class PartitionState {
         input.readBoolean()
             ? ActorGraph.restoreSnapshot(application, scratch, index, input, formatVersion)
             : null;
+    if (graph != null && formatVersion == 1) {
+      graph.adaptRows();
+    }
   }
 }

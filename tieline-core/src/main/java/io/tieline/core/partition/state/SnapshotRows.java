@@ -3,30 +3,21 @@ package io.tieline.core.partition.state;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 
-/** The header that precedes a table's rows in a snapshot. */
-final class SnapshotRows {
-  private SnapshotRows() {}
-
-  /**
-   * Reads the row count, and checks that the input can hold that many rows of {@code stride}
-   * values.
-   */
-  static int readRowCount(WireReader input, String rowKind, int stride) {
+/**
+ * The header that precedes a table's rows in a snapshot.
+ *
+ * @param stride the number of values in a stored row, which depends on the writer's application
+ */
+record SnapshotRows(int count, int stride) {
+  /** Reads the header, and checks that the input can hold the rows. */
+  static SnapshotRows read(WireReader input, String rowKind, int minimumStride) {
     int count = input.readCount();
-    int storedStride = input.readVarInt();
-    if (storedStride != stride || (long) count * stride * Long.BYTES > input.getRemaining()) {
+    int stride = input.readVarInt();
+    if (stride < minimumStride || (long) count * stride > input.getRemaining() / Long.BYTES) {
       throw new MalformedDataException(
-          "snapshot claims "
-              + count
-              + " "
-              + rowKind
-              + " rows of "
-              + storedStride
-              + " values in "
-              + input.getRemaining()
-              + " bytes; expected rows of "
-              + stride);
+          "snapshot claims %d %s rows of %d values in %d bytes; expected rows of at least %d"
+              .formatted(count, rowKind, stride, input.getRemaining(), minimumStride));
     }
-    return count;
+    return new SnapshotRows(count, stride);
   }
 }

@@ -214,6 +214,19 @@ public final class SourceTable {
     }
   }
 
+  /** Gives the fields of a source from {@code firstField} on their initial values. */
+  void initializeFields(int handle, int firstField) {
+    int offset = handle * stride + FIRST_FIELD;
+    if (firstField < types.getSchema(getTypeIndex(handle)).fields().size()) {
+      long[] keptValues = Arrays.copyOfRange(rows, offset, offset + firstField);
+      Arrays.fill(rows, offset, (handle + 1) * stride, 0);
+      types
+          .getSourceType(getTypeIndex(handle))
+          .initializeRow(new SourceCursor(this, types).moveTo(handle));
+      System.arraycopy(keptValues, 0, rows, offset, firstField);
+    }
+  }
+
   void writeSnapshot(WireWriter output) {
     output.writeVarLong(count).writeVarLong(stride).writeLongs(rows, 0, count * stride);
     ids.writeSnapshot(output);
@@ -222,9 +235,14 @@ public final class SourceTable {
 
   /** Fills an empty table. */
   void restoreSnapshot(WireReader input, int formatVersion) {
-    count = SnapshotRows.readRowCount(input, "source", stride);
+    SnapshotRows stored = SnapshotRows.read(input, "source", FIRST_FIELD);
+    count = stored.count();
     ensureCapacity(count);
-    input.readLongs(rows, 0, count * stride);
+    int length = Math.min(stride, stored.stride());
+    for (int handle = 0; handle < count; handle++) {
+      input.readLongs(rows, handle * stride, length);
+      input.skipBytes((stored.stride() - length) * Long.BYTES);
+    }
     ids.restoreSnapshot(input);
     sequences.restoreSnapshot(input);
   }
