@@ -17,10 +17,12 @@ import io.tieline.core.storage.WriteAheadLog;
 import io.tieline.core.topology.TopologyService;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.control.ControlServer;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.runtime.EventLoop;
+import java.util.Objects;
 
 /**
  * One node, as both the server and the simulator run it. Construct and use it on its event loop.
@@ -55,6 +57,7 @@ public final class Node {
     partitionHost.registerControlMethods(controlServer);
     partitionHost.setFeedTokenExchange(
         new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
+    partitionHost.setTopologyVersionSupplier(this::getNewestTopologyVersion);
     logStore = new WriteAheadLog(loop, disk);
     replicationHost =
         new ReplicationHost(
@@ -76,6 +79,13 @@ public final class Node {
     linkService.start();
     ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
+  }
+
+  private long getNewestTopologyVersion() {
+    return Objects.requireNonNull(directory.getMap()).getSites().stream()
+        .mapToLong(SiteMap::topologyVersion)
+        .max()
+        .orElse(0);
   }
 
   private void startReplication() {

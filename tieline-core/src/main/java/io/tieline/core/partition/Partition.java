@@ -3,12 +3,15 @@ package io.tieline.core.partition;
 import io.tieline.core.partition.owner.PartitionOwner;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.EntryType;
+import io.tieline.core.partition.state.HistoryEntries;
 import io.tieline.core.partition.state.PartitionState;
+import io.tieline.core.replication.Discontinuity;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.StateMachine;
 import io.tieline.core.rule.RuleBook;
 import io.tieline.core.rule.RuleEvaluator;
 import io.tieline.protocol.control.ControlCallback;
+import io.tieline.protocol.link.HeldVersion;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
@@ -40,6 +43,9 @@ final class Partition implements StateMachine {
 
   /** The index of the activation that this leader has proposed and not yet applied; otherwise 0. */
   private long activationIndex;
+
+  /** Whether this leader has proposed a held version that is not yet applied. */
+  private boolean heldVersionPending;
 
   /** Whether this leader closed its owner for an activation, and so knows the owner time. */
   private boolean resuming;
@@ -123,7 +129,7 @@ final class Partition implements StateMachine {
    */
   void activateChange() {
     long index =
-        serving ? replica.propose(new byte[] {(byte) EntryType.CHANGE_ACTIVATION.ordinal()}) : -1;
+        serving ? replica.propose(HistoryEntries.encodeActivation(createDiscontinuity())) : -1;
     if (index >= 0) {
       activationIndex = index;
       resuming = true;
@@ -132,11 +138,44 @@ final class Partition implements StateMachine {
     }
   }
 
+  /**
+   * Logs a version that a node holds, if it shows a loss or blocks a row. False asks for a retry.
+   */
+  boolean reportHeldVersion(HeldVersion held) {
+    ActorGraph graph = state.getGraph();
+    if (!serving || graph == null || heldVersionPending) {
+      return false;
+    }
+    if (!new HistoryEntries(graph, state.getChange()).needsEntry(held)) {
+      return true;
+    }
+    heldVersionPending =
+        replica.propose(HistoryEntries.encodeHeldVersion(createDiscontinuity(), held)) >= 0;
+    if (heldVersionPending) {
+      loop.getLog()
+          .logWarning(
+              "partition "
+                  + replica.getGroupId()
+                  + ": a node holds version "
+                  + held.version()
+                  + ", which is not from this log");
+    }
+    return false;
+  }
+
+  private Discontinuity createDiscontinuity() {
+    return Discontinuity.create(loop.getRandom(), replica);
+  }
+
   @Override
   public void apply(long index, byte[] command) {
     String refusal = state.applyEntry(index, command);
     if (command[0] == EntryType.CHANGE_ACTIVATION.ordinal()) {
       activationIndex = 0;
+      return;
+    }
+    if (command[0] == EntryType.HELD_VERSION.ordinal()) {
+      heldVersionPending = false;
       return;
     }
     if (command[0] == EntryType.CHANGE_STEP.ordinal() && leading) {
@@ -182,16 +221,21 @@ final class Partition implements StateMachine {
     lastApplyNs = Replica.NO_TIME;
   }
 
-  /** Committed entries may be lost, so no version that a reader holds may stand for a row. */
+  @Override
+  public void applyDiscontinuity(long index, Discontinuity discontinuity) {
+    ActorGraph graph = state.getGraph();
+    if (graph != null) {
+      new HistoryEntries(graph, state.getChange()).applyDiscontinuity(index, discontinuity);
+    }
+  }
+
   @Override
   public void onHistoryReset(long index) {
     ActorGraph graph = state.getGraph();
     if (graph != null) {
-      if (state.getChange().mayHaveExportedActors()) {
-        // Readers would ignore the new owner's rows if these versions passed them.
-        graph.limitVersionJump(index);
-      }
-      graph.resetVersions(index);
+      new HistoryEntries(graph, state.getChange())
+          .applyForcedRecovery(
+              index, createDiscontinuity(), host.topologyVersionSupplier.getAsLong());
     }
   }
 
@@ -287,6 +331,7 @@ final class Partition implements StateMachine {
     leading = false;
     activationIndex = 0;
     resuming = false;
+    heldVersionPending = false;
     closedOwner = null;
     closeOwner();
     List<ControlCallback> callbacks = List.copyOf(pendingCommands.values());

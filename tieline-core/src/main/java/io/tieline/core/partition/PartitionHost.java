@@ -18,6 +18,7 @@ import io.tieline.protocol.control.ControlServer;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestTargets;
+import io.tieline.protocol.link.HeldVersion;
 import io.tieline.protocol.link.OwnedTables;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.RowTables;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The data partitions of one node. Every method runs on the node's event loop. */
@@ -38,6 +40,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   public static final String SUBMIT_METHOD = "partition.submit";
 
   @Nullable FeedTokenExchange tokenExchange;
+  LongSupplier topologyVersionSupplier = () -> 0;
 
   private final EventLoop loop;
   private final Application application;
@@ -59,6 +62,11 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Sets where owners read their remote inputs. Call it before replication starts. */
   public void setRowTables(RowTables rowTables) {
     this.rowTables = rowTables;
+  }
+
+  /** Sets the source of the highest topology version in the cluster map. */
+  public void setTopologyVersionSupplier(LongSupplier supplier) {
+    topologyVersionSupplier = supplier;
   }
 
   public void setFeedTokenExchange(FeedTokenExchange tokenExchange) {
@@ -209,6 +217,17 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   public @Nullable IngestTarget findIngestTarget(int partitionId) {
     Partition partition = partitions.get(partitionId);
     return partition == null ? null : partition.findIngestTarget();
+  }
+
+  @Override
+  public long getHistoryId(int partitionId) {
+    ActorGraph graph = Objects.requireNonNull(partitions.get(partitionId)).getGraph();
+    return Objects.requireNonNull(graph).getHistory().getId();
+  }
+
+  @Override
+  public boolean reportHeldVersion(int partitionId, HeldVersion held) {
+    return Objects.requireNonNull(partitions.get(partitionId)).reportHeldVersion(held);
   }
 
   @Override

@@ -8,6 +8,10 @@ record Ballot(String name, long incarnation, JoinBarrier.State barrierState, boo
     return new Ballot(name, Configuration.NO_INCARNATION, JoinBarrier.State.STARTED, false);
   }
 
+  long getVoteCount() {
+    return granted ? 1 : 0;
+  }
+
   @Override
   public JoinBarrier.State getBarrierState() {
     return barrierState;

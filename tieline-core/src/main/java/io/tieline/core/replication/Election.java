@@ -8,7 +8,6 @@ import io.tieline.core.replication.Message.VoteResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -312,16 +311,22 @@ final class Election {
     } else {
       phase = Phase.IDLE;
       failedTermCount = 0;
-      group.becomeLeader(getBallots(getElectors()));
+      group.becomeLeader(getBallots(getElectors()), hasJoinedMajority());
     }
+  }
+
+  private boolean hasJoinedMajority() {
+    List<String> stayingVoters =
+        group.log.getConfiguration().getNames(Configuration.MemberRole.VOTER);
+    return JoinBarrier.getMajorityValue(getBallots(stayingVoters), Ballot::getVoteCount) == 1;
   }
 
   private boolean hasQuorum() {
     Configuration configuration = group.log.getConfiguration();
-    ToLongFunction<Ballot> getVote = ballot -> ballot.granted() ? 1 : 0;
-    List<Ballot> stayingVoters = getBallots(configuration.getNames(Configuration.MemberRole.VOTER));
-    return JoinBarrier.getMajorityValue(stayingVoters, getVote) == 1
-        || (JoinBarrier.getUnanimousValue(getBallots(configuration.getVoters()), getVote) == 1
+    return hasJoinedMajority()
+        || (JoinBarrier.getUnanimousValue(
+                    getBallots(configuration.getVoters()), Ballot::getVoteCount)
+                == 1
             && getBallots(getElectors()).stream().allMatch(Ballot::granted));
   }
 

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * becomes the only voter. It then adds the former voters again, as they return.
  *
  * <p>The other replicas may hold committed entries that this one lacks, and readers may have seen
- * them. The term and the index therefore jump beyond any that the group can have reached, and every
- * version is set to the new index. A former member that returns needs this replica's vote to pass
- * the join barrier, is refused, and gets a snapshot instead.
+ * them. The term and the index therefore jump beyond any that the group can have reached, and so do
+ * the state machine's versions. A former member that returns needs this replica's vote to pass the
+ * join barrier, is refused, and gets a snapshot instead.
  */
 final class ForcedRecovery {
   /** An ordinary election ends well within this time. */
@@ -20,14 +20,6 @@ final class ForcedRecovery {
 
   private static final long MIN_INDEX_JUMP = 1L << 32;
   private static final long MIN_TERM_JUMP = 1L << 20;
-
-  /**
-   * The wall clock orders two recoveries whose replicas did not know of each other. A log grows by
-   * fewer than 2^20 entries per second, and versions stay below 2^53.
-   */
-  private static final int INDEXES_PER_SECOND_SHIFT = 20;
-
-  private static final long MAX_WALL_CLOCK_SECONDS = 1L << 32;
 
   private ForcedRecovery() {}
 
@@ -53,11 +45,12 @@ final class ForcedRecovery {
     HostContext context = group.context;
     GroupLog log = group.log;
     List<String> formerVoters = group.getVoters();
-    long seconds = Math.clamp(context.loop.getWallClockMs() / 1000, 0, MAX_WALL_CLOCK_SECONDS);
+    // The clock orders two recoveries whose replicas did not know of each other.
+    Discontinuity discontinuity = Discontinuity.create(context.loop.getRandom(), group);
     LogPosition position =
         new LogPosition(
-            Math.max(group.getTerm() + MIN_TERM_JUMP, seconds),
-            Math.max(log.getLastIndex() + MIN_INDEX_JUMP, seconds << INDEXES_PER_SECOND_SHIFT));
+            Math.max(group.getTerm() + MIN_TERM_JUMP, discontinuity.getWallClockSeconds()),
+            Math.max(log.getLastIndex() + MIN_INDEX_JUMP, discontinuity.getClockFloor()));
     context
         .loop
         .getLog()

@@ -16,7 +16,8 @@ import java.util.List;
 final class GroupLog {
   static final int COMMAND = 0;
   static final int CONFIGURATION = 1;
-  static final int KIND_COUNT = 2;
+  static final int DISCONTINUITY = 2;
+  static final int KIND_COUNT = 3;
 
   /** What an entry costs besides its payload, so that byte limits also bound the entry count. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;

@@ -50,10 +50,19 @@ final class Leader {
 
   private long pendingProofIndex;
 
-  Leader(RaftGroup group, List<Ballot> ballots) {
+  Leader(RaftGroup group, List<Ballot> ballots, boolean electedByJoinedMajority) {
     this.group = group;
     context = group.context;
     log = group.log;
+    if (!electedByJoinedMajority && log.getLastIndex() > 0) {
+      // It precedes the configuration, so no voter joins with a log that lacks it.
+      byte[] payload =
+          Discontinuity.create(context.loop.getRandom(), group)
+              .write(new WireWriter())
+              .toByteArray();
+      log.append(
+          new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.DISCONTINUITY, payload));
+    }
     firstIndex = log.getLastIndex() + 1;
     self = new MemberProgress(context.nodeName, context.clock.getTimeNs());
     transfer = new LeadershipTransfer(group, this);

@@ -83,6 +83,9 @@ final class LogApplier {
       LogEntry entry = log.getEntry(++appliedIndex);
       if (entry.kind() == GroupLog.COMMAND) {
         getStateMachine().apply(entry.index(), entry.payload());
+      } else if (entry.kind() == GroupLog.DISCONTINUITY) {
+        getStateMachine()
+            .applyDiscontinuity(entry.index(), Discontinuity.read(new WireReader(entry.payload())));
       }
     }
     bytesSinceSnapshot += log.getBytesBetween(startIndex, appliedIndex);

@@ -199,9 +199,9 @@ final class RaftGroup implements Replica {
     context.store.saveMetadata(groupId, metadata.encode());
   }
 
-  void becomeLeader(List<Ballot> ballots) {
+  void becomeLeader(List<Ballot> ballots, boolean electedByJoinedMajority) {
     previousLeaderContactNs = follower.getLeaderContactNs();
-    leader = new Leader(this, ballots);
+    leader = new Leader(this, ballots, electedByJoinedMajority);
     if (!votersBeforeRecovery.isEmpty()) {
       leader.membership.setTargetVoters(votersBeforeRecovery);
       votersBeforeRecovery = List.of();

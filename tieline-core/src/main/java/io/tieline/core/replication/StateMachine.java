@@ -11,6 +11,13 @@ public interface StateMachine {
    */
   void apply(long index, byte[] command);
 
+  /**
+   * Applies the first entry of a leader that no majority of joined voters elected. Every disk may
+   * have been an old copy, so entries that were committed before may be missing. Never called on a
+   * leader that serves.
+   */
+  default void applyDiscontinuity(long index, Discontinuity discontinuity) {}
+
   /** Writes the state after the last applied command. */
   void writeSnapshot(WireWriter output);
 
@@ -19,8 +26,8 @@ public interface StateMachine {
 
   /**
    * An operator forced the group to continue from this replica, so readers may hold versions whose
-   * entries are lost. Sets every version that readers see to {@code index}, which is above them
-   * all. Never called on a leader.
+   * entries are lost. The log continues at {@code index}, which is above them all. Never called on
+   * a leader.
    */
   void onHistoryReset(long index);
 

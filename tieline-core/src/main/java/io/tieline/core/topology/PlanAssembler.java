@@ -95,15 +95,12 @@ final class PlanAssembler {
   }
 
   private Map<Integer, PartitionEdit> createEdits(Map<Integer, SiteSummary> summaries) {
-    // The second bound covers an actor that an unreachable site has removed.
     long minimumVersion =
-        Math.max(
-            PartitionEdit.VERSION_MARGIN
-                + current.partitions().values().stream()
-                    .mapToLong(ClusterTopology.Part::newestVersion)
-                    .max()
-                    .orElse(0),
-            PartitionEdit.VERSION_MARGIN * version);
+        1
+            + current.partitions().values().stream()
+                .mapToLong(ClusterTopology.Part::newestVersion)
+                .max()
+                .orElse(0);
     List<Integer> editedIds =
         builders.keySet().stream().filter(id -> getBuilder(id).isChanged()).toList();
     Map<Integer, PartitionEdit> edits = new TreeMap<>();

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * @param departures the actors that are removed, or that move to another partition
  * @param arrivals the actors whose state comes from another partition
  * @param unprovenViews views that are stale until they have a proof from after the activation
- * @param minimumVersion the lowest version of any actor that changes from the activation on
+ * @param minimumVersion above the versions that added actors had earlier; 0 if none is added
  * @param schedule {@link ChangeSchedule#EMPTY} except in each site's first edited partition
  */
 public record PartitionEdit(
@@ -32,9 +32,10 @@ public record PartitionEdit(
     ChangeSchedule schedule) {
   /**
    * A former owner goes on marking a frozen source as silent, and updating a view, until it
-   * activates. The new owner's versions start this far above all that were read: weeks of entries.
+   * activates. The new owner's versions start this far above the exported one: 18 hours of 1,000
+   * entries per second.
    */
-  public static final long VERSION_MARGIN = 1L << 32;
+  public static final long VERSION_MARGIN = 1L << 26;
 
   /** {@code peerId} is the partition at the other end of the move, or {@link #REMOVED}. */
   public record Move(ActorAddress address, int peerId) {

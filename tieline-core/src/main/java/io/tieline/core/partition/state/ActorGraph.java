@@ -2,7 +2,6 @@ package io.tieline.core.partition.state;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
-import io.tieline.core.partition.change.PartitionEdit;
 import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
@@ -15,8 +14,7 @@ import io.tieline.protocol.wire.WireWriter;
  * The actors of an activated partition, and the owner time.
  *
  * <p>An actor's version is the log index of its last change plus the partition's version offset.
- * Raising the offset lets an actor that arrives from another partition continue above its old
- * version, and keeps every other version increasing.
+ * The offset changes when a {@link VersionHistory} starts.
  */
 public final class ActorGraph {
   /** Silence is evaluated whenever the owner time enters a new interval of this length. */
@@ -37,6 +35,7 @@ public final class ActorGraph {
   private final InputCodec inputCodec;
   private final EntryQueue entries;
   private long topologyVersion;
+  private VersionHistory history = new VersionHistory();
   private long versionOffset;
   private long timeMs;
   private long wallClockMs;
@@ -98,11 +97,12 @@ public final class ActorGraph {
     return graph;
   }
 
-  /** Returns a graph with other views, whose versions are at least {@code minimumVersion}. */
-  ActorGraph createSuccessor(ViewTable newViews, long minimumVersion, long index) {
+  /** Returns a graph with other views. */
+  ActorGraph createSuccessor(ViewTable newViews, long index) {
     ActorGraph graph = new ActorGraph(settings, types, sources, feeds, newViews, scratch, index);
     graph.topologyVersion = topologyVersion;
-    graph.versionOffset = Math.max(Math.max(0, versionOffset), minimumVersion - index);
+    graph.history = history;
+    graph.versionOffset = versionOffset;
     graph.timeMs = timeMs;
     graph.wallClockMs = wallClockMs;
     return graph;
@@ -225,13 +225,22 @@ public final class ActorGraph {
     evaluator.publishViews(observer);
   }
 
+  public VersionHistory getHistory() {
+    return history;
+  }
+
   /**
-   * Maps the log index {@code index} to a version that is only a fraction of {@link
-   * PartitionEdit#VERSION_MARGIN} above the present ones. The next edit restores the full jump.
+   * Starts a history at the log index {@code index}. Every version exceeds {@code minimumVersion}.
    */
-  public void limitVersionJump(long index) {
+  void startHistory(long index, long historyId, long minimumVersion) {
     entries.catchUp();
-    versionOffset = getNewestVersion() + PartitionEdit.VERSION_MARGIN / 8 - index;
+    versionOffset = history.startNext(historyId, getNewestVersion(), minimumVersion) - index;
+    resetVersions(index);
+  }
+
+  /** Makes the version of the log index {@code index} at least {@code minimumVersion}. */
+  void raiseVersion(long index, long minimumVersion) {
+    versionOffset = Math.max(versionOffset, minimumVersion - index);
   }
 
   /** Gives every actor the version of the log index {@code index}. */
@@ -303,6 +312,7 @@ public final class ActorGraph {
     MapCodec.writeSettings(output, settings);
     output.writeVarLong(topologyVersion).writeVarLong(versionOffset);
     output.writeVarLong(timeMs).writeVarLong(wallClockMs);
+    history.writeSnapshot(output);
     feeds.writeSnapshot(output);
     views.writeSnapshot(output);
     sources.writeSnapshot(output);
@@ -319,6 +329,9 @@ public final class ActorGraph {
     graph.versionOffset = input.readVarLong();
     graph.timeMs = input.readVarLong();
     graph.wallClockMs = input.readVarLong();
+    if (formatVersion > 1) {
+      graph.history.restoreSnapshot(input);
+    }
     graph.feeds.restoreSnapshot(input, formatVersion);
     graph.views.restoreSnapshot(input, formatVersion);
     graph.sources.restoreSnapshot(input, formatVersion);

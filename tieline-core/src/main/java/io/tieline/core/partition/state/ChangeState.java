@@ -200,6 +200,15 @@ public final class ChangeState {
     };
   }
 
+  /**
+   * Returns a bound on the earlier versions of the actors that the sealed edit adds; 0 without any.
+   */
+  long getMinimumVersion(long importMargin) {
+    return imports.values().stream()
+        .mapToLong(state -> state.version + importMargin)
+        .reduce(getEdit().minimumVersion(), Math::max);
+  }
+
   /** Applies {@link EntryType#CHANGE_ACTIVATION}, and returns the graph after it. */
   ActorGraph activateEdit(ActorGraph graph, long index) {
     if (status.phase() != Phase.SEALED) {

@@ -28,7 +28,11 @@ public enum EntryType {
   /** The time, a feed name, whether the events are backfill, and a batch of events. */
   EVENTS,
   /** The time, and changes of remote inputs. */
-  INPUTS;
+  INPUTS,
+  /** A node holds a version of another history: records a loss, starts a history, or both. */
+  HELD_VERSION,
+  /** An operator has acknowledged the recorded loss. */
+  LOSS_ACKNOWLEDGEMENT;
 
   static final EntryType[] VALUES = values();
 

@@ -137,13 +137,7 @@ final class GraphEditor {
     // A view that leaves becomes a remote input, whose row is the base of later differences.
     // It must be the same on every replica, however recently each has published.
     graph.publishViews();
-    // A forced recovery of a former partition can have raised its versions
-    // since the edit was planned.
-    long minimumVersion =
-        imports.values().stream()
-            .mapToLong(state -> state.version + PartitionEdit.VERSION_MARGIN)
-            .reduce(edit.minimumVersion(), Math::max);
-    ActorGraph edited = graph.createSuccessor(views, minimumVersion, index);
+    ActorGraph edited = graph.createSuccessor(views, index);
     long version = edited.getVersion(index);
     editSources(edited, imports, version);
     edited.indexSources();

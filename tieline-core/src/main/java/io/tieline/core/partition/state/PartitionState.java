@@ -73,6 +73,7 @@ public final class PartitionState {
     return isTopologyCommand(command)
         || (command.length > 0
             && (command[0] == EntryType.RULES.ordinal()
+                || command[0] == EntryType.LOSS_ACKNOWLEDGEMENT.ordinal()
                 || command[0] == EntryType.CHANGE_STEP.ordinal()));
   }
 
@@ -106,6 +107,8 @@ public final class PartitionState {
           applyTopologyCommand(type, index, input);
         } else if (graph == null) {
           return REFUSAL_PREFIX + "the partition has no topology yet";
+        } else if (type == EntryType.LOSS_ACKNOWLEDGEMENT) {
+          graph.getHistory().acknowledgeLoss();
         } else if (type == EntryType.RULES) {
           rules.replaceRules(index, input, graph, change.listDepartingActors());
         } else {
@@ -116,7 +119,10 @@ public final class PartitionState {
       }
     } else if (graph != null && type == EntryType.RULE_DECISION) {
       rules.applyDecision(index, input, graph);
+    } else if (graph != null && type == EntryType.HELD_VERSION) {
+      new HistoryEntries(graph, change).applyHeldVersion(index, input);
     } else if (graph != null && type == EntryType.CHANGE_ACTIVATION) {
+      new HistoryEntries(graph, change).prepareActivation(index, input);
       graph = change.activateEdit(graph, index);
     } else if (type == EntryType.RULE_DELIVERY) {
       rules.applyDelivery(index, input);
