@@ -48,6 +48,7 @@ public final class SourceTable {
   final int stride;
   long[] rows = new long[0];
 
+  private final ActorTypes types;
   private final RowLoader loader = new RowLoader();
   private int count;
 
@@ -55,6 +56,7 @@ public final class SourceTable {
   int tombstoneCount;
 
   SourceTable(ActorTypes types) {
+    this.types = types;
     stride = FIRST_FIELD + types.getMaxFieldCount(true);
   }
 
