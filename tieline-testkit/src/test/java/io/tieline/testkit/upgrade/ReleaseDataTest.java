@@ -28,12 +28,14 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Starts this release on the data directories that release 0.1.0 was killed on, and compares its
  * answers with that release's own. The resource {@code create-data.py} wrote both.
  */
 final class ReleaseDataTest {
+  private static final long UNREACHABLE_METER_POWER_W = -700;
   private static final List<String> TRANSFORMERS = List.of("T1", "T2", "T3", "T4");
   private static final Map<String, EventResult> RESULTS =
       Map.of(
@@ -123,8 +125,7 @@ final class ReleaseDataTest {
       assertThat(view.getVersion())
           .as("%s", view)
           .isGreaterThanOrEqualTo(expected.get("version").asLong());
-      expected
-          .get("value")
+      getExpectedValue(expected)
           .forEachEntry((field, value) ->
               assertThat(view.getField(field))
                   .as("%s of %s", field, view)
@@ -138,6 +139,26 @@ final class ReleaseDataTest {
                   .getField("reading_count"))
           .isBetween(count, count + 1);
     }
+  }
+
+  /**
+   * Release 0.1.0 stopped counting a meter behind a lost feed as stale once it was silent. Each
+   * transformer has one such meter among eight, so it is now a stale input of every area.
+   */
+  private static JsonNode getExpectedValue(JsonNode answer) {
+    ObjectNode value = (ObjectNode) answer.get("value").deepCopy();
+    if (value.has("stale_input_count")) {
+      String view = answer.get("view").asString();
+      value.put(
+          "stale_input_count",
+          view.startsWith("region_local/") ? 1 : value.get("unreachable_meter_count").asLong());
+      value.put(
+          "stale_power_w",
+          view.startsWith("transformer/")
+              ? UNREACHABLE_METER_POWER_W
+              : value.get("power_w").asLong());
+    }
+    return value;
   }
 
   private void checkProbes(BlockingClient client) {
