@@ -51,10 +51,13 @@ public final class EventWriter implements AutoCloseable {
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Set<EventResult> loggedResults = EnumSet.noneOf(EventResult.class);
   private final Runnable stopTask = this::abortWrites;
+  private final AccessMonitor access;
+  private final Runnable accessListener = this::failWritesIfDenied;
 
   /** Must be called on the loop. */
   EventWriter(
       ClientLoop loop,
+      AccessMonitor access,
       IngestRouter router,
       int typeIndex,
       EventSchema schema,
@@ -67,6 +70,8 @@ public final class EventWriter implements AutoCloseable {
     staging = new StagingBuffer(loop.getLoop(), router, stream, fieldNames.size(), feedMarkNs);
     stream.setWatermark(staging::getWatermarkNs);
     loop.addStopTask(stopTask);
+    this.access = access;
+    access.addListener(accessListener);
   }
 
   /** Returns the names of the values in the {@code fields} argument of {@code write}. */
@@ -197,7 +202,20 @@ public final class EventWriter implements AutoCloseable {
     loop.runStopTask(stopTask);
   }
 
+  /** Fails the futures and later writes. A listener gets a retryable result for each event. */
+  private void failWritesIfDenied() {
+    String error = access.getError();
+    if (error != null) {
+      staging.refuseEvents(error);
+      futures
+          .values()
+          .forEach(future -> future.completeExceptionally(new IllegalStateException(error)));
+      abortWrites();
+    }
+  }
+
   private void abortWrites() {
+    access.removeListener(accessListener);
     staging.refuseEvents(CLOSED_REASON);
     List<Long> tags = new ArrayList<>();
     stream.close(tags::add);

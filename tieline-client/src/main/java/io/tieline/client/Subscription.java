@@ -18,7 +18,8 @@ public final class Subscription implements AutoCloseable {
   @FunctionalInterface
   public interface Listener {
     /**
-     * The state changed, a higher version arrived, or the copy turned stale or stopped being so.
+     * The state or error changed, a higher version arrived, or the copy turned stale or stopped
+     * being so.
      */
     void onUpdate(Subscription subscription);
   }
@@ -26,6 +27,8 @@ public final class Subscription implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Subscription.class);
 
   private final NettyLoop loop;
+  private final AccessMonitor access;
+  private final Runnable accessListener = this::callListener;
   private final ActorAddress address;
   private final Listener listener;
   private final long staleAfterMs;
@@ -33,8 +36,14 @@ public final class Subscription implements AutoCloseable {
   private volatile boolean closed;
   private @Nullable Timer expiryTimer;
 
-  Subscription(NettyLoop loop, ActorAddress address, Listener listener, long staleAfterMs) {
+  Subscription(
+      NettyLoop loop,
+      AccessMonitor access,
+      ActorAddress address,
+      Listener listener,
+      long staleAfterMs) {
     this.loop = loop;
+    this.access = access;
     this.address = address;
     this.listener = listener;
     this.staleAfterMs = staleAfterMs;
@@ -42,6 +51,7 @@ public final class Subscription implements AutoCloseable {
 
   /** Must be called on the loop. */
   void openLink(ViewSource source) {
+    access.addListener(accessListener);
     expiryTimer = loop.createTimer(this::checkExpiry);
     link =
         source.subscribe(
@@ -59,6 +69,17 @@ public final class Subscription implements AutoCloseable {
   public ViewSubscription.State getState() {
     ViewSubscription opened = link;
     return opened == null ? ViewSubscription.State.PENDING : opened.getState();
+  }
+
+  /**
+   * Returns why the cluster refuses the subscription at present, or null: the token is revoked, or
+   * a node has no memory for it. The client keeps trying, and an earlier copy turns stale
+   * meanwhile.
+   */
+  public @Nullable String getError() {
+    ViewSubscription opened = link;
+    String error = access.getError();
+    return error != null || opened == null ? error : opened.getError();
   }
 
   /** Returns the newest copy; null before the first arrives, or if the actor does not exist. */
@@ -82,6 +103,7 @@ public final class Subscription implements AutoCloseable {
         expiryTimer.cancel();
         expiryTimer = null;
         opened.close();
+        access.removeListener(accessListener);
       }
     });
   }

@@ -34,6 +34,7 @@ public final class TielineClient implements AutoCloseable {
   private final IngestRouter router;
   private final LinkClient links;
   private final Role role;
+  private final AccessMonitor access;
   private volatile ClusterMap map;
 
   private TielineClient(
@@ -44,6 +45,7 @@ public final class TielineClient implements AutoCloseable {
     map = Objects.requireNonNull(directory.getMap());
     directory.addMapListener(() -> map = Objects.requireNonNull(directory.getMap()));
     loop.getLoop().setClusterId(map.getSettings().clusterId());
+    access = new AccessMonitor(loop.getLoop(), directory);
     router = new IngestRouter(loop.getLoop(), directory, options.routerOptions());
     links = new LinkClient(loop.getLoop(), directory, options.site());
   }
@@ -90,7 +92,7 @@ public final class TielineClient implements AutoCloseable {
       throw new IllegalArgumentException(
           "type " + options.type() + " is a view and accepts no events");
     }
-    return loop.call(() -> new EventWriter(loop, router, typeIndex, schema, options));
+    return loop.call(() -> new EventWriter(loop, access, router, typeIndex, schema, options));
   }
 
   /** Opens a link to an actor. The first copy arrives later. */
@@ -101,7 +103,8 @@ public final class TielineClient implements AutoCloseable {
       throw new IllegalStateException("the client is closed");
     }
     Subscription subscription =
-        new Subscription(loop.getLoop(), address, listener, map.getSettings().staleAfterMs());
+        new Subscription(
+            loop.getLoop(), access, address, listener, map.getSettings().staleAfterMs());
     loop.getLoop().execute(() -> subscription.openLink(links));
     return subscription;
   }
@@ -153,6 +156,10 @@ public final class TielineClient implements AutoCloseable {
   }
 
   private void checkRole(Role required) {
+    String error = access.getError();
+    if (error != null) {
+      throw new IllegalStateException(error);
+    }
     if (!role.includes(required)) {
       throw new IllegalStateException(
           ("the call needs the role " + required + "; the token has the role " + role)

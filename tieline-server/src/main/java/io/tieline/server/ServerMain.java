@@ -4,6 +4,7 @@ import io.tieline.core.storage.StorageException;
 import io.tieline.server.configuration.ServerConfiguration;
 import io.tieline.server.logging.LoggingConfigurator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +47,9 @@ public final class ServerMain {
               + (exception instanceof NoSuchFileException ? "file not found: " : "")
               + exception.getMessage());
       return MISCONFIGURED;
+    } catch (UncheckedIOException exception) {
+      System.err.println("error: " + configurationFile + ": " + exception.getMessage());
+      return FAILED;
     }
     try {
       Server server = Server.start(configuration, ServerMain::haltProcess);
@@ -55,11 +59,12 @@ public final class ServerMain {
       return FAILED;
     }
     LOGGER.info(
-        "node {} of site {} listens on {} and {}",
+        "node {} of site {} listens on {} and {}, for up to {} client connections each",
         configuration.self().name(),
         configuration.self().site(),
         configuration.listenAddress(),
-        configuration.self().httpUrl());
+        configuration.self().httpUrl(),
+        configuration.limits().maxConnectionCount());
     Thread.currentThread().join();
     return FAILED;
   }

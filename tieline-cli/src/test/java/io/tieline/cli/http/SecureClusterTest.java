@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.client.ClientOptions;
+import io.tieline.client.Event;
+import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
 import io.tieline.client.transport.Credentials;
@@ -18,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -193,5 +198,58 @@ class SecureClusterTest {
         .isZero();
     await().atMost(TIMEOUT).until(revoked::isInputClosed);
     assertThat(kept.isInputClosed()).isFalse();
+  }
+
+  @Test
+  void revocationFailsAJavaClientsCalls() throws Exception {
+    String token = createToken("program", "admin");
+    Credentials credentials = Credentials.forClient(caFile, token);
+    try (TielineClient client =
+            await()
+                .atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                    () ->
+                        TielineClient.connect(
+                            ClientOptions.forUrls(List.of(nodes.url)).withCredentials(credentials)),
+                    connected -> true);
+        EventWriter writer = client.openWriter(WriterOptions.forType("meter"))) {
+      CompletableFuture<String> subscriptionError = new CompletableFuture<>();
+      client.subscribe(
+          ActorAddress.parse("region/R1"),
+          subscription -> {
+            String error = subscription.getError();
+            if (error != null) {
+              subscriptionError.complete(error);
+            }
+          });
+      runCommand("security", "revoke-token", "program", "--directory", secrets.toString());
+      Event reading = Event.of("A1", 1_000).withSequence(1).withField("power_w", 1);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThatThrownBy(() -> writer.send(reading).get())
+                  .hasMessageContaining("unknown or revoked"));
+      assertThat(subscriptionError.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+          .contains("unknown or revoked");
+      assertThatThrownBy(() -> writer.send(reading)).hasMessageContaining("unknown or revoked");
+    }
+  }
+
+  @Test
+  void anAdministrativeCommandNamesTheMissingRole() {
+    TestCluster.CommandResult result =
+        runCommand(
+            "topology",
+            "apply",
+            nodes.cluster.getDirectory().resolveSibling("topology.csv").toString(),
+            "--url=" + nodes.url,
+            "--ca-file=" + caFile,
+            "--token",
+            viewerToken);
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.errors())
+        .contains("requires the role admin; the token has the role viewer")
+        .doesNotContain("120 s");
   }
 }

@@ -4,6 +4,7 @@ import io.tieline.protocol.runtime.Timer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -20,6 +21,7 @@ final class ClientConnections {
 
   private final NettyLoop loop;
   private final Set<Client> clients = new HashSet<>();
+  private final Set<SocketConnection> handshakes = new LinkedHashSet<>();
   private volatile ClientAdmission admission = ClientAdmission.OPEN;
   private long totalBufferedBytes;
   private boolean evictionPending;
@@ -39,6 +41,21 @@ final class ClientConnections {
 
   int getCount() {
     return clients.size();
+  }
+
+  /**
+   * Counts an accepted socket until {@link #removeHandshake}. At the limit the oldest one is closed
+   * and not the newest, which may come from another node.
+   */
+  void addHandshake(SocketConnection connection) {
+    handshakes.add(connection);
+    if (handshakes.size() > admission.maxHandshakeCount()) {
+      handshakes.iterator().next().close();
+    }
+  }
+
+  void removeHandshake(SocketConnection connection) {
+    handshakes.remove(connection);
   }
 
   Client addClient(SocketConnection connection, String token) {

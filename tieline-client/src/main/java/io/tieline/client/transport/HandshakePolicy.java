@@ -5,6 +5,7 @@ import io.tieline.protocol.runtime.Role;
 import io.tieline.protocol.runtime.Service;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What one event loop states in its handshakes, and which handshakes of peers it accepts. */
@@ -12,9 +13,13 @@ final class HandshakePolicy {
   /** The peer's role if {@code refusal} is empty, and null otherwise. */
   record Decision(@Nullable Role role, String refusal) {}
 
+  /** Starts a refusal that no new attempt with the same token can change. */
+  private static final String TOKEN_REFUSAL_CODE = "unauthenticated: ";
+
   private final TransportOptions options;
   private final ClientConnections clients;
   private long clusterId;
+  private BiConsumer<String, String> tokenRefusalListener = (nodeName, cause) -> {};
 
   HandshakePolicy(TransportOptions options, ClientConnections clients) {
     this.options = options;
@@ -23,6 +28,17 @@ final class HandshakePolicy {
 
   void setClusterId(long clusterId) {
     this.clusterId = clusterId;
+  }
+
+  void setTokenRefusalListener(BiConsumer<String, String> listener) {
+    tokenRefusalListener = listener;
+  }
+
+  void reportRefusal(Handshake reply) {
+    if (reply.refusal().startsWith(TOKEN_REFUSAL_CODE)) {
+      tokenRefusalListener.accept(
+          reply.nodeName(), reply.refusal().substring(TOKEN_REFUSAL_CODE.length()));
+    }
   }
 
   WireWriter encodeHandshake(Service service) {
@@ -55,9 +71,10 @@ final class HandshakePolicy {
 
   private String findRefusal(Handshake handshake, @Nullable Role role, boolean fromClient) {
     if (role == null) {
-      return handshake.token().isEmpty()
-          ? "the node requires a token"
-          : "the token is unknown or revoked";
+      return TOKEN_REFUSAL_CODE
+          + (handshake.token().isEmpty()
+              ? "the node requires a token"
+              : "the token is unknown or revoked");
     }
     Role requiredRole = findRequiredRole(handshake.service());
     if (requiredRole != null && !role.includes(requiredRole)) {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,6 +100,13 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   /** From now on, refuses handshakes that name another cluster. */
   public void setClusterId(long clusterId) {
     handshakePolicy.setClusterId(clusterId);
+  }
+
+  /**
+   * {@code listener} gets the node's name and the cause whenever a node refuses this loop's token.
+   */
+  public void setTokenRefusalListener(BiConsumer<String, String> listener) {
+    handshakePolicy.setTokenRefusalListener(listener);
   }
 
   /** Runs {@code task} on the loop, later. After a close or failure the task is dropped. */

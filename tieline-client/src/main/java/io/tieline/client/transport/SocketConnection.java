@@ -61,7 +61,9 @@ final class SocketConnection extends AbstractConnection {
   }
 
   static SocketConnection createInbound(NettyLoop loop) {
-    return new SocketConnection(loop, null);
+    SocketConnection connection = new SocketConnection(loop, null);
+    loop.getClientConnections().addHandshake(connection);
+    return connection;
   }
 
   void attachSocket(Channel socket) {
@@ -158,7 +160,7 @@ final class SocketConnection extends AbstractConnection {
 
   @Override
   void disconnect() {
-    handshakeTimer.cancel();
+    endHandshake();
     if (client != null) {
       client.removeClient();
       client = null;
@@ -219,6 +221,7 @@ final class SocketConnection extends AbstractConnection {
       return;
     }
     if (!handshake.refusal().isEmpty()) {
+      loop.getHandshakePolicy().reportRefusal(handshake);
       fail("refused: " + handshake.refusal());
       return;
     }
@@ -243,7 +246,7 @@ final class SocketConnection extends AbstractConnection {
       fail(cause);
       return;
     }
-    handshakeTimer.cancel();
+    endHandshake();
     peer = new Peer(handshake.nodeName(), handshake.site(), role);
     if (fromClient) {
       client = loop.getClientConnections().addClient(this, handshake.token());
@@ -255,6 +258,11 @@ final class SocketConnection extends AbstractConnection {
     if (listener != null && !isClosed()) {
       listener.onOpen(this);
     }
+  }
+
+  private void endHandshake() {
+    handshakeTimer.cancel();
+    loop.getClientConnections().removeHandshake(this);
   }
 
   private void refusePeer(String cause) {

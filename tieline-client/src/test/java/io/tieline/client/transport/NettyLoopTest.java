@@ -64,7 +64,7 @@ class NettyLoopTest {
       endpoint = new Endpoint("localhost", socket.getLocalPort());
     }
     node.bind(
-        endpoint, endpoint, new ClientAdmission(token -> Role.ADMIN, 100, MAX_BUFFERED_BYTES));
+        endpoint, endpoint, new ClientAdmission(token -> Role.ADMIN, 100, 100, MAX_BUFFERED_BYTES));
     node.submit(
             () -> {
               node.setClusterId(7);

@@ -30,6 +30,7 @@ public final class RemoteDirectory extends AbstractDirectory {
   private String lastFailure = "no node has answered yet";
   private int candidateIndex;
   private long lastPollNs;
+  private long lastReplyNs;
   private boolean answered = true;
   private boolean closed;
 
@@ -57,6 +58,11 @@ public final class RemoteDirectory extends AbstractDirectory {
   /** Returns why the latest failed poll failed, for the error of a caller that gets no map. */
   public String getLastFailure() {
     return lastFailure;
+  }
+
+  /** Returns when a node last answered a poll. */
+  public long getLastReplyNs() {
+    return lastReplyNs;
   }
 
   /** Returns the node that was polled last. */
@@ -98,6 +104,7 @@ public final class RemoteDirectory extends AbstractDirectory {
       return;
     }
     answered = true;
+    lastReplyNs = loop.getNowNs();
     ClusterMap updated = copy.readUpdate(reply);
     if (updated != null && !closed) {
       copy.setMap(updated);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Sends control requests, without retries. A connection is closed when idle, and replaced when a
@@ -26,10 +27,16 @@ public final class ControlClient {
 
   private final EventLoop loop;
   private final Map<Endpoint, Channel> channels = new HashMap<>();
+  private Consumer<String> forbiddenListener = message -> {};
   private long nextRequestId;
 
   public ControlClient(EventLoop loop) {
     this.loop = loop;
+  }
+
+  /** {@code listener} gets each refusal for the caller's role, before the request's callback. */
+  public void setForbiddenListener(Consumer<String> listener) {
+    forbiddenListener = listener;
   }
 
   /** Sends a request. The callback runs later, within {@code timeoutNs}. */
@@ -73,7 +80,8 @@ public final class ControlClient {
     public void onFrame(Connection source, WireReader frame) {
       lastReplyNs = loop.getNowNs();
       long requestId = frame.readVarLong();
-      String failure = frame.readBoolean() ? null : frame.readString();
+      ReplyStatus status = frame.readEnum(ReplyStatus.values());
+      String failure = status == ReplyStatus.SUCCEEDED ? null : frame.readString();
       Request request = requests.remove(requestId);
       if (request == null) {
         return;
@@ -81,6 +89,9 @@ public final class ControlClient {
       if (failure == null) {
         request.callback().onSuccess(frame);
       } else {
+        if (status == ReplyStatus.FORBIDDEN) {
+          forbiddenListener.accept(failure);
+        }
         request.callback().onFailure(failure);
       }
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Dispatches control requests by method name. A request is (id, method, body); a reply is (id,
- * success, body or message).
+ * status, body or message).
  */
 public final class ControlServer implements ConnectionListener {
   /** Replies with the ordinal of the caller's {@link Role}. */
@@ -62,7 +62,13 @@ public final class ControlServer implements ConnectionListener {
     } else if (method == null) {
       reply.onFailure("unknown control method '" + name + "'");
     } else if (method.role() != null && !connection.getPeer().role().includes(method.role())) {
-      reply.onFailure(name + " requires the role " + method.role().name().toLowerCase(Locale.ROOT));
+      reply.sendFailure(
+          ReplyStatus.FORBIDDEN,
+          name
+              + " requires the role "
+              + method.role().name().toLowerCase(Locale.ROOT)
+              + "; the token has the role "
+              + connection.getPeer().role().name().toLowerCase(Locale.ROOT));
     } else {
       method.handler().handle(frame, reply);
     }
@@ -85,16 +91,20 @@ public final class ControlServer implements ConnectionListener {
       connection.send(
           new WireWriter(body.getRemaining() + 16)
               .writeVarLong(requestId)
-              .writeBoolean(true)
+              .writeVarLong(ReplyStatus.SUCCEEDED.ordinal())
               .writeRaw(body.getArray(), body.getPosition(), body.getRemaining()));
     }
 
     @Override
     public void onFailure(String message) {
+      sendFailure(ReplyStatus.FAILED, message);
+    }
+
+    void sendFailure(ReplyStatus status, String message) {
       connection.send(
           new WireWriter()
               .writeVarLong(requestId)
-              .writeBoolean(false)
+              .writeVarLong(status.ordinal())
               .writeString(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
     }
   }

@@ -46,6 +46,7 @@ final class ActorTracker {
   private final ActorTrackers trackers;
   private volatile @Nullable Publication publication;
   private volatile boolean notFound;
+  private volatile boolean refused;
 
   ActorTracker(ActorTrackers trackers, ActorAddress address) {
     this.trackers = trackers;
@@ -55,6 +56,10 @@ final class ActorTracker {
   boolean needsLocation() {
     return !observers.isEmpty()
         && (copy == null || copy.state == RowTable.State.GONE || mayHaveMoved);
+  }
+
+  boolean isRefused() {
+    return refused;
   }
 
   boolean isNotFound() {
@@ -88,6 +93,12 @@ final class ActorTracker {
 
   /** Publishes the state of the copy, and returns whether readers must be told. */
   boolean refreshSnapshot() {
+    boolean wasRefused = refused;
+    refused = copy != null && copy.refused;
+    return publishSnapshot() || refused != wasRefused;
+  }
+
+  private boolean publishSnapshot() {
     Copy source = copy;
     ProofGroup group = source == null ? null : source.getGroup();
     if (source == null || group == null || schema == null) {

@@ -260,6 +260,11 @@ final class ActorTrackers {
     }
 
     @Override
+    public @Nullable String getError() {
+      return tracker.isRefused() ? LinkBudget.REFUSAL : null;
+    }
+
+    @Override
     public void close() {
       if (!closed) {
         closed = true;

@@ -1,6 +1,7 @@
 package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.protocol.runtime.MemoryBudget;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -27,11 +28,16 @@ public final class AddressSession {
   private final ActorTrackers trackers;
   private final Transport transport;
   private final Publisher publisher;
+  private final LinkBudget budget;
+  private final MemoryBudget.Account account;
   private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
   private final Map<Integer, PublisherChannel> channelsByPartition = new HashMap<>();
   private boolean closed;
 
-  AddressSession(ActorTrackers trackers, PublisherPool pool, Transport transport) {
+  AddressSession(
+      ActorTrackers trackers, PublisherPool pool, LinkBudget budget, Transport transport) {
+    this.budget = budget;
+    account = budget.openAccount();
     this.trackers = trackers;
     this.transport = transport;
     publisher =
@@ -52,7 +58,8 @@ public final class AddressSession {
   /**
    * Opens a link. Only versions above {@code heldVersion} are sent.
    *
-   * @throws IllegalArgumentException if {@code linkId} is in use or the session is at its limit
+   * @throws IllegalArgumentException if {@code linkId} is in use or the session or node is at its
+   *     limit
    */
   public void subscribe(int linkId, ActorAddress address, long heldVersion) {
     if (subscriptions.containsKey(linkId)) {
@@ -63,6 +70,9 @@ public final class AddressSession {
           "a connection may have at most " + MAX_SUBSCRIPTION_COUNT + " subscriptions");
     }
     if (!closed) {
+      if (!budget.tryAddLink(account, LinkBudget.ANY_PARTITION, address)) {
+        throw new IllegalArgumentException(LinkBudget.REFUSAL);
+      }
       subscriptions.put(linkId, new Subscription(linkId, address, heldVersion));
     }
   }
@@ -148,6 +158,7 @@ public final class AddressSession {
       }
       publisher.removeNotice(notice);
       trackers.removeObserver(tracker, this);
+      budget.removeLink(account, LinkBudget.ANY_PARTITION, tracker.address);
     }
   }
 }

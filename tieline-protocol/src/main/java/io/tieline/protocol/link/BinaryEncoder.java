@@ -6,6 +6,8 @@ import java.util.List;
 
 /** Writes a publisher's records in {@link LinkFormat}. */
 final class BinaryEncoder implements FrameEncoder {
+  private static final int MAX_REFUSAL_FRAME_BYTES = 32 << 10;
+
   /** The bytes of the subscriber's frames that were read, which every frame reports. */
   long readBytes;
 
@@ -59,7 +61,25 @@ final class BinaryEncoder implements FrameEncoder {
 
   @Override
   public void writeLeave(int linkId, int serial) {
-    writeLinkTag(LinkFormat.GONE, linkId).writeVarLong(serial);
+    writeLinkTag(LinkFormat.GONE, linkId).writeVarLong(serial).writeBoolean(false);
+  }
+
+  /** Refuses a subscription. Call {@link #sendRefusals} before the present callback returns. */
+  void writeRefusal(int channelId, StreamKind kind, int linkId, int serial) {
+    selectStream(channelId, kind);
+    writeLinkTag(LinkFormat.GONE, linkId).writeVarLong(serial).writeBoolean(true);
+    if (output.getLength() >= MAX_REFUSAL_FRAME_BYTES) {
+      sendRefusals();
+    }
+  }
+
+  /**
+   * Refusals do not wait for credit, because storing them would take the memory that is lacking.
+   */
+  void sendRefusals() {
+    if (output.getLength() > 0) {
+      sendFrame(0);
+    }
   }
 
   @Override

@@ -2,8 +2,11 @@ package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.runtime.ConnectionListener;
+import io.tieline.protocol.runtime.MemoryBudget;
+import io.tieline.protocol.runtime.Role;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
@@ -13,9 +16,18 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Serves one inbound link connection, whose subscriber names partitions and actors. */
+/**
+ * Serves one inbound link connection, whose subscriber names partitions and actors. A link beyond
+ * the {@link LinkBudget} is refused, and the connection's other links continue. Another node's
+ * links to views are never refused, because they may be the inputs of its own views.
+ */
 final class BinarySession implements ConnectionListener {
   private static final int MAX_CHANNEL_COUNT = 16_384;
+  private static final int MAX_LINK_CAPACITY = 8 << 20;
+  private static final int CHANNEL_BYTES = 512;
+
+  /** A channel to a partition that the map lacks also has a table of its own. */
+  private static final int UNLISTED_CHANNEL_BYTES = 4 << 10;
 
   /** A frame of subscriptions this large is confirmed even if it causes no row. */
   private static final int CONFIRM_FRAME_BYTES = 1 << 10;
@@ -23,12 +35,28 @@ final class BinarySession implements ConnectionListener {
   private final LinkCache cache;
   private final BinaryEncoder encoder;
   private final Publisher publisher;
+  private final LinkBudget budget;
+  private final MemoryBudget.Account linkAccount;
+
+  /** Separate, so that a subscriber whose links are refused can still probe routes. */
+  private final MemoryBudget.Account channelAccount;
+
+  private final boolean fromNode;
   private final Map<Integer, ChannelLinks> channels = new LinkedHashMap<>();
 
-  /** The lengths of all link arrays, which is what the limit on links bounds. */
+  /** The sum of the lengths of all link arrays. */
   private long linkCapacity;
 
-  BinarySession(LinkCache cache, PublisherPool pool, Connection connection, WireWriter output) {
+  BinarySession(
+      LinkCache cache,
+      PublisherPool pool,
+      LinkBudget budget,
+      Connection connection,
+      WireWriter output) {
+    this.budget = budget;
+    linkAccount = budget.openAccount();
+    channelAccount = budget.openAccount();
+    fromNode = connection.getPeer().role() == Role.NODE;
     this.cache = cache;
     encoder = new BinaryEncoder(connection, output);
     publisher =
@@ -47,6 +75,14 @@ final class BinarySession implements ConnectionListener {
     if (frame.getRemaining() >= CONFIRM_FRAME_BYTES) {
       publisher.requireFrame();
     }
+    try {
+      readRecords(frame);
+    } finally {
+      encoder.sendRefusals();
+    }
+  }
+
+  private void readRecords(WireReader frame) {
     ChannelLinks selected = null;
     SubscriptionCodec codec = new SubscriptionCodec();
     while (frame.hasRemaining()) {
@@ -84,7 +120,17 @@ final class BinarySession implements ConnectionListener {
       throw new MalformedDataException(
           "channel " + id + " is already open or exceeds the limit of " + MAX_CHANNEL_COUNT);
     }
-    channels.put(id, new ChannelLinks(id, partitionId));
+    int channelBytes = 0;
+    if (!fromNode) {
+      channelBytes =
+          cache.getMap().findPartition(partitionId) == null
+              ? UNLISTED_CHANNEL_BYTES
+              : CHANNEL_BYTES;
+      if (!channelAccount.tryReserveBytes(channelBytes)) {
+        throw new MalformedDataException(LinkBudget.REFUSAL);
+      }
+    }
+    channels.put(id, new ChannelLinks(id, partitionId, channelBytes));
   }
 
   @Override
@@ -100,7 +146,10 @@ final class BinarySession implements ConnectionListener {
     private final PublisherChannel channel;
     private @Nullable PublishedLink[] links = {};
 
-    ChannelLinks(int id, int partitionId) {
+    private final int channelBytes;
+
+    ChannelLinks(int id, int partitionId, int channelBytes) {
+      this.channelBytes = channelBytes;
       CopyTable table = cache.openTable(partitionId);
       channel = new PublisherChannel(publisher, id, table, () -> publisher.addNotice(statusNotice));
       // The first status must not deny an ownership that the table has not yet looked up.
@@ -126,29 +175,44 @@ final class BinarySession implements ConnectionListener {
       StreamKind kind =
           request.background() ? StreamKind.BACKGROUND : StreamKind.forPriority(schema.priority());
       int linkId = request.linkId();
-      if (linkId >= links.length) {
-        growLinks(linkId);
-      }
+
       ActorAddress address = new ActorAddress(schema.name(), request.actorId());
-      PublishedLink link =
+      PublishedLink previous = linkId < links.length ? links[linkId] : null;
+      if (previous == null || !previous.copy.address.equals(address)) {
+        unsubscribe(linkId);
+        previous = null;
+        if ((linkId >= links.length && !tryGrowLinks(linkId))
+            || (isBudgeted(address)
+                && !budget.tryAddLink(linkAccount, channel.table.partitionId, address))) {
+          encoder.writeRefusal(channel.id, kind, linkId, request.serial());
+          return;
+        }
+      }
+      links[linkId] =
           channel.openLink(address, kind, linkId, request.serial(), request.heldVersion());
-      unsubscribe(linkId);
-      links[linkId] = link;
+      if (previous != null) {
+        // The subscription only changes the pace, so the new link takes over the reservation.
+        previous.close();
+      }
     }
 
-    private void growLinks(int linkId) {
-      long availableLength = publisher.limits.maxLinkCount() - linkCapacity + links.length;
-      if (linkId >= availableLength) {
+    private boolean isBudgeted(ActorAddress address) {
+      ClusterSettings settings = cache.getMap().getSettings();
+      return !fromNode || settings.schemas().get(settings.findTypeIndex(address.type())).isSource();
+    }
+
+    private boolean tryGrowLinks(int linkId) {
+      long addedLength = linkId + (long) (linkId / 8) + 1 - links.length;
+      if (linkCapacity + addedLength > MAX_LINK_CAPACITY) {
         throw new MalformedDataException(
-            "link "
-                + linkId
-                + " exceeds the limit of "
-                + publisher.limits.maxLinkCount()
-                + " per connection");
+            "link " + linkId + " exceeds the limit of " + MAX_LINK_CAPACITY + " per connection");
       }
-      int length = (int) Math.min(availableLength, linkId + linkId / 8 + 1L);
-      linkCapacity += length - links.length;
-      links = Arrays.copyOf(links, length);
+      if (!fromNode && !linkAccount.tryReserveBytes(Integer.BYTES * addedLength)) {
+        return false;
+      }
+      linkCapacity += addedLength;
+      links = Arrays.copyOf(links, (int) (links.length + addedLength));
+      return true;
     }
 
     void unsubscribe(int linkId) {
@@ -156,6 +220,9 @@ final class BinarySession implements ConnectionListener {
       if (link != null) {
         links[linkId] = null;
         link.close();
+        if (isBudgeted(link.copy.address)) {
+          budget.removeLink(linkAccount, channel.table.partitionId, link.copy.address);
+        }
       }
     }
 
@@ -164,6 +231,8 @@ final class BinarySession implements ConnectionListener {
         unsubscribe(linkId);
       }
       linkCapacity -= links.length;
+      linkAccount.releaseBytes(fromNode ? 0 : (long) Integer.BYTES * links.length);
+      channelAccount.releaseBytes(channelBytes);
       publisher.removeNotice(statusNotice);
       channel.close();
     }

@@ -3,6 +3,7 @@ package io.tieline.protocol.link;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.link.ViewSource.ReadResult;
 import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.protocol.runtime.HeapShare;
 import io.tieline.protocol.runtime.Timer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ final class CachedReads {
   private static final int IDLE_CHECKS_WITH_COPY = 30;
   private static final int IDLE_CHECKS_WITHOUT_COPY = 3;
   private static final int MAX_LINK_COUNT = 50_000;
+  private static final int LINK_BYTES = 1_250;
   private static final int MAX_WAITING_READ_COUNT = 100_000;
   private static final ReadResult UNAVAILABLE = new ReadResult(null, false);
 
@@ -83,7 +85,9 @@ final class CachedReads {
     }
     ReadLink link = linksByAddress.get(address);
     if (link == null) {
-      if (linksByAge.size() == MAX_LINK_COUNT) {
+      if (linksByAge.size()
+          >= HeapShare.CACHED_READS.computeCount(
+              loop.getMaxHeapBytes(), LINK_BYTES, MAX_LINK_COUNT)) {
         closeLink(linksByAge.iterator().next());
       }
       link = new ReadLink(address);

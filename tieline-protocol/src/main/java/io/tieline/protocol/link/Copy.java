@@ -24,6 +24,10 @@ public final class Copy {
   boolean background;
 
   long releasedNs;
+
+  /** Whether the publisher has refused the latest subscription. */
+  boolean refused;
+
   RowTable.State state = RowTable.State.PENDING;
 
   /** The upstream's number for this copy: the owner's slot, or the serial of the subscription. */

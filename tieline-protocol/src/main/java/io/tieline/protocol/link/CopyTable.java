@@ -172,6 +172,13 @@ final class CopyTable extends ObservableRowTable {
     }
   }
 
+  void setRefused(Copy copy, boolean refused) {
+    if (copy.refused != refused) {
+      copy.refused = refused;
+      snapshots.markSlotChanged(copy.slot);
+    }
+  }
+
   void markGone(Copy copy) {
     if (copy.state != State.GONE) {
       copy.state = State.GONE;

@@ -16,16 +16,18 @@ public final class LinkServer implements ConnectionAcceptor {
   private final LinkCache cache;
   private final PublisherPool nodePool;
   private final PublisherPool clientPool;
+  private final LinkBudget budget;
   private final WireWriter output = new WireWriter(64 << 10);
 
   public LinkServer(LinkCache cache) {
     this.cache = cache;
+    budget = new LinkBudget(cache.loop);
     nodePool = new PublisherPool(cache.loop, PublisherLimits.NODES);
     clientPool = new PublisherPool(cache.loop, PublisherLimits.CLIENTS);
   }
 
   public AddressSession openSession(AddressSession.Transport transport) {
-    return new AddressSession(cache.trackers, clientPool, transport);
+    return new AddressSession(cache.trackers, clientPool, budget, transport);
   }
 
   /** Returns the number of connected subscribers, nodes included. */
@@ -47,7 +49,7 @@ public final class LinkServer implements ConnectionAcceptor {
         Role role = connection.getPeer().role();
         if (role.includes(Role.VIEWER) && cache.directory.getMap() != null) {
           PublisherPool pool = role == Role.NODE ? nodePool : clientPool;
-          session = new BinarySession(cache, pool, connection, output);
+          session = new BinarySession(cache, pool, budget, connection, output);
         } else {
           connection.close();
         }

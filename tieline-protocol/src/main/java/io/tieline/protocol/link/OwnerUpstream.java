@@ -100,6 +100,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     changedMasks[slot] = RowColumns.ALL_VALUES;
     tableSlots[slot] = copy.slot;
     copy.upstreamId = slot;
+    table.setRefused(copy, false);
     acquiredSlots.set(slot);
     laterHopSlots.set(slot, ownedTable.hasRemoteInputs(slot));
     dueSlots.set(slot);

@@ -7,8 +7,10 @@ import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One partition on one connection. Until it is activated it is a probe, which has no links and only
@@ -19,6 +21,8 @@ import java.util.Map;
  */
 final class SubscriberChannel implements Upstream {
   private static final int NOT_SUBSCRIBED = 0;
+  private static final long REFUSAL_RETRY_INTERVAL_NS = 1_000_000_000L;
+  private static final int MAX_RETRY_COUNT = 4_096;
 
   final SubscriberConnection connection;
   final CopyTable table;
@@ -40,6 +44,9 @@ final class SubscriberChannel implements Upstream {
   private List<String> path = List.of();
   private int pinnedCopyCount;
   private int lastSerial;
+  private final Set<Copy> refusedCopies = new LinkedHashSet<>();
+  private long nextRetryNs;
+  private boolean refusalLogged;
 
   SubscriberChannel(LinkCache cache, SubscriberConnection connection, CopyTable table, int id) {
     this.cache = cache;
@@ -81,6 +88,7 @@ final class SubscriberChannel implements Upstream {
     sources.clear();
     unsentCopiesByPriority.forEach(ArrayDeque::clear);
     unsentReleasedSlots.clear();
+    refusedCopies.clear();
     if (active) {
       subscribeAll();
     }
@@ -116,6 +124,7 @@ final class SubscriberChannel implements Upstream {
 
   @Override
   public void removeCopy(Copy copy) {
+    refusedCopies.remove(copy);
     if (copy.upstreamId != NOT_SUBSCRIBED) {
       unsentReleasedSlots.add(copy.slot);
       connection.scheduleSend();
@@ -193,6 +202,43 @@ final class SubscriberChannel implements Upstream {
     }
   }
 
+  /** Handles a subscription that the publisher has no memory for. It is repeated later. */
+  void onRefusal(int slot, int serial) {
+    Copy copy = table.findCopy(slot);
+    if (copy == null || copy.upstreamId != serial) {
+      return;
+    }
+    if (!refusalLogged) {
+      refusalLogged = true;
+      cache
+          .loop
+          .getLog()
+          .logWarning(
+              "node "
+                  + connection.nodeName
+                  + " refuses links to partition "
+                  + table.partitionId
+                  + ": "
+                  + LinkBudget.REFUSAL);
+    }
+    copy.upstreamId = NOT_SUBSCRIBED;
+    refusedCopies.add(copy);
+    nextRetryNs = cache.loop.getNowNs() + REFUSAL_RETRY_INTERVAL_NS;
+    table.setRefused(copy, true);
+  }
+
+  /**
+   * Call it periodically. Each call repeats some subscriptions, unless one was refused recently.
+   */
+  void retryRefusedCopies() {
+    if (!refusedCopies.isEmpty() && cache.loop.getNowNs() >= nextRetryNs) {
+      for (Copy copy : refusedCopies.stream().limit(MAX_RETRY_COUNT).toList()) {
+        refusedCopies.remove(copy);
+        addCopy(copy);
+      }
+    }
+  }
+
   /** Handles a link's move into {@code group}; a negative group means that the actor is gone. */
   void onConfirmation(int slot, int serial, int group) {
     Copy copy = table.findCopy(slot);
@@ -203,6 +249,7 @@ final class SubscriberChannel implements Upstream {
       table.resumeSlot = slot + 1;
     }
     table.confirmedSlots.set(slot);
+    table.setRefused(copy, false);
     if (group < 0) {
       table.markGone(copy);
       return;

@@ -86,6 +86,7 @@ final class SubscriberConnection implements Dialer.Listener {
     NodeInfo node = map == null ? null : map.findNode(nodeName);
     if (node != null && !channels.isEmpty()) {
       dialer.checkConnection(node.endpoint());
+      channels.values().forEach(SubscriberChannel::retryRefusedCopies);
     }
   }
 
@@ -204,7 +205,10 @@ final class SubscriberConnection implements Dialer.Listener {
       WireReader frame, @Nullable SubscriberChannel channel, int kind, int linkId) {
     int serial = frame.readVarInt();
     int group = kind == LinkFormat.JOIN ? frame.readVarInt() : -1;
-    if (channel != null) {
+    boolean refused = kind == LinkFormat.GONE && frame.readBoolean();
+    if (channel != null && refused) {
+      channel.onRefusal(linkId, serial);
+    } else if (channel != null) {
       channel.onConfirmation(linkId, serial, group);
     }
   }

@@ -18,8 +18,8 @@ public interface ViewSubscription {
   @FunctionalInterface
   interface Listener {
     /**
-     * The state changed, a higher version arrived, or a proof made a stale copy valid again. Expiry
-     * causes no call: it is computed at each read.
+     * The state or error changed, a higher version arrived, or a proof made a stale copy valid
+     * again. Expiry causes no call: it is computed at each read.
      */
     void onUpdate(ViewSubscription subscription);
   }
@@ -31,6 +31,12 @@ public interface ViewSubscription {
 
   /** Returns the newest copy, or null unless the state is present. Any thread may call this. */
   @Nullable ViewSnapshot getSnapshot();
+
+  /**
+   * Returns why a node refuses the subscription at present, or null. A refused subscription is
+   * repeated, and its copy turns stale meanwhile. Any thread may call this.
+   */
+  @Nullable String getError();
 
   /** Ends the subscription. Call it on the event loop. */
   void close();

@@ -43,7 +43,11 @@ public final class AdminSession implements AutoCloseable {
         new NettyLoop(
             TransportOptions.forClient("", loopFailure::completeExceptionally)
                 .withCredentials(credentials));
-    admin = new AdminClient(loop, new ControlClient(loop), retryTimeout.toNanos());
+    ControlClient control = new ControlClient(loop);
+    // Operations would retry a refusal for the role, or take it for an unreachable site.
+    control.setForbiddenListener(
+        message -> loopFailure.completeExceptionally(new IOException(message)));
+    admin = new AdminClient(loop, control, retryTimeout.toNanos());
   }
 
   /** Starts {@code operation} on the loop and waits for its result. */

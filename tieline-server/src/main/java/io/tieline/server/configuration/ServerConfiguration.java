@@ -7,6 +7,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.server.security.NodeSecurity;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param self the node as others see it
  * @param dialAddresses the address to dial in place of an advertised address
  * @param httpHostNames the DNS names that HTTP requests may use; empty for all
+ * @param proxyHostNames the configured {@code http_host_names}, whose pages are the node's own
  * @param security null for a node without TLS
  */
 public record ServerConfiguration(
@@ -36,6 +38,7 @@ public record ServerConfiguration(
     Application application,
     Map<Endpoint, Endpoint> dialAddresses,
     Set<String> httpHostNames,
+    Set<String> proxyHostNames,
     @Nullable NodeSecurity security,
     Limits limits) {
   private static final Endpoint DEFAULT_LISTEN_ADDRESS = new Endpoint("127.0.0.1", 7400);
@@ -46,6 +49,8 @@ public record ServerConfiguration(
    *
    * @param insecure whether the node may listen without TLS on an address other than loopback
    * @throws IllegalArgumentException with a message that names the file, the key and the cause
+   * @throws UncheckedIOException if a host name to listen on does not resolve, which may be
+   *     temporary
    */
   public static ServerConfiguration read(Path file, boolean insecure) throws IOException {
     YamlSection root = YamlSection.read(file);
@@ -102,6 +107,7 @@ public record ServerConfiguration(
         readApplication(root),
         readDialAddresses(root.getSection("dial_addresses")),
         secure || !isLoopback(httpAddress) ? Set.of() : listHostNames(root, httpHost),
+        readProxyNames(root),
         secure
             ? NodeSecurity.load(root.getSection("security"), name, advertisedAddress.host())
             : null,
@@ -112,13 +118,21 @@ public record ServerConfiguration(
   public ClientAdmission createAdmission() {
     return new ClientAdmission(
         security == null ? ClientAdmission.OPEN.authenticator() : security.tokens(),
-        limits.maxConnectionCount());
+        limits.maxConnectionCount(),
+        limits.maxHandshakeCount(),
+        ClientAdmission.DEFAULT_MAX_BUFFERED_BYTES);
   }
 
   private static Set<String> listHostNames(YamlSection root, String httpHost) {
     return Stream.concat(
             Stream.of("localhost", httpHost),
-            root.getList("http_host_names", String.class).stream())
+            readProxyNames(root).stream().map(name -> name.replaceFirst(":[0-9]+$", "")))
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static Set<String> readProxyNames(YamlSection root) {
+    return root.getList("http_host_names", String.class).stream()
         .map(name -> name.toLowerCase(Locale.ROOT))
         .collect(Collectors.toUnmodifiableSet());
   }
@@ -127,7 +141,8 @@ public record ServerConfiguration(
     try {
       return InetAddress.getByName(address.host()).isLoopbackAddress();
     } catch (UnknownHostException exception) {
-      throw new IllegalArgumentException("unknown host '" + address.host() + "'", exception);
+      throw new UncheckedIOException(
+          "the host name '" + address.host() + "' does not resolve", exception);
     }
   }
 

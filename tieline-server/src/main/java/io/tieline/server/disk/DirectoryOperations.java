@@ -2,6 +2,7 @@ package io.tieline.server.disk;
 
 import io.tieline.core.storage.FileOperations;
 import io.tieline.core.storage.StorageException;
+import io.tieline.server.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -9,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -134,9 +134,7 @@ final class DirectoryOperations implements FileOperations {
   private FileChannel openFile(String name) throws IOException {
     if (openChannel == null || !openName.equals(name)) {
       closeFile();
-      openChannel =
-          FileChannel.open(
-              directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      openChannel = PrivateFiles.openForWriting(directory.resolve(name));
       openName = name;
     }
     return openChannel;

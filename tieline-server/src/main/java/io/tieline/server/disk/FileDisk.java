@@ -3,12 +3,12 @@ package io.tieline.server.disk;
 import io.tieline.core.storage.Disk;
 import io.tieline.core.storage.FileOperations;
 import io.tieline.core.storage.StorageException;
+import io.tieline.server.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +37,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   private volatile boolean stopped;
 
   /**
-   * Creates {@code directory} if necessary and locks it. Callbacks run through {@code loop}.
+   * Creates {@code directory} if necessary, restricts it to its owner and locks it. Callbacks run
+   * through {@code loop}.
    *
    * @throws IOException also if another node uses the directory
    */
@@ -45,6 +46,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     createDurably(directory.toAbsolutePath());
     this.directory = directory.toRealPath();
     this.loop = loop;
+    PrivateFiles.restrictDirectory(this.directory);
     lockChannel = lockDirectory(this.directory);
     blockingOperations = new DirectoryOperations(this.directory);
     workers = List.of(createWorker("tieline-log"), createWorker("tieline-snapshot"));
@@ -128,9 +130,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       throw new IOException(message);
     }
     try {
-      FileChannel channel =
-          FileChannel.open(
-              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      FileChannel channel = PrivateFiles.openForWriting(directory.resolve("lock"));
       if (channel.tryLock() == null) {
         channel.close();
         throw new IOException(message);

@@ -76,6 +76,11 @@ public final class ParsedEvents {
     return ignoredNames;
   }
 
+  /** Returns the approximate memory of the invalid events. */
+  public long estimateErrorBytes() {
+    return 12L * getInvalidCount() + 200L * messages.size();
+  }
+
   public int getInvalidCount() {
     return invalidIndexes.size();
   }

@@ -1,5 +1,7 @@
 package io.tieline.server.http;
 
+import io.tieline.protocol.runtime.HeapShare;
+import io.tieline.protocol.runtime.MemoryBudget;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
@@ -14,7 +16,7 @@ import java.util.function.Function;
 /**
  * Receives request bodies within one memory budget. Bytes count from their arrival until the
  * response ends, so a slow sender holds only what it has sent. Small bodies have a reserve that
- * large ones cannot use.
+ * large ones cannot use. Bodies and what is parsed from them also share a part of the heap.
  */
 final class BodyReader {
   static final int MAX_BODY_BYTES = 16 << 20;
@@ -24,17 +26,42 @@ final class BodyReader {
   private static final int CHUNK_OVERHEAD_BYTES = 64;
   private static final long TIMEOUT_MS = 120_000;
 
+  private final MemoryBudget memory =
+      new MemoryBudget(
+          HeapShare.REQUESTS.computeBytes(Runtime.getRuntime().maxMemory()), 4L * SMALL_BODY_BYTES);
   private long heldBytes;
 
   /** A complete body. Its chunks are unpooled copies on the heap, and reading drops them. */
   static final class Body extends InputStream {
     private final ArrayDeque<Buffer> chunks = new ArrayDeque<>();
+    private final MemoryBudget.Account account;
+    private final long limitBytes;
     private int length;
     private long heldBytes;
     private int chunkOffset;
 
+    Body(MemoryBudget memory) {
+      account = memory.openAccount();
+      limitBytes = memory.getAccountLimitBytes();
+    }
+
     int getLength() {
       return length;
+    }
+
+    /** Reserves memory until the response ends, or throws a 413 or 503 problem. */
+    void reserveBytes(long byteCount) {
+      if (account.tryReserveBytes(byteCount)) {
+        return;
+      }
+      throw account.getReservedBytes() + byteCount <= limitBytes
+          ? createOverloaded()
+          : new HttpProblem(
+              413,
+              "body_too_large",
+              "the body and its events need more than the "
+                  + (limitBytes >> 20)
+                  + " MiB that this node's heap has for a request; split it, or use 'tieline ingest'");
     }
 
     /** Returns how often {@code character} occurs in a body that is still unread. */
@@ -81,7 +108,7 @@ final class BodyReader {
     if (declaredLength != null && Long.parseLong(declaredLength) > MAX_BODY_BYTES) {
       throw createTooLarge();
     }
-    Body body = new Body();
+    Body body = new Body(memory);
     Promise<Body> complete = Promise.promise();
     Vertx vertx = routing.vertx();
     long timerId =
@@ -105,6 +132,7 @@ final class BodyReader {
         .compose(received -> handler.apply(received).mapEmpty())
         .andThen(ignored -> {
           heldBytes -= body.heldBytes;
+          body.account.releaseAllBytes();
           if (complete.future().failed()) {
             body.chunks.clear();
           }
@@ -121,16 +149,23 @@ final class BodyReader {
       complete.fail(createTooLarge());
     } else if (heldBytes + cost
         > (body.length > SMALL_BODY_BYTES ? LARGE_BUDGET_BYTES : TOTAL_BUDGET_BYTES)) {
-      complete.fail(
-          new HttpProblem(
-              503,
-              "overloaded",
-              "the node holds too many request bodies; nothing of this one was saved"));
+      complete.fail(createOverloaded());
     } else {
+      try {
+        body.reserveBytes(cost);
+      } catch (HttpProblem problem) {
+        complete.fail(problem);
+        return;
+      }
       heldBytes += cost;
       body.heldBytes += cost;
       body.chunks.add(chunk);
     }
+  }
+
+  private static HttpProblem createOverloaded() {
+    return new HttpProblem(
+        503, "overloaded", "the node holds too many request bodies; nothing of this one was saved");
   }
 
   private static HttpProblem createTooLarge() {

@@ -1,6 +1,7 @@
 package io.tieline.server.http;
 
 import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.runtime.HeapShare;
 import java.util.ArrayDeque;
 
 /**
@@ -9,7 +10,8 @@ import java.util.ArrayDeque;
  */
 final class EventBufferPool {
   private static final long MAX_BUFFER_BYTES = 6 << 20;
-  private static final long MAX_FREE_BYTES = 24 << 20;
+  private static final long MAX_FREE_BYTES =
+      Math.min(24 << 20, HeapShare.POOL.computeBytes(Runtime.getRuntime().maxMemory()));
   private static final int MAX_FREE_COUNT = 256;
 
   private final ArrayDeque<EventBuffer> freeBuffers = new ArrayDeque<>();

@@ -9,7 +9,6 @@ import io.tieline.server.security.NodeSecurity;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -28,7 +27,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
@@ -54,7 +52,6 @@ public final class HttpApi {
   private final HttpServer server;
   private final ServerMetrics metrics;
   private final RequestGuard guard;
-  private final AtomicInteger connectionCount = new AtomicInteger();
 
   /** Starts listening. */
   public HttpApi(
@@ -63,16 +60,18 @@ public final class HttpApi {
     this.metrics = metrics;
     guard =
         new RequestGuard(
-            configuration.createAdmission().authenticator(), configuration.httpHostNames());
-    Gauge.builder("tieline.http.connections", connectionCount::get)
+            configuration.createAdmission().authenticator(),
+            configuration.httpHostNames(),
+            configuration.proxyHostNames());
+    ConnectionLimiter limiter = new ConnectionLimiter(configuration.limits().maxConnectionCount());
+    Gauge.builder("tieline.http.connections", limiter::getConnectionCount)
         .description("Open HTTP and WebSocket connections")
         .register(metrics.getRegistry());
     loadJsonClasses();
-    vertx = createVertx();
+    vertx = createVertx(limiter);
     Router router = Router.router(vertx);
     for (Route route :
-        new Routes(configuration.self(), node, bridge, metrics)
-            .createRoutes(guard, connectionCount::decrementAndGet)) {
+        new Routes(configuration.self(), node, bridge, metrics).createRoutes(guard)) {
       router
           .routeWithRegex(route.toRegex())
           .useNormalizedPath(false)
@@ -92,8 +91,6 @@ public final class HttpApi {
     server =
         vertx
             .createHttpServer(options)
-            .connectionHandler(connection ->
-                admitConnection(connection, configuration.limits().maxConnectionCount()))
             .invalidRequestHandler(Failures::handleInvalidRequest)
             .exceptionHandler(Failures::logConnectionFailure)
             .requestHandler(request -> routeWhenWritable(router, request));
@@ -140,19 +137,21 @@ public final class HttpApi {
     }
   }
 
-  private static Vertx createVertx() {
+  private static Vertx createVertx(ConnectionLimiter limiter) {
     System.setProperty("vertx.disableDnsResolver", "true");
-    return Vertx.vertx(
-        new VertxOptions()
-            .setEventLoopPoolSize(1)
-            .setWorkerPoolSize(WORKER_COUNT)
-            .setInternalBlockingPoolSize(1)
-            .setPreferNativeTransport(true)
-            .setBlockedThreadCheckInterval(TimeUnit.MINUTES.toMillis(1))
-            .setFileSystemOptions(
-                new FileSystemOptions()
-                    .setClassPathResolvingEnabled(false)
-                    .setFileCachingEnabled(false)));
+    return Vertx.builder()
+        .withTransport(limiter.createTransport())
+        .with(
+            new VertxOptions()
+                .setEventLoopPoolSize(1)
+                .setWorkerPoolSize(WORKER_COUNT)
+                .setInternalBlockingPoolSize(1)
+                .setBlockedThreadCheckInterval(TimeUnit.MINUTES.toMillis(1))
+                .setFileSystemOptions(
+                    new FileSystemOptions()
+                        .setClassPathResolvingEnabled(false)
+                        .setFileCachingEnabled(false)))
+        .build();
   }
 
   private static HttpServerOptions createServerOptions(ServerConfiguration configuration) {
@@ -182,15 +181,6 @@ public final class HttpApi {
                   .setKeyPath(security.privateKeyFile().toString()));
     }
     return options;
-  }
-
-  private void admitConnection(HttpConnection connection, int maxConnectionCount) {
-    connection
-        .closeHandler(ignored -> connectionCount.decrementAndGet())
-        .exceptionHandler(Failures::logConnectionFailure);
-    if (connectionCount.incrementAndGet() > maxConnectionCount) {
-      connection.close();
-    }
   }
 
   /** Vert.x answers pipelined requests without limit, even if the client reads no response. */

@@ -186,6 +186,8 @@ final class IngestHandler {
   }
 
   private static ParsedEvents parseBody(Submission submission, Body body, EventBuffer buffer) {
+    body.reserveBytes(buffer.getCapacityBytes());
+    buffer.setGrowthListener(body::reserveBytes);
     if (body.getLength() > MAX_UNSIZED_BYTES) {
       int expectedCount =
           Math.min(
@@ -208,6 +210,7 @@ final class IngestHandler {
             "body_too_large",
             "the body has more than " + MAX_EVENT_COUNT + " events; split it");
       }
+      body.reserveBytes(events.estimateErrorBytes());
       return events;
     } catch (MalformedInputException exception) {
       throw new HttpProblem(400, "invalid_body", String.valueOf(exception.getMessage()));

@@ -27,11 +27,15 @@ final class RequestGuard {
   private final Authenticator authenticator;
   private final Set<String> hostNames;
 
+  /** A proxy may replace {@code Host}, so its public names are configured: {@code name[:port]}. */
+  private final Set<String> proxyHostNames;
+
   /**
    * {@code hostNames} are the lower-case DNS names that the node answers to; if it is empty, all
    * are.
    */
-  RequestGuard(Authenticator authenticator, Set<String> hostNames) {
+  RequestGuard(Authenticator authenticator, Set<String> hostNames, Set<String> proxyHostNames) {
+    this.proxyHostNames = proxyHostNames;
     this.authenticator = authenticator;
     this.hostNames = hostNames;
   }
@@ -115,14 +119,19 @@ final class RequestGuard {
     }
   }
 
-  private static void checkOrigin(HttpServerRequest request, Access access) {
+  private static boolean matchesOrigin(HttpServerRequest request, String origin, String host) {
+    return origin.equalsIgnoreCase("https://" + host)
+        || (!request.isSSL() && origin.equalsIgnoreCase("http://" + host));
+  }
+
+  private void checkOrigin(HttpServerRequest request, Access access) {
     String origin = request.getHeader(HttpHeaders.ORIGIN);
     boolean foreign;
     if (origin != null) {
       String host = Objects.requireNonNullElse(request.getHeader(HttpHeaders.HOST), "");
       foreign =
-          !origin.equalsIgnoreCase("https://" + host)
-              && (request.isSSL() || !origin.equalsIgnoreCase("http://" + host));
+          !matchesOrigin(request, origin, host)
+              && proxyHostNames.stream().noneMatch(name -> matchesOrigin(request, origin, name));
     } else {
       // A link from another page may open the console, which holds no data itself.
       String site = request.getHeader("Sec-Fetch-Site");
@@ -134,7 +143,9 @@ final class RequestGuard {
     }
     if (foreign) {
       throw new HttpProblem(
-          403, "foreign_origin", "a page from another origin may not use this node");
+          403,
+          "foreign_origin",
+          "a page from another origin may not use this node; behind a reverse proxy, add its public name to http_host_names");
     }
   }
 }

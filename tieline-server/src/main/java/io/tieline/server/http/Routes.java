@@ -35,20 +35,14 @@ final class Routes {
     this.metrics = metrics;
   }
 
-  /**
-   * Returns the routes; the first whose path matches a request gets it.
-   *
-   * @param socketCloseListener runs when a WebSocket closes, which the close handler of its HTTP
-   *     connection does not
-   */
-  List<Route> createRoutes(RequestGuard guard, Runnable socketCloseListener) {
+  /** Returns the routes; the first whose path matches a request gets it. */
+  List<Route> createRoutes(RequestGuard guard) {
     ViewHandler views = new ViewHandler(bridge, node.getDirectory(), node.getLinkService());
     IngestHandler ingest = new IngestHandler(bridge, node.getIngestRouter(), metrics);
     LinkUpgrade links =
         new LinkUpgrade(
             guard,
-            new LinkSocketHandler(
-                bridge.getLoop(), node.getLinkService(), node.getDirectory(), socketCloseListener));
+            new LinkSocketHandler(bridge.getLoop(), node.getLinkService(), node.getDirectory()));
     ExplainHandler explain =
         new ExplainHandler(
             bridge,

@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
+import io.tieline.protocol.runtime.MemoryBudget;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ServerWebSocket;
@@ -25,6 +26,10 @@ import tools.jackson.databind.node.ObjectNode;
 final class LinkSocket {
   private static final int PROTOCOL_VERSION = 1;
   private static final short POLICY_VIOLATION = 1008;
+  static final short TRY_AGAIN_LATER = 1013;
+
+  /** What Vert.x queues for a paused socket, and one parsed message. */
+  private static final int PAUSED_INPUT_BYTES = 2 << 20;
 
   /** Reading pauses while the event loop has this much text to apply. */
   private static final int MAX_UNAPPLIED_CHARACTERS = 64 << 10;
@@ -50,7 +55,17 @@ final class LinkSocket {
   /** Used only on the node's event loop. */
   private @Nullable AddressSession session;
 
-  LinkSocket(ServerWebSocket socket, Executor nodeLoop, Runnable closeListener) {
+  /** The errors of the requests being applied, which share a frame. Used only on the event loop. */
+  private final List<String> pendingErrors = new ArrayList<>(0);
+
+  // Used only on the socket's context.
+  private final MemoryBudget.Account inputAccount;
+  private final MemoryBudget.Account outputAccount;
+  private boolean overloaded;
+
+  LinkSocket(ServerWebSocket socket, Executor nodeLoop, MemoryBudget buffers) {
+    inputAccount = buffers.openAccount();
+    outputAccount = buffers.openAccount();
     this.socket = socket;
     this.nodeLoop = nodeLoop;
     socket.setWriteQueueMaxSize(MAX_UNWRITTEN_BYTES);
@@ -62,7 +77,7 @@ final class LinkSocket {
     socket.frameHandler(this::checkOutput);
     socket.exceptionHandler(failure -> close("invalid or oversized frame"));
     socket.closeHandler(ignored -> {
-      closeListener.run();
+      inputAccount.releaseAllBytes();
       nodeLoop.execute(() -> applyRequest(AddressSession::close));
     });
   }
@@ -93,8 +108,12 @@ final class LinkSocket {
       }
       if (socket.writeQueueFull()) {
         close(UNREAD_OUTPUT_REASON);
+      } else if (outputAccount.tryReserveBytes(text.length())) {
+        socket
+            .writeFinalTextFrame(text)
+            .onComplete(result -> outputAccount.releaseBytes(text.length()));
       } else {
-        socket.writeFinalTextFrame(text);
+        closeOverloaded();
       }
     });
   }
@@ -102,6 +121,12 @@ final class LinkSocket {
   void close(String reason) {
     nodeLoop.execute(() -> applyRequest(AddressSession::close));
     socket.close(POLICY_VIOLATION, reason);
+  }
+
+  private void closeOverloaded() {
+    overloaded = true;
+    nodeLoop.execute(() -> applyRequest(AddressSession::close));
+    socket.close(TRY_AGAIN_LATER, "the node buffers too many WebSocket frames");
   }
 
   private static ObjectNode createMessage(String type) {
@@ -114,11 +139,17 @@ final class LinkSocket {
 
   private void sendError(@Nullable Integer id, @Nullable String message) {
     // The event loop sends it, so that it follows the greeting.
-    nodeLoop.execute(
-        () -> sendMessage(createMessage("error").put("id", id).put("message", message)));
+    nodeLoop.execute(() -> sendMessage(createError(id, message)));
+  }
+
+  private static ObjectNode createError(@Nullable Integer id, @Nullable String message) {
+    return createMessage("error").put("id", id).put("message", message);
   }
 
   private void onText(String text) {
+    if (overloaded) {
+      return;
+    }
     List<Consumer<AddressSession>> requests = new ArrayList<>();
     try {
       JsonNode frame = JsonMapper.shared().readTree(text);
@@ -136,12 +167,24 @@ final class LinkSocket {
   private void submitRequests(List<Consumer<AddressSession>> requests, int textLength) {
     int length = textLength + FRAME_OVERHEAD_CHARACTERS;
     if (unappliedCharacters.addAndGet(length) > MAX_UNAPPLIED_CHARACTERS) {
+      if (inputAccount.getReservedBytes() == 0
+          && !inputAccount.tryReserveBytes(PAUSED_INPUT_BYTES)) {
+        closeOverloaded();
+        return;
+      }
       socket.pause();
     }
     nodeLoop.execute(() -> {
       requests.forEach(this::applyRequest);
+      if (!pendingErrors.isEmpty()) {
+        sendText("[" + String.join(",", pendingErrors) + "]");
+        pendingErrors.clear();
+      }
       if (unappliedCharacters.getAndAdd(-length) > MAX_UNAPPLIED_CHARACTERS) {
-        context.runOnContext(ignored -> socket.resume());
+        context.runOnContext(ignored -> {
+          inputAccount.releaseAllBytes();
+          socket.resume();
+        });
       }
     });
   }
@@ -185,7 +228,7 @@ final class LinkSocket {
     try {
       target.subscribe(id, ActorAddress.parse(view), version);
     } catch (IllegalArgumentException exception) {
-      sendError(id, exception.getMessage());
+      pendingErrors.add(createError(id, exception.getMessage()).toString());
     }
   }
 

@@ -5,6 +5,8 @@ import io.tieline.core.relay.LinkService;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.link.AddressSession;
+import io.tieline.protocol.runtime.HeapShare;
+import io.tieline.protocol.runtime.MemoryBudget;
 import io.vertx.core.Handler;
 import io.vertx.core.http.ServerWebSocket;
 import java.util.List;
@@ -13,19 +15,20 @@ import java.util.concurrent.TimeUnit;
 
 /** Accepts WebSocket subscribers. Call it on the socket's Vert.x context. */
 public final class LinkSocketHandler implements Handler<ServerWebSocket> {
-  private static final short TRY_AGAIN_LATER = 1013;
+  private static final int SMALL_BUFFER_BYTES = 64 << 10;
   private static final int MAX_INTERVAL_MS = 500;
 
   private final Executor nodeLoop;
   private final LinkService links;
   private final Directory directory;
-  private final Runnable closeListener;
+  private final MemoryBudget buffers =
+      new MemoryBudget(
+          HeapShare.SOCKET_BUFFERS.computeBytes(Runtime.getRuntime().maxMemory()),
+          SMALL_BUFFER_BYTES);
   private final RowJsonCache rows = new RowJsonCache();
 
   /** Creates a handler; {@code links} and {@code directory} are used only on {@code nodeLoop}. */
-  public LinkSocketHandler(
-      Executor nodeLoop, LinkService links, Directory directory, Runnable closeListener) {
-    this.closeListener = closeListener;
+  public LinkSocketHandler(Executor nodeLoop, LinkService links, Directory directory) {
     this.nodeLoop = nodeLoop;
     this.links = links;
     this.directory = directory;
@@ -33,7 +36,7 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
 
   @Override
   public void handle(ServerWebSocket socket) {
-    LinkSocket linkSocket = new LinkSocket(socket, nodeLoop, closeListener);
+    LinkSocket linkSocket = new LinkSocket(socket, nodeLoop, buffers);
     String intervalMs =
         new QueryStringDecoder(socket.uri())
             .parameters()
@@ -47,7 +50,7 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
     nodeLoop.execute(() -> {
       ClusterMap map = directory.getMap();
       if (map == null) {
-        socket.close(TRY_AGAIN_LATER, "the node has not joined a cluster");
+        socket.close(LinkSocket.TRY_AGAIN_LATER, "the node has not joined a cluster");
       } else {
         JsonEncoder encoder = new JsonEncoder(linkSocket, rows, map.getSettings());
         AddressSession session = links.getServer().openSession(encoder);

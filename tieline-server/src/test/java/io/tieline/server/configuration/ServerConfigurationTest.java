@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Endpoint;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -70,5 +71,14 @@ class ServerConfigurationTest {
   void namesAMissingKey() {
     assertThatThrownBy(() -> readConfiguration("name: a\nsite:\n", false))
         .hasMessageEndingWith("node.yaml:2: site: a value is required");
+  }
+
+  /** An unknown interface makes the resolution fail without a DNS query. */
+  @Test
+  void anUnresolvedListenNameIsNoConfigurationError() {
+    assertThatThrownBy(
+            () -> readConfiguration(REQUIRED + "listen_address: '[fe80::1%absent0]:1'", true))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("does not resolve");
   }
 }

@@ -9,6 +9,8 @@ import io.tieline.core.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -68,5 +70,22 @@ class FileDiskTest {
 
   private Runnable takeLoopTask() throws InterruptedException {
     return Objects.requireNonNull(loopTasks.poll(30, TimeUnit.SECONDS));
+  }
+
+  @Test
+  void existingAndNewFilesAreForTheOwnerOnly() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Files.setPosixFilePermissions(
+        Files.createFile(directory.resolve("old")), PosixFilePermissions.fromString("rw-r--r--"));
+    try (FileDisk disk = new FileDisk(directory, loopTasks::add)) {
+      disk.getBlockingOperations().writeFile("new", 0, new byte[1], 0, 1);
+    }
+    assertThat(Files.getPosixFilePermissions(directory))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    for (String name : List.of("old", "new", "lock")) {
+      assertThat(Files.getPosixFilePermissions(directory.resolve(name)))
+          .as(name)
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
   }
 }

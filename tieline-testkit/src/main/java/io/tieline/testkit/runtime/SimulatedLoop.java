@@ -290,6 +290,11 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   }
 
   @Override
+  public long getMaxHeapBytes() {
+    return world.maxHeapBytes;
+  }
+
+  @Override
   public Timer createTimer(Runnable task) {
     return new SimulatedTimer(task);
   }

@@ -40,6 +40,7 @@ public final class SimulatedWorld {
   private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
 
   int frameLimitBytes = Connection.MAX_FRAME_BYTES;
+  long maxHeapBytes = 4L << 30;
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<String, SimulatedLoop> processes = new HashMap<>();
@@ -106,6 +107,11 @@ public final class SimulatedWorld {
   /** Sets {@link SimulatedLoop#getFrameLimitBytes} for every process. */
   public void setFrameLimitBytes(int frameLimitBytes) {
     this.frameLimitBytes = frameLimitBytes;
+  }
+
+  /** Sets {@link SimulatedLoop#getMaxHeapBytes} for every process. */
+  public void setMaxHeapBytes(long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   public void setFrameFilter(FrameFilter frameFilter) {

@@ -78,10 +78,10 @@ class LinkFrameFuzzTest implements ConnectionListener {
   @Test
   void linkAboveTheLimitClosesTheConnectionAndNamesTheCause() {
     cluster.world.setLogSink(warnings::add);
-    connect("viewer", Role.VIEWER).send(createRequests(1 << 18));
+    connect("viewer", Role.VIEWER).send(createRequests(8 << 20));
     cluster.runFor(100 * MS);
     assertThat(closeCount).isOne();
-    assertThat(warnings).singleElement().asString().contains("exceeds the limit of 262144");
+    assertThat(warnings).singleElement().asString().contains("exceeds the limit of 8388608");
   }
 
   @Test

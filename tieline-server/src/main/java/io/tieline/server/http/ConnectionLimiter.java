@@ -1,0 +1,86 @@
+package io.tieline.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ServerChannel;
+import io.vertx.core.impl.transports.EpollTransport;
+import io.vertx.core.impl.transports.NioTransport;
+import io.vertx.core.transport.Transport;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes the sockets beyond the limit as they are accepted. Vert.x reports a connection only after
+ * its TLS handshake, so this handler is added to the listening socket through Vert.x's transport.
+ */
+@ChannelHandler.Sharable
+final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+  private record LimitedTransport(
+      String name,
+      boolean available,
+      @Nullable Throwable unavailabilityCause,
+      io.vertx.core.spi.transport.Transport implementation)
+      implements Transport {}
+
+  private final int maxConnectionCount;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
+  ConnectionLimiter(int maxConnectionCount) {
+    this.maxConnectionCount = maxConnectionCount;
+  }
+
+  int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  /** Returns a transport whose servers share the limit: epoll on Linux, and NIO elsewhere. */
+  Transport createTransport() {
+    if (Transport.EPOLL != null && Transport.EPOLL.available()) {
+      return new LimitedTransport(
+          "epoll",
+          true,
+          null,
+          new EpollTransport() {
+            @Override
+            public ChannelFactory<ServerChannel> serverChannelFactory(boolean domainSocket) {
+              return addLimiter(super.serverChannelFactory(domainSocket));
+            }
+          });
+    }
+    return new LimitedTransport(
+        "nio",
+        true,
+        null,
+        new NioTransport() {
+          @Override
+          public ChannelFactory<ServerChannel> serverChannelFactory(boolean domainSocket) {
+            return addLimiter(super.serverChannelFactory(domainSocket));
+          }
+        });
+  }
+
+  private ChannelFactory<ServerChannel> addLimiter(
+      ChannelFactory<? extends ServerChannel> factory) {
+    return () -> {
+      ServerChannel channel = factory.newChannel();
+      channel.pipeline().addFirst(this);
+      return channel;
+    };
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    Channel socket = (Channel) message;
+    if (connectionCount.get() >= maxConnectionCount) {
+      // The socket has no event loop yet, which close() requires.
+      socket.unsafe().closeForcibly();
+      return;
+    }
+    connectionCount.incrementAndGet();
+    socket.closeFuture().addListener(result -> connectionCount.decrementAndGet());
+    context.fireChannelRead(socket);
+  }
+}
