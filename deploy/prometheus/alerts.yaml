@@ -36,7 +36,7 @@ groups:
         expr: >-
           sum by (site, result) (
             rate(tieline_http_events_total{result=~"unknown_.*|invalid_field"}[5m]) > 0
-            or rate(tieline_owner_events_total{result=~"invalid_field|expired|timestamp_in_future|sequence_conflict"}[5m]) > 0
+            or rate(tieline_owner_events_total{result=~"invalid_field|implausible_value|expired|timestamp_in_future|sequence_conflict"}[5m]) > 0
           )
         for: 15m
         labels: {severity: warning}

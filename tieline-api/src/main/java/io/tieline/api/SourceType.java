@@ -8,6 +8,17 @@ public non-sealed interface SourceType extends ActorType {
   /** Sets the row of a source without events. Every field starts as 0. */
   default void initializeRow(MutableRow row) {}
 
+  /**
+   * Returns false for an event that is within the ranges of its schema but cannot be a measurement,
+   * such as a device's code for "no data". It is rejected as {@code implausible_value}.
+   *
+   * @param row the source's row, which may lack the preceding events of the same batch
+   * @param viewParameters {@link ViewDefinition#parameters} of the source's view
+   */
+  default boolean isPlausible(Event event, Row row, Row viewParameters) {
+    return true;
+  }
+
   /** Applies an event whose generation and sequence are above those of every earlier event. */
   void applyEvent(Event event, MutableRow row);
 

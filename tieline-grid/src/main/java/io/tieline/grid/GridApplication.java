@@ -17,7 +17,7 @@ public final class GridApplication implements Application {
   public static final String NAME = "grid";
 
   private static final List<String> SETTINGS =
-      List.of(GridTypes.DEGRADED_PERCENT, RegionInputs.SETTING);
+      List.of(GridTypes.DEGRADED_PERCENT, GridTypes.MAX_RATING_FACTOR, RegionInputs.SETTING);
 
   @Override
   public String getName() {

@@ -288,20 +288,24 @@ final class Partition implements StateMachine {
 
   /**
    * Returns the time since the last logged owner time, by this node's monotonic clock. If that is
-   * unknown, returns twice the silence timeout, so that every source becomes silent.
+   * unknown, returns the time by the median wall clock, so that the delay of a backlog shows, but
+   * at least twice the silence timeout, so that every source becomes silent.
    */
   private long estimateElapsedMs(ActorGraph graph) {
     long silentAfterMs = graph.getSettings().silentAfterMs();
+    long wallClockElapsedMs =
+        graph.getWallClockMs() == 0 ? 0 : replica.getMedianWallClockMs() - graph.getWallClockMs();
+    long fallbackMs = Math.max(2 * silentAfterMs, wallClockElapsedMs);
     long contactNs = resuming ? lastApplyNs : replica.getPreviousLeaderContactNs();
     if (contactNs == Replica.NO_TIME) {
-      return 2 * silentAfterMs;
+      return fallbackMs;
     }
     // The previous leader may have logged no time. If this process has not followed the owner time
     // for a while either, only the wall clock can show that the last entry is old.
     boolean followed = lastApplyNs - firstApplyNs >= silentAfterMs * NS_PER_MS;
     if (!followed
         && replica.getMedianWallClockMs() - graph.getWallClockMs() > WALL_CLOCK_TOLERANCE_MS) {
-      return 2 * silentAfterMs;
+      return fallbackMs;
     }
     long sinceNs = lastApplyNs == Replica.NO_TIME ? contactNs : Math.min(contactNs, lastApplyNs);
     return (loop.getNowNs() - sinceNs) / NS_PER_MS;

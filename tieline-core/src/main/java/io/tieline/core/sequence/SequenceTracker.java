@@ -73,6 +73,11 @@ public final class SequenceTracker {
     return recordOutOfOrder(row, offset, handle, generation, sequence, timestampMs);
   }
 
+  /** Returns the highest timestamp of a source's saved events; 0 before the first. */
+  public static long getHeadTimestampMs(long[] row, int offset) {
+    return row[offset + MAX_TIMESTAMP_MS];
+  }
+
   /** Returns whether an event directly follows the newest one of its source. */
   public static boolean isNextEvent(long[] row, int offset, long generation, long sequence) {
     return sequence == row[offset + NEXT_SEQUENCE] && generation == row[offset + GENERATION];

@@ -49,6 +49,12 @@ final class MeterType implements SourceType {
                   new EventField("voltage_mv", false, 0, MAX_VOLTAGE_MV),
                   new EventField("energy_wh", false, 0, MAX_ENERGY_WH))));
 
+  private final PlausibilityLimits limits;
+
+  MeterType(PlausibilityLimits limits) {
+    this.limits = limits;
+  }
+
   @Override
   public ActorSchema getSchema() {
     return SCHEMA;
@@ -59,6 +65,17 @@ final class MeterType implements SourceType {
     for (int field = SEQUENCE; field < READING_COUNT; field++) {
       row.set(field, NULL);
     }
+  }
+
+  @Override
+  public boolean isPlausible(Event event, Row row, Row viewParameters) {
+    long powerW = event.get(EVENT_POWER_W);
+    long voltageMv = event.get(EVENT_VOLTAGE_MV);
+    long energyWh = event.get(EVENT_ENERGY_WH);
+    return PlausibilityLimits.isOrdinary(powerW, voltageMv, energyWh)
+        || (limits.acceptsPower(powerW, viewParameters.get(TransformerType.RATING_VA))
+            && limits.acceptsVoltage(voltageMv, row.get(VOLTAGE_MV))
+            && limits.acceptsEnergy(energyWh, row.get(ENERGY_WH)));
   }
 
   @Override

@@ -10,7 +10,7 @@ import io.tieline.api.Row;
 /** Aggregates meters, and compares their power, imported or exported, with the rating. */
 final class TransformerType extends GridViewType {
   /** The index of the parameter that holds the rating in volt-amperes; 0 means no rating. */
-  private static final int RATING_VA = 0;
+  static final int RATING_VA = 0;
 
   TransformerType(double degradedPercent) {
     super(GridTypes.TRANSFORMER, LinkPriority.NORMAL, Aggregation.DERIVED, degradedPercent);

@@ -17,7 +17,9 @@ public enum EventResult {
   INVALID_FIELD,
   EXPIRED,
   TIMESTAMP_IN_FUTURE,
-  SEQUENCE_CONFLICT;
+  SEQUENCE_CONFLICT,
+  /** A field is within its range, but the source's type rejects it as no measurement. */
+  IMPLAUSIBLE_VALUE;
 
   public boolean isAcknowledged() {
     return this == SAVED || this == DUPLICATE;

@@ -30,6 +30,8 @@ public final class EventErrors {
       case OVERLOADED -> "the queue to the owner of " + subject + " is full";
       case UNKNOWN_SOURCE -> "the topology has no " + subject;
       case INVALID_FIELD -> "a field of the event of " + subject + " is out of range";
+      case IMPLAUSIBLE_VALUE ->
+          "a field of the event of " + subject + " is a no-data code or physically impossible";
       case EXPIRED ->
           "the event is too old for " + subject + " to tell whether it was already saved";
       case TIMESTAMP_IN_FUTURE ->

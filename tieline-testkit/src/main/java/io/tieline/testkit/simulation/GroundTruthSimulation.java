@@ -31,7 +31,7 @@ final class GroundTruthSimulation implements SeedRun {
     Graph graph =
         GroundTruthWorkload.createGraph(
             world.getRandom(), scenario.listSites(), scenario.getSettings());
-    scenario.initializeCluster(cluster, graph);
+    scenario.initializeCluster(cluster, graph, scenario.getSettings());
     Disruptions disruptions = new Disruptions();
     workload = new GroundTruthWorkload(cluster, graph, disruptions, scenario.silentAfterMs());
     clusterFaults = new FaultInjector(cluster, null, disruptions);

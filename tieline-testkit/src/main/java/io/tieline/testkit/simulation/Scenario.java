@@ -159,10 +159,10 @@ public record Scenario(
     return cluster;
   }
 
-  void initializeCluster(SimulatedCluster cluster, Graph graph) {
+  void initializeCluster(SimulatedCluster cluster, Graph graph, Map<String, String> settings) {
     cluster.initialize(
         graph,
-        getSettings(),
+        settings,
         defaults -> {
           ClusterDefinition definition =
               defaults

@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation;
 
+import io.tieline.grid.actors.GridTypes;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.fault.FaultInjector;
@@ -11,6 +12,8 @@ import io.tieline.testkit.simulation.workload.RuleWorkload;
 import io.tieline.testkit.simulation.workload.Workload;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -52,7 +55,10 @@ public final class Simulation implements SeedRun {
             scenario.listSites(),
             scenario.regionCount(),
             scenario.getSettings());
-    scenario.initializeCluster(cluster, grid.getGraph());
+    // The readings encode their numbers in powers of up to 10 GW, whatever the rating.
+    Map<String, String> settings = new TreeMap<>(scenario.getSettings());
+    settings.put(GridTypes.MAX_RATING_FACTOR, "0");
+    scenario.initializeCluster(cluster, grid.getGraph(), settings);
     Disruptions disruptions = new Disruptions();
     if (Collections.disjoint(scenario.faultKinds(), KINDS_WITHOUT_RULES)
         && world.getRandom().nextInt(3) == 0) {

@@ -26,13 +26,13 @@ import org.junit.jupiter.api.Test;
 /** One of two gateways is down for a minute, on the whole simulated system. */
 class GatewayOutageTest {
   private static final int METER_COUNT = 200;
-  private static final long START_MS = 1_700_000_000_000L;
 
   private final SimulatedCluster cluster =
       SimulatedCluster.start(
           1,
           GridGraph.build(new Topology(List.of(createTransformer("T1"), createTransformer("T2")))));
   private final SimulatedClient reader = cluster.addClient("a");
+  private final long startMs = reader.getLoop().getWallClockMs();
   private final ViewSubscription healthyView = subscribeTransformer("T1");
   private final ViewSubscription affectedView = subscribeTransformer("T2");
   private final Set<EventResult> results = EnumSet.noneOf(EventResult.class);
@@ -59,14 +59,14 @@ class GatewayOutageTest {
         .openStream(typeIndex, feed, backfill, (tag, result) -> results.add(result));
   }
 
-  private static void writeRound(IngestStream stream, String transformerId, int round) {
+  private void writeRound(IngestStream stream, String transformerId, int round) {
     EventBuffer events = new EventBuffer(3);
     for (int index = 0; index < METER_COUNT; index++) {
       events.addEvent(
           transformerId + "-" + index,
           0,
           NULL,
-          START_MS + 2000L * round,
+          startMs + 2000L * round,
           new long[] {round, NULL, NULL},
           0);
     }

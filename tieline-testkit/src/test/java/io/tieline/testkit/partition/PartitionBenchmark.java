@@ -117,7 +117,8 @@ final class PartitionBenchmark {
         EventColumns events =
             createEvents(
                 order.subList(start, Math.min(order.size(), start + batchSize)),
-                cycle * sequenceStep);
+                cycle * sequenceStep,
+                cluster.loop.getWallClockMs());
         powerW += Arrays.stream(events.getField(0), 0, events.getCount()).sum();
         WireWriter batch = new WireWriter();
         EventBatchCodec.encode(events, batch);
@@ -158,13 +159,13 @@ final class PartitionBenchmark {
             snapshotNs / 1e6);
   }
 
-  private EventColumns createEvents(List<Integer> handles, int sequence) {
+  private EventColumns createEvents(List<Integer> handles, int sequence, long timestampMs) {
     EventColumns events = new EventColumns().reset(0, 3, 0);
     for (int handle : handles) {
       long[] fields = {
         random.nextInt(-500, 3_000), random.nextInt(222_000, 238_000), handle + sequence
       };
-      events.addEvent(handle, 0, sequence, sequence, fields, 0);
+      events.addEvent(handle, 0, sequence, timestampMs, fields, 0);
     }
     return events;
   }

@@ -125,6 +125,12 @@ final class ScriptedCluster {
     return new Reading(meterId, 0, sequence, sequence, List.of(powerW, 230_000L, NULL));
   }
 
+  /** Like {@link #createReading}, with the timestamp of a correct clock. */
+  Reading createCurrentReading(String meterId, long sequence, long powerW) {
+    return new Reading(
+        meterId, 0, sequence, loop.getWallClockMs(), List.of(powerW, 230_000L, NULL));
+  }
+
   ScriptedPartition getPartition(int id) {
     return partitions.get(id);
   }

@@ -194,7 +194,7 @@ class SilenceAndFeedTest {
 
   private void runFeed(String feed, String meterId, long durationMs) {
     for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
-      cluster.save(feed, List.of(createReading(meterId, ++sequence, 100)));
+      cluster.save(feed, List.of(cluster.createCurrentReading(meterId, ++sequence, 100)));
       cluster.confirmFeed(0, feed);
       cluster.runForMs(100);
     }

@@ -13,6 +13,7 @@ import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlan;
 import io.tieline.core.topology.TopologyPlanner;
 import io.tieline.grid.GridApplication;
+import io.tieline.grid.actors.GridTypes;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.Freshness;
@@ -78,7 +79,10 @@ final class TopologyFixture {
             16 << 10,
             new ReplicationLimits(16 << 10, 4 << 10, 256 << 10, 32 << 10, 128 << 10));
     GridDraft.SITES.forEach(site -> cluster.addNodes(site, 3));
-    cluster.initialize(recordDraft(), settings, definition -> definition);
+    // Each meter's power is one bit of a mask, whatever the rating.
+    Map<String, String> clusterSettings = new HashMap<>(settings);
+    clusterSettings.put(GridTypes.MAX_RATING_FACTOR, "0");
+    cluster.initialize(recordDraft(), clusterSettings, definition -> definition);
     activateMeters();
     for (String site : GridDraft.SITES) {
       // A gateway keeps the meters that its site had at first, wherever they move.

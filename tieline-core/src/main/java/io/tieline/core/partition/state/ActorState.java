@@ -13,7 +13,11 @@ import java.util.Arrays;
  * time of last activity. Owner times differ between partitions, so that time is encoded as an age.
  */
 final class ActorState {
-  private static final long FLAG_MASK = SourceTable.SILENT | SourceTable.NOT_CURRENT;
+  private static final long FLAG_MASK =
+      SourceTable.SILENT
+          | SourceTable.NOT_CURRENT
+          | SourceTable.HAS_CLOCK_RECORD
+          | SourceTable.DELAYED;
   private static final int FLAG_SHIFT = Long.numberOfTrailingZeros(FLAG_MASK);
 
   final ActorAddress address;
@@ -26,6 +30,7 @@ final class ActorState {
 
   private byte[] sequences = new byte[0];
   private long activityMs;
+  private long[] clockRecord = new long[0];
 
   /** The source's bits of {@link #FLAG_MASK}. */
   private long flags;
@@ -56,7 +61,8 @@ final class ActorState {
     WireWriter sequences = new WireWriter();
     sources.sequences.exportSource(handle, sequences);
     state.sequences = sequences.toByteArray();
-    state.activityMs = sources.rows[offset + SourceTable.ACTIVITY_MS];
+    state.activityMs = sources.getActivityMs(handle);
+    state.clockRecord = sources.clocks.exportRecord(handle);
     state.flags = sources.getMetadata(handle) & FLAG_MASK;
     Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
     if (feed != null) {
@@ -97,7 +103,8 @@ final class ActorState {
     System.arraycopy(values, 0, sources.rows, offset + SourceTable.SEQUENCE_STATE, values.length);
     sources.initializeFields(handle, values.length - SequenceTracker.ROW_LENGTH);
     sources.sequences.importSource(handle, new WireReader(sequences));
-    sources.rows[offset + SourceTable.ACTIVITY_MS] = activityMs;
+    sources.rows[offset + SourceTable.ACTIVITY] = activityMs << SourceTable.LAG_BITS;
+    sources.clocks.importRecord(handle, clockRecord);
     Feed feed = graph.getFeeds().findFeed(feedName);
     // The feed finds this partition when the site's map announces the change.
     if (feed == null && !feedName.isEmpty()) {
@@ -121,6 +128,7 @@ final class ActorState {
         .writeBytes(sequences)
         .writeSignedVarLong(timeMs - activityMs)
         .writeByte((int) (flags >>> FLAG_SHIFT));
+    SourceClocks.writeRecord(output, clockRecord, timeMs);
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
   }
 
@@ -132,6 +140,9 @@ final class ActorState {
     state.sequences = input.readBytes();
     state.activityMs = timeMs - input.readSignedVarLong();
     state.flags = ((long) input.readByte() << FLAG_SHIFT) & FLAG_MASK;
+    if ((state.flags & SourceTable.HAS_CLOCK_RECORD) != 0) {
+      state.clockRecord = SourceClocks.readRecord(input, timeMs);
+    }
     state.feedName = input.readString();
     state.feedLost = input.readBoolean();
     state.feedProofWallClockMs = input.readVarLong();

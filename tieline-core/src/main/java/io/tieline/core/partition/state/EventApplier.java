@@ -22,6 +22,7 @@ public final class EventApplier {
 
   private final ActorGraph graph;
   private final SourceUpdater updater;
+  private final PlausibilityFilter plausibility;
   private final EventValidator[] validators;
   private final EventColumns events;
   private final EventBatchReader batch = new EventBatchReader();
@@ -35,6 +36,7 @@ public final class EventApplier {
     this.graph = graph;
     this.events = events;
     updater = new SourceUpdater(graph);
+    plausibility = new PlausibilityFilter(graph);
     validators = new EventValidator[graph.types.getCount()];
     for (int typeIndex = 0; typeIndex < validators.length; typeIndex++) {
       EventSchema schema = graph.types.getSchema(typeIndex).events();
@@ -105,6 +107,9 @@ public final class EventApplier {
         Arrays.fill(stageResults, SAVED);
       } else {
         allSaved &= validator.validateBatch(events, graph.getWallClockMs(), stageResults);
+      }
+      if (!legacy) {
+        allSaved &= plausibility.filterEvents(events, stageResults);
       }
       allSaved &= updater.applyEvents(events, stageResults);
       System.arraycopy(stageResults, 0, results, start, count);

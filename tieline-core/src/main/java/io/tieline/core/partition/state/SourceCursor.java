@@ -8,6 +8,7 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.Input;
 import io.tieline.api.MutableRow;
 import io.tieline.api.SourceType;
+import io.tieline.core.sequence.SequenceTracker;
 import io.tieline.protocol.link.RowLayout;
 import java.util.Objects;
 
@@ -128,8 +129,27 @@ sealed class SourceCursor implements Input, MutableRow {
     return offset + SourceTable.SEQUENCE_STATE;
   }
 
-  void setActivityMs(long timeMs) {
-    sources.rows[offset + SourceTable.ACTIVITY_MS] = timeMs;
+  /** Returns the timestamp that the sequence tracker holds; 0 before the first event. */
+  long getHeadTimestampMs() {
+    return SequenceTracker.getHeadTimestampMs(sources.rows, getSequenceOffset());
+  }
+
+  long getActivityMs() {
+    return sources.rows[offset + SourceTable.ACTIVITY] >> SourceTable.LAG_BITS;
+  }
+
+  long getLagMs() {
+    return (short) sources.rows[offset + SourceTable.ACTIVITY];
+  }
+
+  /** Returns the lag of the next event, for a source without a record in {@link SourceClocks}. */
+  long computeLagMs(long timeMs, long timestampMs) {
+    return getLagMs() + (timeMs - getActivityMs()) - (timestampMs - getHeadTimestampMs());
+  }
+
+  /** Records a current event; {@code lagMs} must fit in {@link SourceTable#LAG_BITS} bits. */
+  void setActivity(long timeMs, long lagMs) {
+    sources.rows[offset + SourceTable.ACTIVITY] = timeMs << SourceTable.LAG_BITS | (char) lagMs;
   }
 
   void setVersion(long version) {

@@ -68,7 +68,7 @@ final class SourceStatuses {
       activeCount--;
     } else if ((oldMetadata & ~metadata & SILENT) != 0) {
       activeCount++;
-      long deadlineMs = sources.rows[offset + SourceTable.ACTIVITY_MS] + silentAfterMs;
+      long deadlineMs = sources.getActivityMs(handle) + silentAfterMs;
       views.silenceDeadlinesMs[view] = Math.min(views.silenceDeadlinesMs[view], deadlineMs);
     }
     int oldFeedId = SourceTable.extractFeedId(oldMetadata);
@@ -97,8 +97,7 @@ final class SourceStatuses {
       if (sources.isSilent(handle)) {
         continue;
       }
-      long deadlineMs =
-          sources.rows[handle * sources.stride + SourceTable.ACTIVITY_MS] + silentAfterMs;
+      long deadlineMs = sources.getActivityMs(handle) + silentAfterMs;
       if (deadlineMs <= timeMs) {
         changeStatus(handle, 0, SILENT, version);
       } else {

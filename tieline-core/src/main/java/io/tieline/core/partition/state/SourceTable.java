@@ -15,8 +15,13 @@ public final class SourceTable {
   /** The view in bits 0-31, the type index in bits 32-39, and the status above. */
   static final int METADATA = 0;
 
-  /** The owner time of the last current event. */
-  static final int ACTIVITY_MS = 1;
+  /**
+   * The owner time of the last current event, above {@link #LAG_BITS} bits with its signed lag; see
+   * {@link SourceClocks}.
+   */
+  static final int ACTIVITY = 1;
+
+  static final int LAG_BITS = Short.SIZE;
 
   static final int VERSION = 2;
   static final int SEQUENCE_STATE = 3;
@@ -34,6 +39,12 @@ public final class SourceTable {
   /** The newest event was not current. */
   static final long NOT_CURRENT = 1L << 44;
 
+  /** {@link SourceClocks} has a record of the source. */
+  static final long HAS_CLOCK_RECORD = 1L << 45;
+
+  /** The timestamp of the newest event, apart from backfill, showed that it was not current. */
+  static final long DELAYED = 1L << 46;
+
   static final int FEED_SHIFT = 48;
   static final long FEED_MASK = -1L << FEED_SHIFT;
 
@@ -44,6 +55,7 @@ public final class SourceTable {
   private static final int MAX_DENSE_STEP = 5;
 
   final SequenceTracker sequences = new SequenceTracker();
+  final SourceClocks clocks = new SourceClocks(this);
   final SourceIds ids = new SourceIds();
   final int stride;
   long[] rows = new long[0];
@@ -99,6 +111,11 @@ public final class SourceTable {
 
   public long getVersion(int handle) {
     return rows[handle * stride + VERSION];
+  }
+
+  /** Returns the owner time of the last current event. */
+  public long getActivityMs(int handle) {
+    return rows[handle * stride + ACTIVITY] >> LAG_BITS;
   }
 
   public boolean isSilent(int handle) {
@@ -231,6 +248,7 @@ public final class SourceTable {
 
   void writeSnapshot(WireWriter output) {
     output.writeVarLong(count).writeVarLong(stride).writeLongs(rows, 0, count * stride);
+    clocks.writeSnapshot(output);
     ids.writeSnapshot(output);
     sequences.writeSnapshot(output);
   }
@@ -245,6 +263,7 @@ public final class SourceTable {
       input.readLongs(rows, handle * stride, length);
       input.skipBytes((stored.stride() - length) * Long.BYTES);
     }
+    clocks.restoreSnapshot(input, formatVersion);
     ids.restoreSnapshot(input);
     sequences.restoreSnapshot(input);
   }

@@ -11,9 +11,10 @@ import io.tieline.protocol.ingest.EventResult;
 /**
  * Folds new events into their sources' rows and, unless evaluation is suspended, into their views.
  *
- * <p>The common event is the next in its source's sequence, and changes no status. Runs of those go
- * through loops that contain no call once the application's code is inlined, so the compiler moves
- * the loads and checks of the cursors out of them. Anything rare must stay outside those loops.
+ * <p>The common event is the next in its source's sequence, has the usual delay, and changes no
+ * status. Runs of those go through loops that contain no call once the application's code is
+ * inlined, so the compiler moves the loads and checks of the cursors out of them. Anything rare
+ * must stay outside those loops.
  */
 final class SourceUpdater {
   /** The ordinal of {@code EventResult.SAVED}. */
@@ -24,6 +25,7 @@ final class SourceUpdater {
 
   private final ActorGraph graph;
   private final SourceTable sources;
+  private final SourceClocks clocks;
   private final ViewEvaluator evaluator;
   private final SourceCursor source;
   private final SourceCursor.Healthy healthySource;
@@ -49,6 +51,7 @@ final class SourceUpdater {
   SourceUpdater(ActorGraph graph) {
     this.graph = graph;
     sources = graph.getSources();
+    clocks = sources.clocks;
     evaluator = graph.evaluator;
     source = new SourceCursor(sources, graph.types);
     healthySource = new SourceCursor.Healthy(sources, graph.types);
@@ -58,6 +61,7 @@ final class SourceUpdater {
   void startBatch(long status, long version, boolean backfill, boolean legacy) {
     this.backfill = backfill;
     this.legacy = legacy;
+    clocks.startBatch(graph.getTimeMs(), graph.getWallClockMs(), backfill);
     this.status = status;
     this.version = version;
     selectedView = NO_VIEW;
@@ -90,7 +94,8 @@ final class SourceUpdater {
         results[index++] = (byte) EventResult.MOVED.ordinal();
       } else if ((source.moveTo((int) handles[index]).getMetadata() & STATUS_MASK) == status
           && !backfill
-          && isNextInSequence(source, index)) {
+          && !legacy
+          && isNextCurrentEvent(source, index)) {
         index = applyCommonEvents(type, index, count);
       } else {
         allSaved &= applyRareEvent(type, index++);
@@ -128,10 +133,11 @@ final class SourceUpdater {
         && SourceTable.acceptsEvents(sources.getMetadata((int) handle), typeIndex);
   }
 
-  private boolean isNextInSequence(SourceCursor cursor, int index) {
+  private boolean isNextCurrentEvent(SourceCursor cursor, int index) {
     event.index = index;
-    return SequenceTracker.isNextEvent(
-        sources.rows, cursor.getSequenceOffset(), event.getGeneration(), event.getSequence());
+    return clocks.isCommonEvent(cursor, event)
+        && SequenceTracker.isNextEvent(
+            sources.rows, cursor.getSequenceOffset(), event.getGeneration(), event.getSequence());
   }
 
   /** Applies common events from {@code start} on, at least one, and returns the next index. */
@@ -153,7 +159,7 @@ final class SourceUpdater {
     int index = start;
     for (; index < end && moveToCommonEvent(source, index, metadata, ALL_BUT_VIEW_MASK); index++) {
       recordCommonEvent(source);
-      applyCurrentEvent(type, source);
+      applyNewestEvent(type, source);
     }
     return index;
   }
@@ -171,7 +177,7 @@ final class SourceUpdater {
   private void evaluateCommonEvent(SourceType type, SourceCursor cursor) {
     recordCommonEvent(cursor);
     evaluator.retractSource(cursor);
-    applyCurrentEvent(type, cursor);
+    applyNewestEvent(type, cursor);
     evaluator.addSource(cursor);
   }
 
@@ -184,16 +190,16 @@ final class SourceUpdater {
     return results[index] == SAVED
         && sources.hasHandle(handles[index])
         && ((cursor.moveTo((int) handles[index]).getMetadata() ^ metadata) & metadataMask) == 0
-        && isNextInSequence(cursor, index);
+        && isNextCurrentEvent(cursor, index);
   }
 
   private void recordCommonEvent(SourceCursor cursor) {
+    clocks.recordCommonEvent(cursor, event);
     SequenceTracker.recordNextEvent(
         sources.rows, cursor.getSequenceOffset(), event.getTimestampMs());
   }
 
-  private void applyCurrentEvent(SourceType type, SourceCursor cursor) {
-    cursor.setActivityMs(graph.getTimeMs());
+  private void applyNewestEvent(SourceType type, SourceCursor cursor) {
     cursor.setVersion(version);
     type.applyEvent(event, cursor);
   }
@@ -202,6 +208,7 @@ final class SourceUpdater {
   private boolean applyRareEvent(SourceType type, int index) {
     int handle = (int) handles[index];
     event.index = index;
+    long previousTimestampMs = source.getHeadTimestampMs();
     SequenceOutcome outcome =
         sources.sequences.recordEvent(
             sources.rows,
@@ -221,22 +228,33 @@ final class SourceUpdater {
     if (outcome == SequenceOutcome.LATE) {
       source.setVersion(version);
       type.applyLateEvent(event, source);
-    } else if (!legacy && backfill) {
-      // The source keeps its feed and its activity time, so this event ends no silence.
-      source.setVersion(version);
-      type.applyEvent(event, source);
-      graph.statuses.setStatus(
-          handle, (source.getMetadata() & STATUS_MASK) | SourceTable.NOT_CURRENT);
     } else {
-      applyCurrentEvent(type, source);
-      if ((source.getMetadata() & STATUS_MASK) != status) {
-        graph.statuses.setStatus(handle, status);
+      applyNewestEvent(type, source);
+      long newStatus = recordNewestEvent(handle, previousTimestampMs);
+      if ((source.getMetadata() & STATUS_MASK) != newStatus) {
+        graph.statuses.setStatus(handle, newStatus);
       }
     }
     if (!evaluator.isSuspended()) {
       evaluator.addSource(source);
     }
     return true;
+  }
+
+  /** Returns the status that a rare newest event gives to the cursor's source. */
+  private long recordNewestEvent(int handle, long previousTimestampMs) {
+    if (legacy) {
+      source.setActivity(graph.getTimeMs(), 0);
+      return status;
+    }
+    long flags = clocks.recordEvent(handle, source, event, previousTimestampMs);
+    if ((flags & SourceTable.NOT_CURRENT) == 0) {
+      return status | flags;
+    }
+    // The event ends no silence, and takes the source from no feed. A feed that is catching up
+    // gets the sources without one, but no feed confirms backfill.
+    boolean joinsFeed = !backfill && sources.getFeedId(handle) == FeedTable.NO_FEED;
+    return (source.getMetadata() & STATUS_MASK) | flags | (joinsFeed ? status : 0);
   }
 
   /** Selects the view of the cursor's source, which is about to change. */

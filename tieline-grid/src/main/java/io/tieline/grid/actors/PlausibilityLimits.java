@@ -1,0 +1,96 @@
+package io.tieline.grid.actors;
+
+import static io.tieline.api.ActorSchema.NULL;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Tells measurements from the values that devices send when they have none: the ends of a
+ * register's range, or all nines, times a gateway's decimal scale. A real value can equal such a
+ * code, so a code is rejected only where it is also far from what the meter can measure.
+ *
+ * @param maxRatingFactor the multiple of the transformer's rating that no meter's power can reach;
+ *     0 accepts every value
+ */
+record PlausibilityLimits(long maxRatingFactor) {
+  /** A lower power is never rejected. */
+  private static final long MIN_POWER_CODE_W = 999_999;
+
+  /**
+   * A lower power that is no code is never rejected, because the rating may have the wrong unit.
+   */
+  private static final long MIN_IMPOSSIBLE_POWER_W = 10_000_000;
+
+  /** Up to this multiple of the rating, a power that equals a code counts as an overload. */
+  private static final long CODE_RATING_FACTOR = 10;
+
+  /** 0x7FFE hundredths of a volt. */
+  private static final long MIN_VOLTAGE_CODE_MV = 327_660;
+
+  /** An energy register passes through the lower codes in ordinary use. */
+  private static final long MIN_ENERGY_CODE_WH = 999_999_999;
+
+  private static final long[] CODES = createCodes();
+
+  /** Returns whether the values are low enough to need no further check. Absent ones are. */
+  static boolean isOrdinary(long powerW, long voltageMv, long energyWh) {
+    return Math.abs(powerW) < MIN_POWER_CODE_W
+        && voltageMv < MIN_VOLTAGE_CODE_MV
+        && energyWh < MIN_ENERGY_CODE_WH;
+  }
+
+  boolean acceptsPower(long powerW, long ratingVa) {
+    long magnitudeW = Math.abs(powerW);
+    if (maxRatingFactor == 0 || magnitudeW < MIN_POWER_CODE_W) {
+      return true;
+    }
+    if (ratingVa <= 0) {
+      return magnitudeW <= MIN_IMPOSSIBLE_POWER_W || !isCode(magnitudeW);
+    }
+    long factor = Math.ceilDiv(magnitudeW, ratingVa);
+    return isCode(magnitudeW)
+        ? factor <= CODE_RATING_FACTOR
+        : magnitudeW <= MIN_IMPOSSIBLE_POWER_W || factor <= maxRatingFactor;
+  }
+
+  boolean acceptsVoltage(long voltageMv, long previousMv) {
+    return voltageMv < MIN_VOLTAGE_CODE_MV || !isJumpToCode(voltageMv, previousMv);
+  }
+
+  boolean acceptsEnergy(long energyWh, long previousWh) {
+    return energyWh < MIN_ENERGY_CODE_WH || !isJumpToCode(energyWh, previousWh);
+  }
+
+  /** Returns whether {@code value} is a code that is not within a fifth above {@code previous}. */
+  private boolean isJumpToCode(long value, long previous) {
+    return maxRatingFactor > 0
+        && (previous == NULL || value > previous + previous / 5)
+        && isCode(value);
+  }
+
+  private static boolean isCode(long magnitude) {
+    return Arrays.binarySearch(CODES, magnitude) >= 0;
+  }
+
+  private static long[] createCodes() {
+    LongStream registerEnds =
+        IntStream.of(16, 24, 32)
+            .mapToLong(bitCount -> 1L << (bitCount - 1))
+            .flatMap(half -> LongStream.of(half - 2, half - 1, half, 2 * half - 2, 2 * half - 1));
+    // Four nines are left out: 9,999 V is an ordinary voltage.
+    LongStream nines = LongStream.iterate(99_999, value -> 10 * value + 9).limit(7);
+    // A gateway that divides may truncate or round; rounded nines are an ordinary number.
+    return LongStream.concat(registerEnds, nines)
+        .flatMap(code ->
+            LongStream.of(1, 10, 100, 1_000)
+                .flatMap(scale ->
+                    LongStream.of(
+                        code * scale,
+                        code / scale,
+                        code % 10 == 9 ? code : (code + scale / 2) / scale)))
+        .sorted()
+        .toArray();
+  }
+}

@@ -1,0 +1,240 @@
+package io.tieline.testkit.partition;
+
+import static io.tieline.protocol.ingest.EventResult.SAVED;
+import static io.tieline.protocol.link.ViewStatus.DEGRADED;
+import static io.tieline.protocol.link.ViewStatus.FRESH;
+import static io.tieline.testkit.partition.ScriptedCluster.NULL;
+import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.partition.ScriptedCluster.Reading;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which saved readings make a meter live, and which values are no readings. */
+class CurrentEventTest {
+  private static final String VIEW = "transformer/T";
+  private static final long INTERVAL_MS = 2_000;
+  private static final long DAY_MS = 86_400_000;
+
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(
+          List.of(
+              List.of(createTransformer("T", 250_000, "M"), createTransformer("unrated", 0, "U"))));
+  private final ScriptedPartition partition = cluster.getPartition(0);
+  private boolean numbered = true;
+  private long sequence;
+
+  @AfterEach
+  void checkReplicasAgree() {
+    assertThat(partition.writeFollowerSnapshot()).isEqualTo(partition.writeLeaderSnapshot());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 1600", "false, 0", "false, 1600"})
+  void backlogIsHeldUntilItIsDrained(boolean hasSequences, long drainIntervalMs) {
+    numbered = hasSequences;
+    long timestampMs = reportLive(3, timeMs -> timeMs);
+    partition.deposeLeader();
+    cluster.runForMs(20_000);
+    partition.electLeader();
+    cluster.runForMs(100);
+    drainBacklog(timestampMs, drainIntervalMs);
+  }
+
+  @Test
+  void backlogIsHeldAfterRestartOfAllReplicas() {
+    long timestampMs = reportLive(3, timeMs -> timeMs);
+    partition.deposeLeader();
+    cluster.runForMs(50_000);
+    partition.restartReplicas();
+    partition.electLeader();
+    cluster.runForMs(100);
+    drainBacklog(timestampMs, 0);
+  }
+
+  @Test
+  void gatewayThatFallsBehindGraduallyIsHeld() {
+    long timestampMs = reportLive(3, timeMs -> timeMs);
+    for (int index = 0; index < 40; index++) {
+      timestampMs += INTERVAL_MS;
+      assertThat(report(timestampMs, false))
+          .isEqualTo(getNowMs() - timestampMs > 6_000 ? DEGRADED : FRESH);
+      cluster.runForMs(INTERVAL_MS + 700);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void readingOfYesterdayIsSavedButEndsNoSilence(boolean hasSequences, boolean backfill) {
+    numbered = hasSequences;
+    if (numbered) {
+      reportLive(1, timeMs -> timeMs);
+      cluster.runForMs(7_000);
+    }
+    assertThat(report(getNowMs() - DAY_MS, backfill)).isEqualTo(DEGRADED);
+    assertThat(cluster.read(VIEW).value())
+        .containsAllEntriesOf(
+            Map.of(
+                "power_w",
+                sequence,
+                "silent_meter_count",
+                1L,
+                "held_power_w",
+                sequence,
+                "min_voltage_mv",
+                NULL));
+    assertThat(report(getNowMs(), false)).isEqualTo(FRESH);
+  }
+
+  @Test
+  void replayedHistoryOfNewNumberedMeterIsHeld() {
+    long startMs = getNowMs() - DAY_MS;
+    for (int index = 0; index < 200; index++) {
+      ViewStatus status = report(startMs + index * INTERVAL_MS, false);
+      assertThat(status).as("reading %d", index).isEqualTo(index <= 3 ? FRESH : DEGRADED);
+      cluster.runForMs(index % 10 == 9 ? INTERVAL_MS : 0);
+    }
+  }
+
+  static List<Named<LongUnaryOperator>> listFaultyClocks() {
+    SplittableRandom random = new SplittableRandom(1);
+    return List.of(
+        Named.of("a day slow", timeMs -> timeMs - DAY_MS),
+        Named.of("a day fast", timeMs -> timeMs + DAY_MS),
+        Named.of("stopped", timeMs -> 1_000),
+        Named.of("stopped at 0", timeMs -> 0),
+        Named.of("in seconds", timeMs -> timeMs / 1_000),
+        Named.of("in microseconds", timeMs -> timeMs * 1_000),
+        Named.of("with jitter", timeMs -> timeMs - random.nextLong(4_000)),
+        Named.of("in steps of 10 s", timeMs -> timeMs - timeMs % 10_000),
+        Named.of("in steps of 1 min", timeMs -> timeMs - timeMs % 60_000),
+        Named.of("a day slow, in steps of 1 min", timeMs -> timeMs - timeMs % 60_000 - DAY_MS));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFaultyClocks")
+  void numberedMeterWithFaultyClockStaysLive(LongUnaryOperator clock) {
+    reportLive(70, clock);
+    report(clock.applyAsLong(getNowMs()), true);
+    cluster.runForMs(INTERVAL_MS);
+    reportLive(5, clock);
+  }
+
+  @Test
+  void clockThatStopsOrIsSetForwardStaysLive() {
+    reportLive(3, timeMs -> timeMs);
+    reportLive(1, timeMs -> timeMs + 365 * DAY_MS);
+    reportLive(3, timeMs -> timeMs);
+    long timestampMs = reportLive(3, timeMs -> timeMs + 3_600_000);
+    reportLive(10, timeMs -> timestampMs);
+  }
+
+  @Test
+  void clockThatIsSetBackIsLiveOnceItsOffsetIsSteady() {
+    reportLive(3, timeMs -> timeMs);
+    for (long elapsedMs = 0; elapsedMs < 10_000; elapsedMs += INTERVAL_MS) {
+      assertThat(report(getNowMs() - 3_600_000, false)).isEqualTo(DEGRADED);
+      cluster.runForMs(INTERVAL_MS);
+    }
+    reportLive(3, timeMs -> timeMs - 3_600_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "M, 2147483647, 230000, 5",
+    "M, -2147483648, 230000, 5",
+    "M, 4294967295, 230000, 5",
+    "M, 8388607, 230000, 5",
+    "M, 9999999, 230000, 5",
+    "M, 50000000, 230000, 5",
+    "U, 2147483647, 230000, 5",
+    "U, 214748365, 230000, 5",
+    "U, 65535000, 230000, 5",
+    "M, 100, 6553500, 5",
+    "M, 100, 230000, 4294967295"
+  })
+  void noDataValueIsRejectedEachTime(String meterId, long powerW, long voltageMv, long energyWh) {
+    for (int index = 0; index < 3; index++) {
+      assertThat(saveValues(meterId, powerW, voltageMv, energyWh))
+          .isEqualTo(EventResult.IMPLAUSIBLE_VALUE);
+    }
+    assertThat(cluster.read("meter/" + meterId).value()).containsEntry("power_w", NULL);
+    assertThat(cluster.read("meter/" + meterId).status()).isEqualTo(DEGRADED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {327_670, 999_999, -2_500_000, 10_000_000})
+  void overloadIsLive(long powerW) {
+    assertThat(saveValues("M", powerW, 230_000, 5)).isEqualTo(SAVED);
+    assertThat(cluster.read(VIEW).status()).isEqualTo(FRESH);
+    assertThat(cluster.read(VIEW).value()).containsEntry("overloaded_transformer_count", 1L);
+  }
+
+  @Test
+  void registerMayPassThroughCode() {
+    assertThat(saveValues("U", 65_535, 6_600_000, Integer.MAX_VALUE - 40)).isEqualTo(SAVED);
+    assertThat(saveValues("U", 80_000_000, 6_553_500, Integer.MAX_VALUE)).isEqualTo(SAVED);
+  }
+
+  /**
+   * Sends the readings after {@code lastTimestampMs}, each to an owner restored from a snapshot.
+   */
+  private void drainBacklog(long lastTimestampMs, long drainIntervalMs) {
+    long timestampMs = lastTimestampMs + INTERVAL_MS;
+    for (; getNowMs() - timestampMs > 3_200; timestampMs += INTERVAL_MS) {
+      assertThat(report(timestampMs, false))
+          .as("%d ms behind", getNowMs() - timestampMs)
+          .isEqualTo(DEGRADED);
+      assertThat(cluster.read(VIEW).value()).containsEntry("silent_power_w", sequence);
+      partition.restartFollowerFromSnapshot();
+      partition.failOver();
+      cluster.runForMs(drainIntervalMs + 20);
+    }
+    assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(FRESH);
+  }
+
+  /** Reports on schedule, checks that the view stays fresh, and returns the last timestamp. */
+  private long reportLive(int readingCount, LongUnaryOperator clock) {
+    long timestampMs = 0;
+    for (int index = 0; index < readingCount; index++) {
+      timestampMs = clock.applyAsLong(getNowMs());
+      assertThat(report(timestampMs, false)).as("reading %d", index).isEqualTo(FRESH);
+      cluster.runForMs(INTERVAL_MS);
+    }
+    return timestampMs;
+  }
+
+  /** Saves a reading whose power is its number, and returns the status of the view. */
+  private ViewStatus report(long timestampMs, boolean backfill) {
+    sequence++;
+    Reading reading =
+        new Reading(
+            "M", 0, numbered ? sequence : NULL, timestampMs, List.of(sequence, 230_000L, NULL));
+    List<EventResult> results = cluster.submit(0, "", backfill, List.of(reading));
+    partition.commitProposals();
+    assertThat(results).containsExactly(SAVED);
+    return cluster.read(VIEW).status();
+  }
+
+  private EventResult saveValues(String meterId, long powerW, long voltageMv, long energyWh) {
+    return cluster
+        .save(new Reading(meterId, 0, ++sequence, getNowMs(), List.of(powerW, voltageMv, energyWh)))
+        .getFirst();
+  }
+
+  private long getNowMs() {
+    return cluster.loop.getWallClockMs();
+  }
+}
