@@ -123,7 +123,7 @@ final class IngestSession implements ConnectionListener {
   }
 
   private WireWriter startReply(IngestMessage type, int partitionId) {
-    if (replies.getLength() >= FRAME_BYTES) {
+    if (replies.getLength() >= loop.varyConstant(FRAME_BYTES, 1, 64)) {
       flushReplies();
     }
     timer.scheduleBy(loop.getNowNs());

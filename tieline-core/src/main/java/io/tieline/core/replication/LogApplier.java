@@ -13,7 +13,7 @@ final class LogApplier {
   private static final int FORMAT_VERSION = 1;
 
   /** Bounds the work of one cycle, so that a long replay does not delay heartbeats. */
-  private static final long MAX_CYCLE_BYTES = 256 << 10;
+  private static final int MAX_CYCLE_BYTES = 256 << 10;
 
   /** A snapshot of 10 MB is due at most every 20 s, which bounds its share of the CPU. */
   private static final long SNAPSHOT_INTERVAL_NS_PER_BYTE = 2_000;
@@ -79,7 +79,8 @@ final class LogApplier {
   boolean applyCommittedEntries() {
     long startIndex = appliedIndex;
     while (appliedIndex < log.getCommitIndex()
-        && log.getBytesBetween(startIndex, appliedIndex) < MAX_CYCLE_BYTES) {
+        && log.getBytesBetween(startIndex, appliedIndex)
+            < context.loop.varyConstant(MAX_CYCLE_BYTES, 100, 2000)) {
       LogEntry entry = log.getEntry(++appliedIndex);
       if (entry.kind() == GroupLog.COMMAND) {
         getStateMachine().apply(entry.index(), entry.payload());

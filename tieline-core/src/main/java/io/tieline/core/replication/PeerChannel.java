@@ -108,7 +108,7 @@ final class PeerChannel {
       network.requestFlush(this);
     }
     MessageCodec.write(frame, header, message);
-    if (frame.getLength() >= FULL_FRAME_BYTES) {
+    if (frame.getLength() >= network.getLoop().varyConstant(FULL_FRAME_BYTES, 64, 2000)) {
       flush();
     }
   }

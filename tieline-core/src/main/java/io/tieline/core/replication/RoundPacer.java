@@ -47,7 +47,8 @@ final class RoundPacer {
       waitingLeaders.add(leader);
     }
     waitingBytes += byteCount;
-    scheduleRound(waitingBytes >= FULL_ROUND_BYTES || isIdleSince(lastRoundNs));
+    scheduleRound(
+        waitingBytes >= loop.varyConstant(FULL_ROUND_BYTES, 32, 512) || isIdleSince(lastRoundNs));
   }
 
   /** See {@link Replica#runBeforeNextRound}. Tasks that propose nothing are paced as well. */

@@ -29,11 +29,11 @@ record Batch(
   static final int NUMBER_STEP = 2 + EventBatchCodec.MAX_EVENT_COUNT / SMALL_EVENT_COUNT;
 
   /** Returns small batches that hold this batch's {@code events}, and sort where it did. */
-  List<Batch> split(EventColumns events) {
+  List<Batch> split(EventColumns events, int partEventCount) {
     List<Batch> parts = new ArrayList<>();
     WireWriter encoded = new WireWriter();
-    for (int start = 0; start < getCount(); start += SMALL_EVENT_COUNT) {
-      int end = Math.min(getCount(), start + SMALL_EVENT_COUNT);
+    for (int start = 0; start < getCount(); start += partEventCount) {
+      int end = Math.min(getCount(), start + partEventCount);
       EventBatchCodec.encodeRange(events, start, end, encoded.reset());
       parts.add(
           new Batch(

@@ -75,7 +75,7 @@ final class Lane {
   /** Queues small batches instead of {@code batch}, which is neither queued nor in flight. */
   void splitBatch(Batch batch) {
     batches.remove(batch.number());
-    batch.split(decodeBatch(batch)).forEach(this::addBatch);
+    batch.split(decodeBatch(batch), queue.window.getSmallBatchEvents()).forEach(this::addBatch);
   }
 
   private void addBatch(Batch batch) {

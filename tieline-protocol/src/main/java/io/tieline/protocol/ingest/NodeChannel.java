@@ -58,7 +58,7 @@ final class NodeChannel implements ConnectionListener {
 
   /** Starts a message, which the caller completes and the router flushes. */
   WireWriter startMessage(IngestMessage type, int partitionId) {
-    if (frame.getLength() >= FRAME_BYTES) {
+    if (frame.getLength() >= loop.varyConstant(FRAME_BYTES, 1, 256)) {
       flushFrame();
     }
     if (type != IngestMessage.CONFIRM_FEED && silentSinceNs == 0) {

@@ -40,7 +40,7 @@ final class PartitionQueue {
   final int partitionId;
   final int queueIndex;
   final OwnerRoute route;
-  final SendWindow window = new SendWindow();
+  final SendWindow window;
   private final IngestRouter router;
   private final List<Lane> openLanes = new ArrayList<>();
   private final PriorityQueue<Batch> waitingBatches = new PriorityQueue<>();
@@ -66,6 +66,7 @@ final class PartitionQueue {
     this.router = router;
     this.partitionId = partitionId;
     this.queueIndex = queueIndex;
+    window = new SendWindow(router.loop);
     route = new OwnerRoute(router, partitionId);
   }
 
@@ -205,13 +206,13 @@ final class PartitionQueue {
       sentCount += batch.getCount();
       sentBackfillCount += batch.isBackfill() ? batch.getCount() : 0;
     }
-    if (!SendWindow.allowsRound(sentCount - sentBackfillCount)) {
+    if (!window.allowsRound(sentCount - sentBackfillCount)) {
       return;
     }
     long nowNs = router.loop.getNowNs();
     boolean sealed = false;
     while (window.allowsBatch(false, sentCount - sentBackfillCount)
-        && sentBatches.size() < MAX_IN_FLIGHT_BATCHES
+        && sentBatches.size() < router.loop.varyConstant(MAX_IN_FLIGHT_BATCHES, 4, 16)
         && nowNs >= currentResumeNs
         && channel.prepareSend()) {
       if (!sealed) {

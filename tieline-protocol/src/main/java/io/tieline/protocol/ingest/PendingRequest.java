@@ -103,7 +103,8 @@ final class PendingRequest {
     long nowNs = loop.getNowNs();
     long deadlineNs = computeDeadlineNs();
     if (offeredCount < results.length && nowNs < deadlineNs) {
-      int toIndex = Math.min(results.length, offeredCount + MAX_EVENTS_PER_STEP);
+      int toIndex =
+          Math.min(results.length, offeredCount + loop.varyConstant(MAX_EVENTS_PER_STEP, 1, 16));
       offeredCount = stream.offerRange(request.events(), offeredCount, toIndex, true);
       if (offeredCount < results.length) {
         timer.scheduleBy(offeredCount < toIndex ? nowNs + BUSY_DELAY_NS : nowNs);

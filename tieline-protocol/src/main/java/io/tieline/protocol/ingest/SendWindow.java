@@ -1,5 +1,7 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.runtime.EventLoop;
+
 /**
  * How many events a {@link PartitionQueue} may have in one batch, and unanswered.
  *
@@ -15,15 +17,29 @@ final class SendWindow {
   private static final int MAX_UNANSWERED_EVENTS_BEFORE_ROUND = 8192;
   private static final long MAX_GROWTH_LATENCY_NS = 400_000_000L;
 
-  private int batchEventLimit = 4 * Batch.SMALL_EVENT_COUNT;
+  private final int maxBackfillBatchEvents;
+  private final int maxUnansweredEventsBeforeRound;
+  private final int smallBatchEvents;
+  private int batchEventLimit;
   private long lastSendNs;
 
-  int getBatchEventLimit(boolean backfill) {
-    return backfill ? Math.min(batchEventLimit, MAX_BACKFILL_BATCH_EVENTS) : batchEventLimit;
+  SendWindow(EventLoop loop) {
+    maxBackfillBatchEvents = loop.varyConstant(MAX_BACKFILL_BATCH_EVENTS, 16, 32);
+    maxUnansweredEventsBeforeRound = loop.varyConstant(MAX_UNANSWERED_EVENTS_BEFORE_ROUND, 1, 16);
+    smallBatchEvents = loop.varyConstant(Batch.SMALL_EVENT_COUNT, 2, 16);
+    batchEventLimit = 4 * smallBatchEvents;
   }
 
-  static boolean allowsRound(int unansweredCurrentCount) {
-    return unansweredCurrentCount < MAX_UNANSWERED_EVENTS_BEFORE_ROUND;
+  int getSmallBatchEvents() {
+    return smallBatchEvents;
+  }
+
+  int getBatchEventLimit(boolean backfill) {
+    return backfill ? Math.min(batchEventLimit, maxBackfillBatchEvents) : batchEventLimit;
+  }
+
+  boolean allowsRound(int unansweredCurrentCount) {
+    return unansweredCurrentCount < maxUnansweredEventsBeforeRound;
   }
 
   /** {@code unansweredCount} counts the events of the kind that {@code backfill} selects. */
@@ -38,11 +54,14 @@ final class SendWindow {
   /** {@code bufferedCount} counts the queue's events without a result, the batch's included. */
   void onApplied(int eventCount, int bufferedCount, long nowNs) {
     if (nowNs - lastSendNs < MAX_GROWTH_LATENCY_NS && 2 * bufferedCount >= batchEventLimit) {
-      batchEventLimit = Math.min(EventBatchCodec.MAX_EVENT_COUNT, batchEventLimit + eventCount);
+      // Each part of a split batch needs a number.
+      int maxEventCount =
+          Math.min(EventBatchCodec.MAX_EVENT_COUNT, (Batch.NUMBER_STEP - 1) * smallBatchEvents);
+      batchEventLimit = Math.min(maxEventCount, batchEventLimit + eventCount);
     }
   }
 
   void onTimeout() {
-    batchEventLimit = Batch.SMALL_EVENT_COUNT;
+    batchEventLimit = smallBatchEvents;
   }
 }

@@ -42,7 +42,8 @@ final class FlushQueue {
 
   private void flushPublishers() {
     int frameCount = 0;
-    for (int count = Math.min(waitingPublishers.size(), MAX_PUBLISHERS_PER_FLUSH);
+    for (int count =
+            Math.min(waitingPublishers.size(), loop.varyConstant(MAX_PUBLISHERS_PER_FLUSH, 1, 4));
         count > 0;
         count--) {
       frameCount += flusher.test(waitingPublishers.remove()) ? 1 : 0;

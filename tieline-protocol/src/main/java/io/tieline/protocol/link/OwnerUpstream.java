@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** See journal/row-path.md for the CPU and lag at other intervals. */
-  private static final long FIRST_HOP_INTERVAL_NS = 30_000_000;
+  private static final int FIRST_HOP_INTERVAL_NS = 30_000_000;
 
   private static final long FIRST_HOP_COMMIT_WAIT_NS = 10_000_000L;
   private static final long LATER_HOP_COMMIT_WAIT_NS = 20_000_000L;
@@ -57,9 +57,9 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   private final EventLoop loop;
   private final CopyTable table;
   private final Timer sweepTimer;
-  private final RowClass firstHop = new RowClass(FIRST_HOP_INTERVAL_NS, FIRST_HOP_COMMIT_WAIT_NS);
+  private final RowClass firstHop;
   private final RowClass laterHop = new RowClass(0, LATER_HOP_COMMIT_WAIT_NS);
-  private final RowClass[] classes = {laterHop, firstHop};
+  private final RowClass[] classes;
 
   /** The slots to copy now. A new one does not wait for the sweep of its class. */
   private final BitSet dueSlots = new BitSet();
@@ -84,6 +84,11 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     this.loop = loop;
     this.ownedTable = ownedTable;
     this.table = table;
+    firstHop =
+        new RowClass(
+            loop.varyConstant(FIRST_HOP_INTERVAL_NS, 5_000_000, 60_000_000),
+            FIRST_HOP_COMMIT_WAIT_NS);
+    classes = new RowClass[] {laterHop, firstHop};
     sweepTimer = loop.createTimer(this::runSweep);
     ownedTable.addListener(this);
     table.listCopies().forEach(this::addCopy);

@@ -177,7 +177,7 @@ final class Publisher {
     long nowNs = loop.getNowNs();
     int flushedBytes = 0;
     while (!closed && hasWork() && window.hasCredit(nowNs)) {
-      if (flushedBytes >= MAX_FLUSH_BYTES) {
+      if (flushedBytes >= loop.varyConstant(MAX_FLUSH_BYTES, 128, 2000)) {
         requestFlush();
         break;
       }

@@ -37,6 +37,15 @@ public interface EventLoop {
     return 4L << 30;
   }
 
+  /**
+   * Returns {@code value}, a batch limit or an interval on which no result may depend. The
+   * simulator may return any number from {@code minimum} to {@code maximum} instead, the same for a
+   * whole run, so that a small workload reaches the paths for high load.
+   */
+  default int varyConstant(int value, int minimum, int maximum) {
+    return value;
+  }
+
   /** Creates a timer that is not scheduled. */
   Timer createTimer(Runnable task);
 

@@ -295,6 +295,11 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   }
 
   @Override
+  public int varyConstant(int value, int minimum, int maximum) {
+    return world.varyConstant(value, minimum, maximum);
+  }
+
+  @Override
   public Timer createTimer(Runnable task) {
     return new SimulatedTimer(task);
   }

@@ -53,6 +53,7 @@ public final class SimulatedWorld {
               : PathConditions.withDelay(20_000_000);
   private Consumer<String> logSink = message -> {};
   private FrameFilter frameFilter = (from, to, service, frame) -> frame;
+  private long constantSeed;
   private long timeNs;
   private long nextSequence;
   private long frameDigest;
@@ -112,6 +113,23 @@ public final class SimulatedWorld {
   /** Sets {@link SimulatedLoop#getMaxHeapBytes} for every process. */
   public void setMaxHeapBytes(long maxHeapBytes) {
     this.maxHeapBytes = maxHeapBytes;
+  }
+
+  /**
+   * Makes {@link SimulatedLoop#varyConstant} change half of the constants, unless {@code seed} is
+   * 0.
+   */
+  public void setConstantSeed(long seed) {
+    constantSeed = seed;
+  }
+
+  int varyConstant(int value, int minimum, int maximum) {
+    if (constantSeed == 0) {
+      return value;
+    }
+    SplittableRandom choice =
+        new SplittableRandom(((constantSeed * 31 + value) * 31 + minimum) * 31 + maximum);
+    return choice.nextBoolean() ? value : choice.nextInt(minimum, maximum + 1);
   }
 
   public void setFrameFilter(FrameFilter frameFilter) {

@@ -18,6 +18,7 @@ public enum WorkloadKind {
   /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
   public SeedResult runSeed(long seed, Consumer<String> log) {
     SimulatedWorld world = new SimulatedWorld(seed);
+    world.setConstantSeed(seed % 3 == 0 ? seed : 0);
     world.setLogSink(line -> {
       log.accept(line);
       if (line.contains("malformed frame")) {

@@ -38,7 +38,7 @@ public final class PartitionOwner implements IngestTarget {
   private static final long CHECK_PERIOD_NS = 100_000_000;
 
   /** The time without an entry after which a tick is logged, while a source can become silent. */
-  private static final long ACTIVE_TICK_INTERVAL_NS = 150_000_000;
+  private static final int ACTIVE_TICK_INTERVAL_NS = 150_000_000;
 
   /** The same otherwise, when ticks only keep the logged wall-clock time recent. */
   private static final long IDLE_TICK_INTERVAL_NS = 950_000_000;
@@ -50,7 +50,7 @@ public final class PartitionOwner implements IngestTarget {
    * While the replica has a backlog, most views will change again at once, so publishing waits for
    * it, up to this long.
    */
-  private static final long MAX_PUBLISH_INTERVAL_NS = 150_000_000;
+  private static final int MAX_PUBLISH_INTERVAL_NS = 150_000_000;
 
   private record PendingBatch(long index, Callback callback, int @Nullable [] order) {}
 
@@ -161,7 +161,9 @@ public final class PartitionOwner implements IngestTarget {
     if ((backfill && backfillWindow.isFull())
         || replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
         || pendingBatches.size()
-            >= (backfill ? MAX_PENDING_BACKFILL_BATCH_COUNT : MAX_PENDING_BATCH_COUNT)) {
+            >= (backfill
+                ? loop.varyConstant(MAX_PENDING_BACKFILL_BATCH_COUNT, 2, 8)
+                : loop.varyConstant(MAX_PENDING_BATCH_COUNT, 4, 16))) {
       callback.onRefused(EventResult.OVERLOADED);
       return;
     }
@@ -220,7 +222,10 @@ public final class PartitionOwner implements IngestTarget {
   public void onProgress() {
     progressTimer.cancel();
     if (!pendingBatches.isEmpty() && replica.hasBacklog()) {
-      publishDeadlineNs = Math.min(publishDeadlineNs, loop.getNowNs() + MAX_PUBLISH_INTERVAL_NS);
+      publishDeadlineNs =
+          Math.min(
+              publishDeadlineNs,
+              loop.getNowNs() + loop.varyConstant(MAX_PUBLISH_INTERVAL_NS, 1_000_000, 100_000_000));
       if (ready && loop.getNowNs() < publishDeadlineNs) {
         progressTimer.scheduleBy(publishDeadlineNs);
         return;
@@ -256,7 +261,10 @@ public final class PartitionOwner implements IngestTarget {
       return;
     }
     feeds.writeStatusChanges(tickRecords.reset());
-    long intervalNs = graph.hasActiveSources() ? ACTIVE_TICK_INTERVAL_NS : IDLE_TICK_INTERVAL_NS;
+    long intervalNs =
+        graph.hasActiveSources()
+            ? loop.varyConstant(ACTIVE_TICK_INTERVAL_NS, 50_000_000, 250_000_000)
+            : IDLE_TICK_INTERVAL_NS;
     if (!ready || tickRecords.getLength() > 0 || nowNs - log.getLastProposalNs() >= intervalNs) {
       tickIndex = Math.max(tickIndex, log.proposeEntry(EntryType.TICK, tickRecords));
     }

@@ -85,12 +85,10 @@ public final class GroundTruthFaults {
         }
       }
       case GATEWAY_RESEND -> {
-        if (!gateway.isInterrupted()) {
-          boolean backfill = random.nextBoolean();
-          logFault(kind + " of " + gateway + (backfill ? " as backfill" : ""), durationNs);
-          listDevices(gateway)
-              .forEach(member -> member.resendReadings(world.getTimeNs() - durationNs, backfill));
-        }
+        boolean backfill = gateway.isInterrupted() || random.nextBoolean();
+        logFault(kind + " of " + gateway + (backfill ? " as backfill" : ""), durationNs);
+        listDevices(gateway)
+            .forEach(member -> member.resendReadings(world.getTimeNs() - durationNs, backfill));
       }
       case GATEWAY_TAKEOVER -> takeOverGateway(gateway, durationNs);
       case DARK_METERS, LAST_GASPS -> {

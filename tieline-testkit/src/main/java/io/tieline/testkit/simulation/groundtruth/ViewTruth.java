@@ -133,7 +133,10 @@ final class ViewTruth {
         "HIDDEN_READING", read, "energy_wh", meter -> meter.minNumber, meter -> meter.maxNumber);
     checkSum("HIDDEN_READING", read, "power_w", meter -> meter.minPowerW, meter -> meter.maxPowerW);
     checkReadingCount(read, provenNs, nowNs);
-    checkStatus(read, nowNs);
+    checkStatus(read);
+    if (freshness.estimatedAgeMs() == Freshness.UNKNOWN) {
+      checkFeedAge(read, nowNs);
+    }
     if (freshness.status() == ViewStatus.DEGRADED
         && !mayBeCutOff(reader.getSite(), nowNs)
         && read.countMeters(meter -> meter.mayBeUnreachable) == 0
@@ -168,7 +171,7 @@ final class ViewTruth {
     }
   }
 
-  private void checkStatus(Read read, long nowNs) {
+  private void checkStatus(Read read) {
     if (read.exceedsTenPercent(meter -> meter.mustBeUnreachable)) {
       reportViolation(
           "UNFLAGGED_FEED_LOSS",
@@ -179,7 +182,8 @@ final class ViewTruth {
     if (read.freshness().status() != ViewStatus.FRESH) {
       return;
     }
-    if (read.countMeters(meter -> meter.hasExpiredFeed) > 0) {
+    if (read.countMeters(meter -> meter.hasExpiredFeed) > 0
+        || read.freshness().feedAgeMs() > ClusterSettings.DEFAULT_STALE_AFTER_MS) {
       reportViolation(
           "FRESH_BEHIND_FEED",
           read,
@@ -193,7 +197,12 @@ final class ViewTruth {
           "over 10% of its meters have no current reading",
           meter -> meter.mustBeSilent);
     }
-    long feedProvenNs = nowNs - ClusterSettings.DEFAULT_STALE_AFTER_MS * NS_PER_MS;
+  }
+
+  /** The copy must have what its feeds had {@code feed_age_ms} ago. */
+  private void checkFeedAge(Read read, long nowNs) {
+    long feedProvenNs =
+        nowNs - Math.max(read.freshness().ageMs(), read.freshness().feedAgeMs()) * NS_PER_MS;
     long minSum = 0;
     List<MeterBounds> pendingMeters = new ArrayList<>();
     for (int index = 0; index < meters.size(); index++) {
