@@ -15,6 +15,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | Writing | [Ingest path](ingest-path.md) | The batch format, routing, and isolation from a cut site |
 | | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence are kept |
 | | [Feeds](feeds.md) | Extending a view's age to the gateway |
+| | [Broker sources](broker-sources.md) | What Kafka and MQTT let a feed prove |
+| | [Saved files](saved-files.md) | Column names, titles, line breaks and damaged ids |
 | | [HTTP](http-ingest.md) | Malformed rows, the reply deadline, overload, cost per reading, pages and the slowest interfaces |
 | Views | [Engine state](engine-state.md) | The view API, versions, silence and proof groups |
 | | [Engine speed](engine-speed.md) | The roofline per reading, and each change's gain |

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +47,11 @@ public final class KafkaSource implements Source {
       String topic,
       List<Integer> partitions,
       String group,
-      Map<String, String> properties) {}
+      Map<String, String> properties) {
+    boolean selectsPartition(TopicPartition partition) {
+      return partitions.isEmpty() || partitions.contains(partition.partition());
+    }
+  }
 
   private record RunStart(TopicPartition partition, OffsetAndMetadata offset) {}
 
@@ -68,6 +74,7 @@ public final class KafkaSource implements Source {
   /** By a serial number: the start of each run of records that has unanswered events. */
   private final NavigableMap<Long, RunStart> unansweredRuns = new ConcurrentSkipListMap<>();
 
+  private @Nullable KafkaTopic topic;
   private long nextRunNumber;
   private Map<TopicPartition, OffsetAndMetadata> committedOffsets = Map.of();
   private boolean committing;
@@ -96,7 +103,7 @@ public final class KafkaSource implements Source {
     Admin admin = Admin.create(properties);
     try {
       try {
-        assignPartitions(consumer, START_TIMEOUT);
+        checkPartitions(consumer);
       } catch (TimeoutException exception) {
         throw new IOException(
             "no Kafka broker answered at "
@@ -104,7 +111,7 @@ public final class KafkaSource implements Source {
                 + "; check the address, and security.protocol if the broker needs TLS or SASL",
             exception);
       }
-      copyRecords(consumer, new KafkaLagMonitor(admin, sink));
+      copyRecords(consumer, new KafkaLagMonitor(admin, options, sink));
       sink.flushEvents();
       consumer.commitSync(findSafeOffsets(), STOP_TIMEOUT);
     } catch (TimeoutException exception) {
@@ -134,25 +141,54 @@ public final class KafkaSource implements Source {
         properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  private void assignPartitions(KafkaConsumer<byte[], byte[]> consumer, Duration timeout) {
+  private void checkPartitions(KafkaConsumer<byte[], byte[]> consumer) {
+    int count = consumer.partitionsFor(options.topic(), START_TIMEOUT).size();
+    if (count == 0
+        || options.partitions().stream().anyMatch(number -> number < 0 || number >= count)) {
+      throw new IllegalArgumentException(
+          "the Kafka topic '"
+              + options.topic()
+              + (count == 0
+                  ? "' does not exist"
+                  : "' lacks one of the partitions " + options.partitions()));
+    }
+  }
+
+  /** Follows added partitions and a recreated topic. A timeout changes nothing. */
+  private void assignPartitions(KafkaConsumer<byte[], byte[]> consumer, KafkaTopic described) {
     Set<TopicPartition> partitions =
-        consumer.partitionsFor(options.topic(), timeout).stream()
-            .filter(info ->
-                options.partitions().isEmpty() || options.partitions().contains(info.partition()))
-            .map(info -> new TopicPartition(info.topic(), info.partition()))
+        described.partitions().stream()
+            .filter(options::selectsPartition)
             .collect(Collectors.toSet());
-    if (partitions.size() < Math.max(1, Set.copyOf(options.partitions()).size())) {
-      if (consumer.assignment().isEmpty()) {
-        throw new IllegalArgumentException(
-            "the Kafka topic '"
-                + options.topic()
-                + "' does not exist"
-                + (options.partitions().isEmpty()
-                    ? ""
-                    : " or lacks one of the partitions " + options.partitions()));
+    if (partitions.isEmpty()) {
+      throw new KafkaException("the topic no longer has the partitions " + options.partitions());
+    }
+    Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(partitions, STOP_TIMEOUT);
+    boolean recreated = topic != null && !topic.isSameLog(described);
+    if (recreated) {
+      // This also discards the fetched records and the positions of the former log.
+      consumer.unsubscribe();
+      positions.clear();
+      nextOffsets.clear();
+      unansweredRuns.clear();
+    }
+    Set<TopicPartition> formerPartitions = consumer.assignment();
+    consumer.assign(partitions);
+    topic = described;
+    for (TopicPartition partition : partitions) {
+      OffsetAndMetadata offset = offsets.get(partition);
+      if (formerPartitions.contains(partition)) {
+        continue;
       }
-    } else if (!consumer.assignment().containsAll(partitions)) {
-      consumer.assign(partitions);
+      if (offset != null && !recreated && described.acceptsOffset(offset)) {
+        consumer.seek(partition, offset);
+      } else if (offset != null || recreated) {
+        LOGGER.warn(
+            "reading {} from its start: the offset of the group {} belongs to another cluster or to a deleted topic",
+            partition,
+            options.group());
+        consumer.seekToBeginning(List.of(partition));
+      }
     }
   }
 
@@ -166,7 +202,16 @@ public final class KafkaSource implements Source {
       } else {
         consumer.pause(consumer.assignment());
       }
+      monitor.sendQuery();
+      KafkaTopic described = monitor.getTopic();
+      if (described == null) {
+        Thread.sleep(POLL_TIMEOUT);
+        continue;
+      }
       try {
+        if (!described.equals(topic)) {
+          assignPartitions(consumer, described);
+        }
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
         for (TopicPartition partition : records.partitions()) {
           writeRecords(partition, records.records(partition));
@@ -180,15 +225,14 @@ public final class KafkaSource implements Source {
         if (System.nanoTime() - nextCommitNs >= 0) {
           nextCommitNs = System.nanoTime() + COMMIT_INTERVAL_NS;
           commitOffsets(consumer);
-          assignPartitions(consumer, Duration.ZERO);
         }
       } catch (TimeoutException exception) {
         LOGGER.debug("the brokers have not answered yet", exception);
       } catch (InvalidOffsetException exception) {
         resetPositions(consumer, exception);
       }
-      if (accepting) {
-        monitor.advanceFeed(positions, consumer.assignment());
+      if (accepting && topic != null) {
+        monitor.advanceFeed(topic, positions);
       }
     }
   }
@@ -231,7 +275,7 @@ public final class KafkaSource implements Source {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       long offset = record.offset();
       if (record.value() != null) {
-        sink.writeMessage(record.value(), delivery, () -> partition + " offset " + offset);
+        sink.writeMessage(record.value(), true, delivery, () -> partition + " offset " + offset);
       }
     }
     delivery.removeReference();
@@ -240,6 +284,7 @@ public final class KafkaSource implements Source {
   private Map<TopicPartition, OffsetAndMetadata> findSafeOffsets() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(nextOffsets);
     unansweredRuns.reversed().values().forEach(run -> offsets.put(run.partition(), run.offset()));
+    offsets.replaceAll((partition, offset) -> Objects.requireNonNull(topic).tagOffset(offset));
     return offsets;
   }
 

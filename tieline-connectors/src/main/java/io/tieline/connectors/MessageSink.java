@@ -6,6 +6,7 @@ import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
 import io.tieline.csv.CsvException;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.runtime.ControlCharacters;
 import io.tieline.server.event.EventFormat;
@@ -15,10 +16,12 @@ import io.tieline.server.event.MalformedInputException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class MessageSink implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageSink.class);
   private static final long LOG_INTERVAL_NS = 1_000_000_000L;
+  private static final int MAX_IGNORED_NAME_COUNT = 1_000;
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
 
   private record PendingEvent(
@@ -41,14 +45,18 @@ public final class MessageSink implements AutoCloseable {
       long sequence,
       long timestampMs,
       long[] fields,
+      boolean current,
       Delivery delivery,
       Supplier<String> origin) {}
 
   private final EventSchema schema;
   private final EventLayout layout;
   private final EventFormat format;
-  private final boolean hasFeed;
+  private final ClusterSettings settings;
   private final EventWriter writer;
+  private final EventWriter backfillWriter;
+  private final BacklogGaps backlogGaps = new BacklogGaps();
+  private final Set<String> ignoredNames = new HashSet<>();
 
   private final Map<Long, PendingEvent> pendingEvents = new ConcurrentHashMap<>();
   private final Queue<PendingEvent> refusedEvents = new ConcurrentLinkedQueue<>();
@@ -56,35 +64,47 @@ public final class MessageSink implements AutoCloseable {
   private final AtomicLong savedCount = new AtomicLong();
   private final AtomicLong duplicateCount = new AtomicLong();
   private final AtomicLong rejectedCount = new AtomicLong();
+  private final AtomicLong missingCount = new AtomicLong();
+  private final AtomicLong warningCount = new AtomicLong();
   private volatile long nextLogNs = System.nanoTime();
   private long nextTag;
 
   /**
-   * Opens a writer.
+   * Opens the writers of {@code feed}.
    *
    * @param type the source type; empty for the cluster's only one
    * @param format {@code JSON} also accepts a single object
-   * @param feed empty for none
    */
   public MessageSink(TielineClient client, String type, EventFormat format, String feed)
       throws InterruptedException {
-    ActorSchema sourceType = client.getMap().getSettings().selectSourceType(type);
+    settings = client.getMap().getSettings();
+    ActorSchema sourceType = settings.selectSourceType(type);
     schema = Objects.requireNonNull(sourceType.events());
     layout = new EventLayout(schema);
     this.format = format;
-    hasFeed = !feed.isEmpty();
-
     WriterOptions options = WriterOptions.forType(sourceType.name()).withListener(this::onResult);
-    writer = client.openWriter(hasFeed ? options.withManualFeed(feed) : options);
+    writer = client.openWriter(options.withManualFeed(feed));
+    backfillWriter = client.openWriter(options.withFeed(feed).withBackfill(true));
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
   }
 
   public SourceCounts getCounts() {
     return new SourceCounts(
-        messageCount.get(), savedCount.get(), duplicateCount.get(), rejectedCount.get());
+        messageCount.get(),
+        savedCount.get(),
+        duplicateCount.get(),
+        rejectedCount.get(),
+        missingCount.get());
   }
 
-  /** Writes a message's events. {@code origin} names the message in the log. */
-  void writeMessage(byte[] payload, Delivery delivery, Supplier<String> origin)
+  /**
+   * Writes a message's events, as backfill unless {@code current}. {@code origin} names the message
+   * in the log.
+   */
+  void writeMessage(byte[] payload, boolean current, Delivery delivery, Supplier<String> origin)
       throws IOException, InterruptedException {
     messageCount.incrementAndGet();
     byte[] text = format == EventFormat.JSON ? wrapInArray(payload) : payload;
@@ -94,21 +114,47 @@ public final class MessageSink implements AutoCloseable {
         String error = reader.getError();
         if (error == null) {
           delivery.addReference();
-          writeEvent(
+          PendingEvent event =
               new PendingEvent(
                   reader.getId(),
                   reader.getGeneration(),
                   reader.getSequence(),
                   reader.getTimestampMs(),
                   reader.getFields().clone(),
+                  current,
                   delivery,
-                  origin));
+                  origin);
+          reportGap(event);
+          writeEvent(event);
         } else {
           recordRejection(origin, "line " + reader.getLineNumber() + ": " + error);
         }
       }
+      reader.getIgnoredNames().forEach(this::reportIgnoredName);
     } catch (MalformedInputException exception) {
       recordRejection(origin, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private void reportGap(PendingEvent event) {
+    long count =
+        backlogGaps.recordEvent(event.id(), event.generation(), event.sequence(), event.current());
+    if (count > 0) {
+      missingCount.addAndGet(count);
+      logWarning(() ->
+          "%s: %s %s lacks %d sequences below %d; the broker may have dropped them from a full queue"
+              .formatted(
+                  event.origin().get(),
+                  schema.idField(),
+                  CsvException.quoteText(event.id()),
+                  count,
+                  event.sequence()));
+    }
+  }
+
+  private void reportIgnoredName(String name) {
+    if (ignoredNames.size() < MAX_IGNORED_NAME_COUNT && ignoredNames.add(name)) {
+      LOGGER.warn("ignoring the column {}", CsvException.quoteText(name));
     }
   }
 
@@ -136,15 +182,15 @@ public final class MessageSink implements AutoCloseable {
   }
 
   private void writeEvent(PendingEvent event) throws InterruptedException {
-
     pendingEvents.put(nextTag, event);
-    writer.write(
-        event.id(),
-        event.generation(),
-        event.sequence(),
-        event.timestampMs(),
-        event.fields(),
-        nextTag++);
+    (event.current() ? writer : backfillWriter)
+        .write(
+            event.id(),
+            event.generation(),
+            event.sequence(),
+            event.timestampMs(),
+            event.fields(),
+            nextTag++);
   }
 
   /**
@@ -157,20 +203,25 @@ public final class MessageSink implements AutoCloseable {
       writeEvent(refusedEvents.remove());
     }
     if (count > 0) {
-      writer.flush(Duration.ofMillis(200));
+      flushWriters(Duration.ofMillis(200));
     }
     return count == 0;
   }
 
   /** States that every message which the broker had at {@code mark} has been written. */
   void advanceFeed(long mark) {
-    if (hasFeed && refusedEvents.isEmpty()) {
+    if (refusedEvents.isEmpty()) {
       writer.advanceFeed(mark);
     }
   }
 
   void flushEvents() throws InterruptedException {
-    writer.flush(FLUSH_TIMEOUT);
+    flushWriters(FLUSH_TIMEOUT);
+  }
+
+  private void flushWriters(Duration timeout) throws InterruptedException {
+    writer.flush(timeout);
+    backfillWriter.flush(timeout);
   }
 
   private void onResult(long tag, EventResult result) {
@@ -195,15 +246,19 @@ public final class MessageSink implements AutoCloseable {
 
   private void recordRejection(Supplier<String> origin, String cause) {
     long count = rejectedCount.incrementAndGet();
-    if (count <= 10 || System.nanoTime() - nextLogNs >= 0) {
+    logWarning(() -> "rejection " + count + ": " + origin.get() + ": " + cause);
+  }
+
+  private void logWarning(Supplier<String> message) {
+    if (warningCount.incrementAndGet() <= 10 || System.nanoTime() - nextLogNs >= 0) {
       nextLogNs = System.nanoTime() + LOG_INTERVAL_NS;
-      LOGGER.warn(
-          "rejection {}: {}", count, ControlCharacters.replaceAll(origin.get() + ": " + cause));
+      LOGGER.warn("{}", ControlCharacters.replaceAll(message.get()));
     }
   }
 
   @Override
   public void close() {
+    backfillWriter.close();
     writer.close();
   }
 }

@@ -15,29 +15,32 @@ import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientConnectedContext;
 import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientDisconnectedContext;
 import com.hivemq.client.mqtt.mqtt5.lifecycle.Mqtt5ClientReconnector;
 import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5ConnectRestrictions;
+import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAck;
 import com.hivemq.client.mqtt.mqtt5.message.disconnect.Mqtt5DisconnectReasonCode;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
+import com.hivemq.client.mqtt.mqtt5.message.publish.puback.Mqtt5PubAckReasonCode;
+import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5Subscription;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCode;
-import io.tieline.client.EventWriter;
+import io.tieline.protocol.runtime.ControlCharacters;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /**
  * Copies the messages of MQTT 5 topics. It holds a persistent session with QoS 1 and acknowledges a
- * message only when each of its events has a result, so the broker sends the others again.
- *
- * <p>MQTT has no lag to ask for. To be a feed, the source publishes marks to a topic of its own,
- * and advances the feed to each mark that comes back through the session's queue.
+ * message only when each of its events has a result, so the broker sends the others again. {@link
+ * MqttMarks} makes it a feed.
  */
 public final class MqttSource implements Source {
   /**
@@ -46,7 +49,6 @@ public final class MqttSource implements Source {
    * @param broker {@code mqtt://host[:port]}, or {@code mqtts://host[:port]} for TLS
    * @param clientId names the session at the broker; only one process may use it at a time
    * @param username empty for none
-   * @param publishesMarks whether the sink has a feed
    */
   public record Options(
       URI broker,
@@ -54,8 +56,7 @@ public final class MqttSource implements Source {
       String clientId,
       String username,
       String password,
-      MqttTls tls,
-      boolean publishesMarks) {
+      MqttTls tls) {
     public Options {
       if (!List.of("mqtt", "mqtts").contains(String.valueOf(broker.getScheme()))
           || broker.getHost() == null
@@ -66,6 +67,14 @@ public final class MqttSource implements Source {
       if (!tls.equals(MqttTls.DEFAULT) && !broker.getScheme().equals("mqtts")) {
         throw new IllegalArgumentException(
             "certificates for the broker need an mqtts URL, got " + broker);
+      }
+      for (String filter : topicFilters) {
+        if (filter.startsWith("$share/") || filter.startsWith("$queue/")) {
+          throw new IllegalArgumentException(
+              "the topic filter '"
+                  + filter
+                  + "' is shared, so readings could wait at another member while their views look fresh; give each source its own topics");
+        }
       }
     }
 
@@ -87,28 +96,37 @@ public final class MqttSource implements Source {
   private static final long SESSION_EXPIRY_SECONDS = TimeUnit.DAYS.toSeconds(7);
   private static final int KEEP_ALIVE_SECONDS = 3;
   private static final long RECEIVE_TIMEOUT_MS = 20;
-  private static final long MARK_INTERVAL_NS = 100_000_000L;
-  private static final long LOST_MARK_INTERVAL_NS = 500_000_000L;
+  private static final Set<Mqtt5DisconnectReasonCode> INVALID_MESSAGE_REASONS =
+      EnumSet.of(
+          Mqtt5DisconnectReasonCode.MALFORMED_PACKET,
+          Mqtt5DisconnectReasonCode.TOPIC_NAME_INVALID,
+          Mqtt5DisconnectReasonCode.PAYLOAD_FORMAT_INVALID,
+          Mqtt5DisconnectReasonCode.PACKET_TOO_LARGE);
+  private static final long MAX_INBOX_BYTES = 64 << 20;
+
+  /** Parsed events take several times the memory of their text. */
+  private static final int HEAP_TO_INBOX_RATIO = 32;
 
   private final Options options;
   private final MessageSink sink;
-  private final String markTopic;
-  private final MqttInbox inbox = new MqttInbox();
+  private final MqttMarks marks;
+  private final MqttInbox inbox =
+      new MqttInbox(
+          (int) Math.min(MAX_INBOX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_INBOX_RATIO));
 
-  /** Tells this process's marks from those that an earlier one left in the session. */
-  private final long processId = ThreadLocalRandom.current().nextLong();
+  /** Set by the library's thread to end the source. */
+  private volatile @Nullable IOException failure;
 
-  private long publishedMark;
-  private long receivedMark;
+  private volatile String loggedDisconnectCause = "";
   private volatile boolean connectedDrained;
-  private volatile boolean markRefused;
   private volatile boolean started;
+  private volatile boolean subscribed;
   private volatile boolean stopped;
 
   public MqttSource(Options options, MessageSink sink) {
     this.options = options;
     this.sink = sink;
-    markTopic = "tieline/marks/" + options.clientId();
+    marks = new MqttMarks(sink, options.clientId());
   }
 
   @Override
@@ -120,6 +138,7 @@ public final class MqttSource implements Source {
     try {
       openSession(client);
       while (!stopped) {
+        checkFailure();
         if (sink.resendRefusedEvents()) {
           Mqtt5Publish message = inbox.pollMessage(RECEIVE_TIMEOUT_MS);
           if (message != null) {
@@ -128,10 +147,18 @@ public final class MqttSource implements Source {
           publishMark(client);
         }
       }
-      sink.flushEvents();
     } finally {
       stopped = true;
-      client.toAsync().disconnect().exceptionally(failure -> null).join();
+      inbox.close();
+      sink.flushEvents();
+      client.toAsync().disconnect().exceptionally(cause -> null).join();
+    }
+  }
+
+  private void checkFailure() throws IOException {
+    IOException cause = failure;
+    if (cause != null) {
+      throw cause;
     }
   }
 
@@ -167,27 +194,74 @@ public final class MqttSource implements Source {
 
   /** The library subscribes again by itself, which would hide that the queue is gone. */
   private void checkSession(MqttClientConnectedContext context) {
-    if (!((Mqtt5ClientConnectedContext) context).getConnAck().isSessionPresent()) {
-      LOGGER
-          .atLevel(started ? Level.WARN : Level.INFO)
-          .log(
-              "{} has no session '{}', so messages from before this connection are not delivered",
-              options.broker(),
-              options.clientId());
+    Mqtt5ConnAck reply = ((Mqtt5ClientConnectedContext) context).getConnAck();
+    marks.onConnected(reply.isSessionPresent(), reply.getRestrictions().isRetainAvailable());
+    loggedDisconnectCause = "";
+    if (!reply.isSessionPresent()) {
+      LOGGER.warn(
+          "{} has no session '{}', so messages from before this connection are not delivered",
+          options.broker(),
+          options.clientId());
+    }
+    long expirySeconds = reply.getSessionExpiryInterval().orElse(SESSION_EXPIRY_SECONDS);
+    if (expirySeconds < SESSION_EXPIRY_SECONDS) {
+      LOGGER.warn(
+          "{} keeps the session for only {} s, so a longer outage of this source loses messages",
+          options.broker(),
+          expirySeconds);
     }
   }
 
   private void reconnectClient(MqttClientDisconnectedContext context) {
-    if (started && !stopped && context.getSource() != MqttDisconnectSource.USER) {
-      if (context.getReconnector().getAttempts() == 0) {
-        LOGGER.warn("reconnecting to {}: {}", options.broker(), context.getCause().getMessage());
-      }
-      context.getReconnector().reconnect(true).delay(RECONNECT_DELAY_MS, TimeUnit.MILLISECONDS);
-      if (context.getCause() instanceof Mqtt5DisconnectException exception
-          && exception.getMqttMessage().getReasonCode()
-              == Mqtt5DisconnectReasonCode.RECEIVE_MAXIMUM_EXCEEDED) {
-        handleExceededWindow(((Mqtt5ClientDisconnectedContext) context).getReconnector());
-      }
+    if (stopped || context.getSource() == MqttDisconnectSource.USER) {
+      return;
+    }
+    Throwable cause = context.getCause();
+    Mqtt5DisconnectReasonCode reason =
+        cause instanceof Mqtt5DisconnectException exception
+            ? exception.getMqttMessage().getReasonCode()
+            : null;
+    boolean exceededWindow = reason == Mqtt5DisconnectReasonCode.RECEIVE_MAXIMUM_EXCEEDED;
+    if (reason == Mqtt5DisconnectReasonCode.SESSION_TAKEN_OVER) {
+      failure = marks.createDisplacementFailure();
+    } else if (cause instanceof Error
+        || (context.getSource() == MqttDisconnectSource.CLIENT
+            && INVALID_MESSAGE_REASONS.contains(reason))) {
+      // The broker would send the same message first on every new connection.
+      failure =
+          new IOException(
+              "cannot read a message in the session '%s' at %s: %s; drain that session with an MQTT 3.1.1 client, as docs/connectors.md describes"
+                  .formatted(
+                      options.clientId(),
+                      options.broker(),
+                      ControlCharacters.replaceAll(String.valueOf(cause.getMessage()))),
+              cause);
+    } else if (started) {
+      logDisconnect(cause);
+      Mqtt5ClientReconnector reconnector =
+          ((Mqtt5ClientDisconnectedContext) context).getReconnector();
+      CompletableFuture<Boolean> ready =
+          exceededWindow
+              ? handleExceededWindow(reconnector)
+              : CompletableFuture.completedFuture(true);
+      // A source that has stopped meanwhile must not displace its successor.
+      reconnector.reconnectWhen(
+          ready.thenApplyAsync(
+              Function.identity(),
+              CompletableFuture.delayedExecutor(RECONNECT_DELAY_MS, TimeUnit.MILLISECONDS)),
+          (result, error) -> reconnector.reconnect(!stopped));
+    }
+  }
+
+  /** Logs each different cause of an outage once. */
+  private void logDisconnect(Throwable cause) {
+    String text =
+        cause instanceof Mqtt5ConnAckException refusal
+            ? "the broker refuses the connection with " + refusal.getMqttMessage().getReasonCode()
+            : ControlCharacters.replaceAll(String.valueOf(cause.getMessage()));
+    if (!text.equals(loggedDisconnectCause)) {
+      loggedDisconnectCause = text;
+      LOGGER.warn("reconnecting to {}: {}", options.broker(), text);
     }
   }
 
@@ -198,7 +272,7 @@ public final class MqttSource implements Source {
    * acknowledgement; its own smaller window then lets more messages through before the next
    * disconnect.
    */
-  private void handleExceededWindow(Mqtt5ClientReconnector reconnector) {
+  private CompletableFuture<Boolean> handleExceededWindow(Mqtt5ClientReconnector reconnector) {
     if (connectedDrained) {
       reconnector.connect(
           reconnector
@@ -207,7 +281,7 @@ public final class MqttSource implements Source {
               .restrictions(Mqtt5ConnectRestrictions.builder().build())
               .build());
     }
-    reconnector.reconnectWhen(inbox.createDrainFuture(), (result, failure) -> {});
+    return inbox.createDrainFuture();
   }
 
   private void openSession(Mqtt5BlockingClient client) throws IOException {
@@ -220,12 +294,7 @@ public final class MqttSource implements Source {
           .restrictions(Mqtt5ConnectRestrictions.builder().receiveMaximum(RECEIVE_MAXIMUM).build())
           .send();
       started = true;
-      for (String filter : options.topicFilters()) {
-        subscribeTopic(client, filter);
-      }
-      if (options.publishesMarks()) {
-        subscribeTopic(client, markTopic);
-      }
+      subscribeTopics(client);
     } catch (Mqtt5ConnAckException exception) {
       throw new IOException(
           options.broker()
@@ -233,66 +302,83 @@ public final class MqttSource implements Source {
               + exception.getMqttMessage().getReasonCode(),
           exception);
     } catch (RuntimeException exception) {
+      checkFailure();
       throw SourceFailures.createFailure("subscribe at " + options.broker(), exception);
     }
   }
 
-  private static void subscribeTopic(Mqtt5BlockingClient client, String filter) {
-    List<Mqtt5SubAckReasonCode> codes =
-        client
-            .subscribeWith()
-            .topicFilter(filter)
-            .qos(MqttQos.AT_LEAST_ONCE)
-            .send()
-            .getReasonCodes();
-    if (codes.contains(Mqtt5SubAckReasonCode.GRANTED_QOS_0)) {
-      throw new IllegalStateException(
-          "the broker grants only QoS 0 for " + filter + ", which can lose messages");
-    }
+  /** Does not wait, because the reply may follow a backlog that exceeds the inbox. */
+  private void subscribeTopics(Mqtt5BlockingClient client) {
+    List<String> filters =
+        Stream.concat(options.topicFilters().stream(), Stream.of(marks.getTopic())).toList();
+    client
+        .toAsync()
+        .subscribeWith()
+        .addSubscriptions(
+            filters.stream()
+                .map(filter ->
+                    Mqtt5Subscription.builder()
+                        .topicFilter(filter)
+                        .qos(MqttQos.AT_LEAST_ONCE)
+                        .build()))
+        .send()
+        .whenComplete((reply, error) -> {
+          String operation = "subscribe to " + filters + " at " + options.broker();
+          if (error == null
+              && reply.getReasonCodes().stream()
+                  .allMatch(Mqtt5SubAckReasonCode.GRANTED_QOS_1::equals)) {
+            subscribed = true;
+          } else if (failure == null) {
+            failure =
+                error != null
+                    ? SourceFailures.createFailure(operation, error)
+                    : new IOException(
+                        "cannot " + operation + " with QoS 1: " + reply.getReasonCodes());
+          }
+        });
   }
 
   private void handleMessage(Mqtt5Publish message) throws IOException, InterruptedException {
     Delivery delivery = new Delivery(() -> inbox.acknowledgeMessage(message));
     String topic = message.getTopic().toString();
-    if (!topic.startsWith("tieline/marks/")) {
-      sink.writeMessage(message.getPayloadAsBytes(), delivery, () -> "topic " + topic);
+    if (MqttMarks.isMarkTopic(topic)) {
+      marks.receiveMark(message);
     } else {
-      ByteBuffer payload = ByteBuffer.wrap(message.getPayloadAsBytes());
-      if (payload.remaining() == 2 * Long.BYTES && payload.getLong() == processId) {
-        receivedMark = Math.min(publishedMark, payload.getLong());
-        sink.advanceFeed(receivedMark);
-      }
+      sink.writeMessage(
+          message.getPayloadAsBytes(),
+          marks.recordMessage(message),
+          delivery,
+          () -> "topic " + topic);
     }
     delivery.removeReference();
   }
 
   private void publishMark(Mqtt5BlockingClient client) {
-    long mark = EventWriter.createFeedMark();
-    long intervalNs = receivedMark == publishedMark ? MARK_INTERVAL_NS : LOST_MARK_INTERVAL_NS;
-    if (options.publishesMarks()
-        && mark - publishedMark >= intervalNs
-        && client.getState().isConnected()) {
-      publishedMark = mark;
-      byte[] payload = ByteBuffer.allocate(2 * Long.BYTES).putLong(processId).putLong(mark).array();
-      client
-          .toAsync()
-          .publishWith()
-          .topic(markTopic)
-          .qos(MqttQos.AT_LEAST_ONCE)
-          .payload(payload)
-          .send()
-          .whenComplete(this::checkMark);
+    Mqtt5Publish mark = subscribed && client.getState().isConnected() ? marks.createMark() : null;
+    if (mark != null) {
+      if (mark.isRetain()) {
+        // A subscription fetches the retained mark before this one replaces it.
+        client
+            .toAsync()
+            .subscribeWith()
+            .topicFilter(marks.getTopic())
+            .qos(MqttQos.AT_LEAST_ONCE)
+            .send();
+      }
+      client.toAsync().publish(mark).whenComplete(this::checkMark);
     }
   }
 
-  private void checkMark(@Nullable Mqtt5PublishResult result, @Nullable Throwable failure) {
-    Throwable cause = result == null ? failure : result.getError().orElse(null);
-    if (cause instanceof Mqtt5PubAckException refusal && !markRefused) {
-      markRefused = true;
-      LOGGER.warn(
-          "the broker refuses messages to {} ({}), so the feed's views stay stale",
-          markTopic,
-          refusal.getMqttMessage().getReasonCode());
+  private void checkMark(@Nullable Mqtt5PublishResult result, @Nullable Throwable error) {
+    Throwable cause = result == null ? error : result.getError().orElse(null);
+    if (cause instanceof Mqtt5PubAckException refusal
+        && refusal.getMqttMessage().getReasonCode() == Mqtt5PubAckReasonCode.NOT_AUTHORIZED) {
+      failure =
+          new IOException(
+              options.broker()
+                  + " does not let this source publish to "
+                  + marks.getTopic()
+                  + ", which it needs to measure its lag");
     }
   }
 }

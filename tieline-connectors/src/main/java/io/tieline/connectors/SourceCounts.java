@@ -4,6 +4,11 @@ package io.tieline.connectors;
  * What a source has done since it started.
  *
  * @param rejectedCount invalid events, and messages whose rest could not be parsed
+ * @param missingCount sequences that are missing in or after a backlog at an MQTT broker
  */
 public record SourceCounts(
-    long messageCount, long savedCount, long duplicateCount, long rejectedCount) {}
+    long messageCount,
+    long savedCount,
+    long duplicateCount,
+    long rejectedCount,
+    long missingCount) {}

@@ -82,11 +82,16 @@ abstract class ClusterTestBase {
   }
 
   final class RunningSource {
-    final MessageSink sink = new MessageSink(client, "", EventFormat.JSON, "broker");
+    final MessageSink sink;
     private final Source source;
     private final FutureTask<Boolean> task;
 
     RunningSource(Function<MessageSink, Source> factory) throws InterruptedException {
+      this("broker", factory);
+    }
+
+    RunningSource(String feed, Function<MessageSink, Source> factory) throws InterruptedException {
+      sink = new MessageSink(client, "", EventFormat.JSON, feed);
       source = factory.apply(sink);
       task =
           new FutureTask<>(() -> {
@@ -98,8 +103,13 @@ abstract class ClusterTestBase {
 
     void stop() throws Exception {
       source.stop();
-      task.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-      sink.close();
+      waitForExit();
+    }
+
+    void waitForExit() throws Exception {
+      try (sink) {
+        task.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      }
     }
   }
 }

@@ -10,10 +10,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -54,6 +58,9 @@ class KafkaSourceTest extends SourceTestBase {
         log.cleaner.dedupe.buffer.size=2000000
         offsets.topic.num.partitions=1
         offsets.topic.replication.factor=1
+        transaction.state.log.num.partitions=1
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
         listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_SSL:SASL_SSL
         sasl.enabled.mechanisms=PLAIN
         listener.name.sasl_ssl.plain.sasl.jaas.config=%5$s required user_tieline="secret";
@@ -79,7 +86,7 @@ class KafkaSourceTest extends SourceTestBase {
     try (Admin admin = Admin.create(properties)) {
       admin.createTopics(List.of(new NewTopic(TOPIC, 2, (short) 1))).all().get();
     }
-    producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+    producer = createProducer();
   }
 
   @Override
@@ -153,6 +160,132 @@ class KafkaSourceTest extends SourceTestBase {
     publishReadings();
     RunningSource source = new RunningSource(this::createSource);
     waitForReadings();
+    checkOpenTransaction();
     source.stop();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
+      checkOffsetOfAnotherCluster(admin);
+      checkAddedPartition(admin);
+      checkRecreatedTopic(admin);
+    }
+  }
+
+  private void checkOpenTransaction() throws Exception {
+    waitUntilFresh();
+    try (KafkaProducer<String, String> transactional =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", address, "transactional.id", "other"),
+            new StringSerializer(),
+            new StringSerializer())) {
+      transactional.initTransactions();
+      transactional.beginTransaction();
+      transactional.send(new ProducerRecord<>(TOPIC, 0, "", "[]")).get();
+      publishReadings();
+      publishReadings();
+      waitUntilBehind();
+      transactional.abortTransaction();
+    }
+    waitUntilFresh();
+    waitForReadings();
+  }
+
+  private void checkOffsetOfAnotherCluster(Admin admin) throws Exception {
+    long offset = sendReadings(0);
+    admin
+        .alterConsumerGroupOffsets(
+            "test",
+            Map.of(
+                new TopicPartition(TOPIC, 0),
+                KafkaTopic.create(
+                        admin
+                            .describeTopics(List.of(TOPIC))
+                            .allTopicNames()
+                            .get()
+                            .values()
+                            .iterator()
+                            .next(),
+                        7)
+                    .tagOffset(new OffsetAndMetadata(offset + 1))))
+        .all()
+        .get();
+    RunningSource source = new RunningSource(this::createSource);
+    waitForReadings();
+    source.stop();
+  }
+
+  private void checkAddedPartition(Admin admin) throws Exception {
+    RunningSource first = startSource("broker", List.of(0, 1), Map.of());
+    waitUntilFresh();
+    admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(3))).all().get();
+    sendReadings(2);
+    waitUntilBehind();
+    RunningSource second = startSource("second", List.of(2), Map.of());
+    waitUntilFresh();
+    waitForReadings();
+    second.stop();
+    first.stop();
+  }
+
+  /** The new log has grown past the source's position by the time that the source continues. */
+  private void checkRecreatedTopic(Admin admin) throws Exception {
+    RunningSource source =
+        startSource(
+            "broker", List.of(), Map.of("interceptor.classes", PauseInterceptor.class.getName()));
+    waitUntilFresh();
+    PauseInterceptor.LOCK.lock();
+    try {
+      long position = sendReadings(0) + 1;
+      waitUntil(() -> assertThat(PauseInterceptor.LOCK.hasQueuedThreads()).isTrue());
+      admin.deleteTopics(List.of(TOPIC)).all().get();
+      waitUntil(() -> admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get());
+      Objects.requireNonNull(producer).close();
+      producer = createProducer();
+      for (long offset = 0; offset <= position; ) {
+        offset = sendReadings(0);
+      }
+    } finally {
+      PauseInterceptor.LOCK.unlock();
+    }
+    waitForReadings();
+    source.stop();
+  }
+
+  private long sendReadings(int partition) throws Exception {
+    return Objects.requireNonNull(producer)
+        .send(new ProducerRecord<>(TOPIC, partition, "", createReadings()))
+        .get()
+        .offset();
+  }
+
+  private KafkaProducer<String, String> createProducer() {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", address), new StringSerializer(), new StringSerializer());
+  }
+
+  private RunningSource startSource(
+      String feed, List<Integer> partitions, Map<String, String> properties) throws Exception {
+    KafkaSource.Options options =
+        new KafkaSource.Options(address, TOPIC, partitions, "test", properties);
+    return new RunningSource(feed, sink -> new KafkaSource(options, sink));
+  }
+
+  /** Blocks a consumer that has received records while a test holds the lock. */
+  public static final class PauseInterceptor implements ConsumerInterceptor<byte[], byte[]> {
+    static final ReentrantLock LOCK = new ReentrantLock();
+
+    @Override
+    public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
+      LOCK.lock();
+      LOCK.unlock();
+      return records;
+    }
+
+    @Override
+    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+    @Override
+    public void configure(Map<String, ?> configuration) {}
+
+    @Override
+    public void close() {}
   }
 }

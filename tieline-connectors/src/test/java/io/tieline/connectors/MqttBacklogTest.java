@@ -47,7 +47,7 @@ class MqttBacklogTest extends ClusterTestBase {
     signalNodes("STOP");
     MqttSource.Options options =
         new MqttSource.Options(
-            broker.getUri(), List.of("meters/#"), "test", "", "", MqttTls.DEFAULT, false);
+            broker.getUri(), List.of("meters/#"), "test", "", "", MqttTls.DEFAULT);
     RunningSource source = new RunningSource(sink -> new MqttSource(options, sink));
     waitUntil(() -> assertThat(source.sink.getCounts().messageCount()).isEqualTo(WINDOW_SIZE));
     return source;

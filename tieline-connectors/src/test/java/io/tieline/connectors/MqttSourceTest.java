@@ -1,23 +1,32 @@
 package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
+import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.process.PortAllocator;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 class MqttSourceTest extends SourceTestBase {
   private int securePort;
@@ -111,10 +120,79 @@ class MqttSourceTest extends SourceTestBase {
         "matching localhost");
     assertRefused(
         sink -> createSource(sink, "127.0.0.1", createTls("missing.pem"), "secret"), "missing.pem");
+    assertThatThrownBy(() ->
+            new MqttSource.Options(
+                URI.create("mqtt://127.0.0.1"),
+                List.of("$share/g/m"),
+                "t",
+                "",
+                "",
+                MqttTls.DEFAULT))
+        .hasMessageContaining("is shared");
     MqttTls anonymous = new MqttTls(directory.resolve("ca.pem"), null, null);
     assertRefused(
         sink -> createSource(sink, "127.0.0.1", anonymous, "secret"),
         "cannot subscribe at mqtts://");
+  }
+
+  @Override
+  void checkBrokerState() throws Exception {
+    // mosquitto queues 1,000 messages for the stopped source, and drops the others.
+    for (int count = 0; count < 3_000; count++) {
+      publishReadings();
+    }
+    RunningSource first = new RunningSource(this::createSource);
+    waitUntil(() -> assertThat(first.sink.getCounts().savedCount()).isGreaterThan(1_900));
+    await()
+        .during(Duration.ofSeconds(2))
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> getTransformer().getStatus() != ViewStatus.FRESH);
+    waitUntilFresh();
+    assertThat(first.sink.getCounts().missingCount()).isBetween(3_900L, 4_100L);
+
+    RunningSource second = new RunningSource("second", this::createSource);
+    assertThatThrownBy(first::waitForExit).hasMessageContaining("taken over the MQTT client id");
+    waitUntil(() -> {
+      publishReadings();
+      assertThat(second.sink.getCounts().savedCount()).isPositive();
+    });
+    waitUntilFresh();
+    second.stop();
+  }
+
+  @Test
+  void savesARetainedMessageAsBackfillAndNamesAnUnreadableMessage() throws Exception {
+    Objects.requireNonNull(publisher)
+        .publishWith()
+        .topic("meters/1")
+        .qos(MqttQos.AT_LEAST_ONCE)
+        .retain(true)
+        .payload(createReadings().getBytes(StandardCharsets.UTF_8))
+        .send();
+    RunningSource source = new RunningSource(this::createSource);
+    waitForReadings();
+    assertThat(getTransformer().getField("silent_meter_count")).isEqualTo(2);
+
+    if (publishWildcardResponseTopic()) {
+      assertThatThrownBy(source::waitForExit).hasMessageContaining("response topic");
+    } else {
+      source.stop();
+    }
+  }
+
+  /**
+   * Writes the packets itself, because the library refuses to. Returns false if the broker does.
+   */
+  private boolean publishWildcardResponseTopic() throws IOException {
+    try (Socket socket =
+        new Socket("127.0.0.1", Objects.requireNonNull(publisher).getConfig().getServerPort())) {
+      String connect = "100e00044d5154540502000000000170";
+      String publish = "321100086d65746572732f3100010408000123";
+      socket.getOutputStream().write(HexFormat.of().parseHex(connect + publish));
+      InputStream input = socket.getInputStream();
+      input.skipNBytes(input.readNBytes(2)[1]);
+      return input.read() == 0x40;
+    }
   }
 
   private MqttTls createTls(String caFile) {
@@ -127,7 +205,6 @@ class MqttSourceTest extends SourceTestBase {
   private Source createSource(MessageSink sink, String host, MqttTls tls, String password) {
     URI uri = URI.create("mqtts://" + host + ":" + securePort);
     return new MqttSource(
-        new MqttSource.Options(uri, List.of("meters/#"), "test", "tieline", password, tls, true),
-        sink);
+        new MqttSource.Options(uri, List.of("meters/#"), "test", "tieline", password, tls), sink);
   }
 }

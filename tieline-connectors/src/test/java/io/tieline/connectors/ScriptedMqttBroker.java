@@ -29,6 +29,7 @@ final class ScriptedMqttBroker implements AutoCloseable {
   private static final int CONNACK = 0x20;
   private static final int PUBLISH_QOS_1 = 0x32;
   private static final int DUPLICATE_FLAG = 0x08;
+  private static final int RETAIN_FLAG = 0x01;
   private static final int PUBACK = 0x40;
   private static final int SUBSCRIBE = 0x82;
   private static final int SUBACK = 0x90;
@@ -91,7 +92,7 @@ final class ScriptedMqttBroker implements AutoCloseable {
     for (int type; (type = input.readUnsignedByte()) != DISCONNECT; output.flush()) {
       // Every packet of these tests is under 128 bytes, so its length takes one byte.
       byte[] body = input.readNBytes(input.readUnsignedByte());
-      switch (type) {
+      switch (type & ~(DUPLICATE_FLAG | RETAIN_FLAG)) {
         case CONNECT -> {
           int announcedSize = findReceiveMaximum(ByteBuffer.wrap(body));
           announcedWindowSizes.add(announcedSize);
@@ -104,7 +105,11 @@ final class ScriptedMqttBroker implements AutoCloseable {
             continue;
           }
         }
-        case SUBSCRIBE -> output.write(new byte[] {(byte) SUBACK, 4, body[0], body[1], 0, 1});
+        case SUBSCRIBE -> output.write(new byte[] {(byte) SUBACK, 5, body[0], body[1], 0, 1, 1});
+        case PUBLISH_QOS_1 -> {
+          int idOffset = Short.BYTES + body[1];
+          output.write(new byte[] {PUBACK, 2, body[idOffset], body[idOffset + 1]});
+        }
         case PINGREQ -> output.write(new byte[] {(byte) PINGRESP, 0});
         case PUBACK -> acknowledgedCount.incrementAndGet();
         default -> throw new IllegalStateException("unexpected packet type " + type);

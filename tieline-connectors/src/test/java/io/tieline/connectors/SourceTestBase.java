@@ -80,8 +80,7 @@ abstract class SourceTestBase extends ClusterTestBase {
     waitForReadings();
     waitUntilFresh();
     signalBroker("STOP");
-    waitUntil(() ->
-        assertThat(getTransformer().getFreshness().reason()).isEqualTo(StaleReason.FEED_BEHIND));
+    waitUntilBehind();
     signalBroker("CONT");
     waitUntilFresh();
     waitForReadings();
@@ -91,7 +90,7 @@ abstract class SourceTestBase extends ClusterTestBase {
     publishReadings();
     waitForReadings();
     third.stop();
-    assertThat(third.sink.getCounts()).isEqualTo(new SourceCounts(1, 2, 0, 0));
+    assertThat(third.sink.getCounts()).isEqualTo(new SourceCounts(1, 2, 0, 0, 0));
     checkBrokerState();
   }
 
@@ -101,15 +100,23 @@ abstract class SourceTestBase extends ClusterTestBase {
         .cause()
         .isInstanceOf(IOException.class)
         .hasMessageContaining(cause);
-    refused.sink.close();
   }
 
   void publishReadings() throws Exception {
+    publishMessage(createReadings());
+  }
+
+  /** Returns a message with the next reading of both meters. */
+  String createReadings() {
     String reading =
-        "{\"meter_id\": \"%s\", \"timestamp_ms\": %2$d, \"sequence\": %2$d, \"power_w\": %2$d}";
+        "{\"meter_id\": \"%s\", \"timestamp_ms\": %3$d, \"sequence\": %2$d, \"power_w\": %2$d}";
     sequence++;
-    publishMessage(
-        "[" + reading.formatted("M1", sequence) + "," + reading.formatted("M2", sequence) + "]");
+    long timestampMs = System.currentTimeMillis();
+    return "["
+        + reading.formatted("M1", sequence, timestampMs)
+        + ","
+        + reading.formatted("M2", sequence, timestampMs)
+        + "]";
   }
 
   void waitForReadings() {
@@ -120,7 +127,12 @@ abstract class SourceTestBase extends ClusterTestBase {
     });
   }
 
-  private void waitUntilFresh() {
+  void waitUntilBehind() {
+    waitUntil(() ->
+        assertThat(getTransformer().getFreshness().reason()).isEqualTo(StaleReason.FEED_BEHIND));
+  }
+
+  void waitUntilFresh() {
     waitUntil(() -> {
       publishReadings();
       assertThat(getTransformer().getStatus()).isEqualTo(ViewStatus.FRESH);

@@ -41,12 +41,16 @@ final class KafkaSourceCommand implements Callable<Integer> {
       description = "The partitions that this process reads. Default: all.")
   private List<Integer> partitions = List.of();
 
-  @Option(names = "--group", description = "The group that stores the offsets. Default: tieline.")
-  private String group = "tieline";
+  @Option(
+      names = "--group",
+      description =
+          "The group that stores the offsets. Default: tieline-, then a hash of the cluster, type and format.")
+  private @Nullable String group;
 
   @Option(
       names = "--feed",
-      description = "The feed's name. Default: kafka/GROUP/TOPIC, then the lowest of --partitions.")
+      description =
+          "The feed's name. Default: kafka/GROUP/TOPIC, with tieline for the default group, then the lowest of --partitions.")
   private @Nullable String feed;
 
   @Option(
@@ -57,14 +61,24 @@ final class KafkaSourceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    KafkaSource.Options options =
-        new KafkaSource.Options(bootstrapServers, topic, partitions, group, readProperties());
+    Map<String, String> properties = readProperties();
     String suffix =
         partitions.stream().min(Integer::compare).map(lowest -> "/" + lowest).orElse("");
     return source.runSource(
-        feed != null ? feed : "kafka/" + group + "/" + topic + suffix,
+        settings ->
+            feed != null
+                ? feed
+                : "kafka/" + (group != null ? group : "tieline") + "/" + topic + suffix,
         output,
-        sink -> new KafkaSource(options, sink));
+        sink ->
+            new KafkaSource(
+                new KafkaSource.Options(
+                    bootstrapServers,
+                    topic,
+                    partitions,
+                    group != null ? group : source.createConsumerName(sink.getSettings()),
+                    properties),
+                sink));
   }
 
   private Map<String, String> readProperties() throws IOException {

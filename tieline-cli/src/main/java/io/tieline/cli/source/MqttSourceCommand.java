@@ -3,6 +3,7 @@ package io.tieline.cli.source;
 import io.tieline.cli.OutputOptions;
 import io.tieline.connectors.MqttSource;
 import io.tieline.connectors.MqttTls;
+import io.tieline.protocol.cluster.ClusterSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -36,8 +37,9 @@ final class MqttSourceCommand implements Callable<Integer> {
 
   @Option(
       names = "--client-id",
-      description = "The name of the persistent session. Default: tieline.")
-  private String clientId = "tieline";
+      description =
+          "The name of the persistent session. Default: tieline-, then a hash of the cluster, type and format.")
+  private @Nullable String clientId;
 
   @Option(
       names = "--username",
@@ -62,24 +64,24 @@ final class MqttSourceCommand implements Callable<Integer> {
       description = "The unencrypted PEM key of that certificate.")
   private @Nullable Path privateKeyFile;
 
-  @Option(
-      names = "--feed",
-      description =
-          "Be this feed. The source then publishes to, and subscribes to, tieline/marks/CLIENT_ID.")
-  private String feed = "";
+  @Option(names = "--feed", description = "The feed's name. Default: mqtt/CLIENT_ID.")
+  private @Nullable String feed;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     String password = System.getenv().getOrDefault("TIELINE_MQTT_PASSWORD", "");
-    MqttSource.Options options =
-        new MqttSource.Options(
-            broker,
-            topicFilters,
-            clientId,
-            username,
-            password,
-            new MqttTls(brokerCaFile, certificateFile, privateKeyFile),
-            !feed.isEmpty());
-    return source.runSource(feed, output, sink -> new MqttSource(options, sink));
+    MqttTls tls = new MqttTls(brokerCaFile, certificateFile, privateKeyFile);
+    return source.runSource(
+        settings -> feed != null ? feed : "mqtt/" + getClientId(settings),
+        output,
+        sink ->
+            new MqttSource(
+                new MqttSource.Options(
+                    broker, topicFilters, getClientId(sink.getSettings()), username, password, tls),
+                sink));
+  }
+
+  private String getClientId(ClusterSettings settings) {
+    return clientId != null ? clientId : source.createConsumerName(settings);
   }
 }

@@ -7,11 +7,14 @@ import io.tieline.client.TielineClient;
 import io.tieline.connectors.MessageSink;
 import io.tieline.connectors.Source;
 import io.tieline.connectors.SourceCounts;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.server.event.EventFormat;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -30,13 +33,28 @@ final class SourceOptions {
           "A message's format: json (an object or an array; the default), json_lines, or csv with a header.")
   private EventFormat format = EventFormat.JSON;
 
-  /** Runs a source until the process gets SIGINT or SIGTERM, then prints its counts. */
-  int runSource(String feed, OutputOptions output, Function<MessageSink, Source> factory)
-      throws IOException, InterruptedException {
+  /**
+   * Returns a default name for the position that a broker stores. Sources that could not process
+   * each other's messages get different ones.
+   */
+  String createConsumerName(ClusterSettings settings) {
+    String purpose =
+        settings.clusterId() + "/" + settings.selectSourceType(type).name() + "/" + format.name();
+    CRC32C checksum = new CRC32C();
+    checksum.update(purpose.getBytes(StandardCharsets.UTF_8));
+    return "tieline-%08x".formatted(checksum.getValue());
+  }
 
+  /** Runs a source until the process gets SIGINT or SIGTERM, then prints its counts. */
+  int runSource(
+      Function<ClusterSettings, String> feed,
+      OutputOptions output,
+      Function<MessageSink, Source> factory)
+      throws IOException, InterruptedException {
     CountDownLatch finished = new CountDownLatch(1);
     try (TielineClient client = JsonClient.connectClient(connection, "ingest");
-        MessageSink sink = new MessageSink(client, type, format, feed)) {
+        MessageSink sink =
+            new MessageSink(client, type, format, feed.apply(client.getMap().getSettings()))) {
       Source source = factory.apply(sink);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopSource(source, finished)));
       source.run();
@@ -44,11 +62,12 @@ final class SourceOptions {
       output.printResult(
           counts,
           "%d messages: %d events saved, %d duplicates, %d rejected"
-              .formatted(
-                  counts.messageCount(),
-                  counts.savedCount(),
-                  counts.duplicateCount(),
-                  counts.rejectedCount()));
+                  .formatted(
+                      counts.messageCount(),
+                      counts.savedCount(),
+                      counts.duplicateCount(),
+                      counts.rejectedCount())
+              + (counts.missingCount() == 0 ? "" : ", " + counts.missingCount() + " missing"));
       return 0;
     } finally {
       finished.countDown();
