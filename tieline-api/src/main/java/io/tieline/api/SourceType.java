@@ -19,7 +19,7 @@ public non-sealed interface SourceType extends ActorType {
     return true;
   }
 
-  /** Applies an event whose generation and sequence are above those of every earlier event. */
+  /** Applies the source's newest event: by generation, then by sequence, and between a counter and a timestamp that serves as the sequence, by time. */
   void applyEvent(Event event, MutableRow row);
 
   /** Applies an event that is older than one already applied. It must replace no newer value. */

@@ -9,7 +9,7 @@ public enum SequenceOutcome {
   /** New, but below an earlier event: it counts and replaces nothing. */
   LATE(EventResult.SAVED),
   DUPLICATE(EventResult.DUPLICATE),
-  /** The sequence was seen, but the timestamp is later than that of every saved event. */
+  /** The timestamp contradicts the sequence or generation, as after a counter reset. */
   CONFLICT(EventResult.SEQUENCE_CONFLICT),
   /** The history no longer says whether the event was seen. */
   EXPIRED(EventResult.EXPIRED);

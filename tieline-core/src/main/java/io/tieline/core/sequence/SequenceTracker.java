@@ -1,61 +1,87 @@
 package io.tieline.core.sequence;
 
+import io.tieline.core.sequence.v1.Version1Outcome;
+import io.tieline.core.sequence.v1.Version1Tracker;
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides for the sources of one partition whether an event is new. Deterministic replicated state.
  *
- * <p>What the next event in order needs is in {@link #ROW_LENGTH} values of the caller's source
- * row, which start as zeros, and which the caller stores in its snapshots. The rest is here, by
- * handle: where the run of seen sequences that ends at the highest one starts, and, for a source
- * with gaps, a block of {@link GapList}'s encoding. A new gap is appended to the block; only a full
- * block is decoded and compacted.
+ * <p>A source's newest event is in {@link #ROW_LENGTH} values of the caller's source row, which start as
+ * zeros, and which the caller stores in its snapshots. The rest is here, by handle, in flat arrays. An event
+ * without a sequence has its timestamp as its sequence.
  *
- * <p>A block grows to {@link #BASE_BLOCK_BYTES}, and beyond that while the partition's budget
- * lasts. The busiest sources fill their blocks first, so they get the longest histories.
+ * <p>A source without a header has no event, or has its state in format version 1. The common event with
+ * a counter means the same in both formats, and the first other event converts the source.
  */
 public final class SequenceTracker {
   /** The number of row values that the tracker uses. */
-  public static final int ROW_LENGTH = 3;
+  public static final int ROW_LENGTH = TailTable.ROW_LENGTH;
 
-  private static final int NEXT_SEQUENCE = 0;
-  private static final int GENERATION = 1;
-  private static final int MAX_TIMESTAMP_MS = 2;
+  private static final int VERSION = 2;
+  private static final int MAX_HEADER_BYTES = 4096;
 
-  private static final int VERSION = 1;
-  private static final int MIN_BLOCK_BYTES = 32;
-  private static final int BASE_BLOCK_BYTES = 192;
-  private static final int MAX_BLOCK_BYTES = 3072;
-  private static final long DEFAULT_BUDGET_BYTES = 4 << 20;
+  private final RecordStore headers = new RecordStore();
+  private final RecordStore pages = new RecordStore();
+  private final TailTable tails = new TailTable();
+  private final SourceHeader source = new SourceHeader(headers);
+  private final PageList pageList = new PageList(pages, source);
+  private final HistoryEditor editor = new HistoryEditor(tails, source, pageList);
+  private final Version1Converter converter = new Version1Converter(tails, source, pageList);
+  private final Version1Tracker version1 = new Version1Tracker();
+  private final GapRetention retention;
 
-  private final long budgetBytes;
-  private final GapList gaps = new GapList();
-  private final WireWriter encoded = new WireWriter(MAX_BLOCK_BYTES);
+  /** Above every handle that has had a header. */
+  private int handleLimit;
 
-  /** Without a block, the only gap is the range below the run's start; 0 means no gap. */
-  private long[] runStarts = new long[0];
-
-  private char[] usedLengths = new char[0];
-  private byte[][] blocks = new byte[0][];
-  private byte[][] pastGenerations = new byte[0][];
-
-  /** The sum of the block bytes above {@link #BASE_BLOCK_BYTES}. */
-  private long extraBytes;
+  private long wallClockMs;
+  private boolean version1Batch;
 
   /** Keeps the compiler from removing the loads of {@link #loadSources}. */
   @SuppressWarnings("UnusedVariable")
   private long loadedSum;
 
   public SequenceTracker() {
-    this(DEFAULT_BUDGET_BYTES);
+    this(GapRetention.DEFAULT_SHARED_BYTES);
   }
 
-  SequenceTracker(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
+  SequenceTracker(long sharedBytes) {
+    retention = new GapRetention(headers, pages, sharedBytes);
+  }
+
+  /**
+   * Precedes the events of a batch.
+   *
+   * @param batchWallClockMs the logged wall-clock time of the batch
+   * @param backfill whether the writer declared that the events are not current
+   */
+  public void startBatch(long batchWallClockMs, boolean backfill) {
+    version1Batch = false;
+    wallClockMs = batchWallClockMs;
+    tails.setWallClockMs(batchWallClockMs);
+    editor.startBatch(batchWallClockMs, backfill);
+  }
+
+  /** Precedes the events of a log entry of format version 1. No batch of a later version may precede it. */
+  public void startVersion1Batch() {
+    version1Batch = true;
+  }
+
+  /** Returns the timestamp of a source's newest event, or 0; in format version 1, the highest one. */
+  public static long getHeadTimestampMs(long[] row, int offset) {
+    return row[offset + TailTable.HEAD_TIMESTAMP_MS];
+  }
+
+  /** Returns whether an event is the common one: the newest of its source, after a regular step. */
+  public boolean isNextEvent(long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+    return tails.isNextEvent(row, offset, handle, generation, sequence, timestampMs);
+  }
+
+  /** Like {@link #recordEvent}, for an event that passed {@link #isNextEvent}. */
+  public void recordNextEvent(long[] row, int offset, int handle, long timestampMs) {
+    tails.recordNextEvent(row, offset, handle, timestampMs);
   }
 
   /**
@@ -64,276 +90,141 @@ public final class SequenceTracker {
    * @param row holds the source's {@link #ROW_LENGTH} values at {@code offset}
    * @param handle the source's small, dense number
    */
-  public SequenceOutcome recordEvent(
-      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
-    if (isNextEvent(row, offset, generation, sequence)) {
-      recordNextEvent(row, offset, timestampMs);
+  public SequenceOutcome recordEvent(long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+    if (isNextEvent(row, offset, handle, generation, sequence, timestampMs)) {
+      recordNextEvent(row, offset, handle, timestampMs);
       return SequenceOutcome.NEWEST;
     }
     return recordOutOfOrder(row, offset, handle, generation, sequence, timestampMs);
   }
 
-  /** Returns the highest timestamp of a source's saved events; 0 before the first. */
-  public static long getHeadTimestampMs(long[] row, int offset) {
-    return row[offset + MAX_TIMESTAMP_MS];
+  private SequenceOutcome recordOutOfOrder(long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+    if (version1Batch) {
+      return convertOutcome(version1.recordEvent(row, offset, handle, generation, sequence, timestampMs));
+    }
+    if (TailTable.isHeadEvent(row, offset, generation, sequence, timestampMs)) {
+      return SequenceOutcome.DUPLICATE;
+    }
+    handleLimit = Math.max(handleLimit, handle + 1);
+    if (headers.getLength(handle) == 0 && Version1Tracker.hasEvents(row, offset)) {
+      converter.convertSource(version1.decodeSource(row, offset, handle), row, offset, handle, wallClockMs);
+      version1.removeSource(handle);
+    }
+    long pageBytes = pages.getTotalBytes();
+    SequenceOutcome outcome = editor.recordEvent(row, offset, handle, generation, sequence, timestampMs);
+    if (pages.getTotalBytes() > pageBytes) {
+      retention.reclaimPages(handle, handleLimit, wallClockMs);
+    }
+    return outcome;
   }
 
-  /** Returns whether an event directly follows the newest one of its source. */
-  public static boolean isNextEvent(long[] row, int offset, long generation, long sequence) {
-    return sequence == row[offset + NEXT_SEQUENCE] && generation == row[offset + GENERATION];
-  }
-
-  /** Like {@link #recordEvent}, for an event that passed {@link #isNextEvent}. */
-  public static void recordNextEvent(long[] row, int offset, long timestampMs) {
-    row[offset + NEXT_SEQUENCE]++;
-    row[offset + MAX_TIMESTAMP_MS] = Math.max(row[offset + MAX_TIMESTAMP_MS], timestampMs);
+  private static SequenceOutcome convertOutcome(Version1Outcome outcome) {
+    return switch (outcome) {
+      case NEWEST -> SequenceOutcome.NEWEST;
+      case LATE -> SequenceOutcome.LATE;
+      case DUPLICATE -> SequenceOutcome.DUPLICATE;
+      case CONFLICT -> SequenceOutcome.CONFLICT;
+      case EXPIRED -> SequenceOutcome.EXPIRED;
+    };
   }
 
   /**
-   * Brings the gaps of sources into the cache, so that their misses overlap. Handles may be
-   * invalid.
+   * Brings what common events need beyond their rows into the cache, so that the misses overlap. Handles may
+   * be invalid. It does nothing in a partition that has only seen counters.
    */
   public void loadSources(long[] handles, int count) {
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      if (handles[index] >= 0 && handles[index] < blocks.length) {
-        int handle = (int) handles[index];
-        sum += runStarts[handle] + usedLengths[handle] + (blocks[handle] == null ? 0 : 1);
-      }
-    }
-    for (int index = 0; index < count; index++) {
-      if (handles[index] >= 0 && handles[index] < blocks.length) {
-        byte[] block = blocks[(int) handles[index]];
-        sum += block == null ? 0 : block[Math.max(0, usedLengths[(int) handles[index]] - 1)];
-      }
-    }
-    loadedSum = sum;
-  }
-
-  private SequenceOutcome recordOutOfOrder(
-      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
-    ensureCapacity(handle + 1);
-    if (generation > row[offset + GENERATION]) {
-      archiveGeneration(handle, row[offset + GENERATION], row[offset + NEXT_SEQUENCE]);
-      row[offset + GENERATION] = generation;
-      row[offset + NEXT_SEQUENCE] = 0;
-    }
-    SequenceOutcome outcome;
-    if (generation < row[offset + GENERATION]) {
-      PastGenerations past = new PastGenerations(pastGenerations[handle]);
-      outcome = past.recordSequence(generation, sequence, gaps);
-      pastGenerations[handle] = past.encode();
-    } else if (sequence >= row[offset + NEXT_SEQUENCE]) {
-      appendGap(handle, row[offset + NEXT_SEQUENCE], sequence);
-      row[offset + NEXT_SEQUENCE] = sequence + 1;
-      outcome = SequenceOutcome.NEWEST;
-    } else {
-      outcome = recordLowerSequence(handle, sequence);
-    }
-    if (timestampMs > row[offset + MAX_TIMESTAMP_MS]) {
-      if (outcome == SequenceOutcome.DUPLICATE) {
-        return SequenceOutcome.CONFLICT;
-      }
-      if (outcome != SequenceOutcome.EXPIRED) {
-        row[offset + MAX_TIMESTAMP_MS] = timestampMs;
-      }
-    }
-    return outcome;
-  }
-
-  private void appendGap(int handle, long nextSequence, long sequence) {
-    byte[] block = blocks[handle];
-    int usedLength = usedLengths[handle];
-    if (usedLength > 0 && block != null && block.length - usedLength >= 2) {
-      GapList.encodeGap(runStarts[handle], false, nextSequence, sequence - 1, encoded.reset());
-      if (encoded.getLength() <= block.length - usedLength) {
-        for (int index = 0; index < encoded.getLength(); index++) {
-          block[usedLength + index] = encoded.getArray()[index];
-        }
-        usedLengths[handle] = (char) (usedLength + encoded.getLength());
-        runStarts[handle] = sequence;
-        return;
-      }
-    }
-    if (nextSequence == 0) {
-      runStarts[handle] = sequence;
-    } else {
-      loadGaps(handle);
-      gaps.addGap(nextSequence, sequence - 1);
-      storeGaps(handle);
-    }
-  }
-
-  private SequenceOutcome recordLowerSequence(int handle, long sequence) {
-    if (sequence >= runStarts[handle]) {
-      return SequenceOutcome.DUPLICATE;
-    }
-    byte[] block = blocks[handle];
-    int length =
-        block == null
-            ? 0
-            : GapList.shortenEncodedGap(block, usedLengths[handle], sequence, encoded);
-    if (length > 0) {
-      usedLengths[handle] = (char) length;
-      return SequenceOutcome.LATE;
-    }
-    loadGaps(handle);
-    SequenceOutcome outcome = gaps.recordSequence(sequence);
-    if (outcome == SequenceOutcome.LATE) {
-      storeGaps(handle);
-    }
-    return outcome;
-  }
-
-  private void archiveGeneration(int handle, long generation, long nextSequence) {
-    if (nextSequence > 0) {
-      loadGaps(handle);
-      PastGenerations past = new PastGenerations(pastGenerations[handle]);
-      past.addGeneration(generation, gaps, nextSequence);
-      pastGenerations[handle] = past.encode();
-    }
-    runStarts[handle] = 0;
-    usedLengths[handle] = 0;
-  }
-
-  private void loadGaps(int handle) {
-    byte[] block = blocks[handle];
-    if (block != null && usedLengths[handle] > 0) {
-      gaps.decode(new WireReader(block, 0, usedLengths[handle]));
-    } else {
-      gaps.clear();
-      if (runStarts[handle] > 0) {
-        gaps.addGap(0, runStarts[handle] - 1);
-      }
-    }
-  }
-
-  private void storeGaps(int handle) {
-    runStarts[handle] = Math.max(0, gaps.getLastRunStart());
-    if (gaps.hasOnlyInitialGap()) {
-      // Otherwise every source that ever had a late event would keep an object to be marked.
-      usedLengths[handle] = 0;
-      setBlock(handle, null);
-      return;
-    }
-    gaps.encode(encoded.reset());
-    byte[] block = blocks[handle];
-    int capacity = block == null ? 0 : block.length;
-    if (encoded.getLength() > capacity) {
-      if (capacity < BASE_BLOCK_BYTES) {
-        capacity = encoded.getLength() <= MIN_BLOCK_BYTES ? MIN_BLOCK_BYTES : BASE_BLOCK_BYTES;
-      } else if (2 * capacity <= MAX_BLOCK_BYTES && extraBytes + capacity <= budgetBytes) {
-        capacity *= 2;
-      } else {
-        gaps.compact(gaps.getCount() * (capacity - BASE_BLOCK_BYTES) / capacity / 2);
-        gaps.encode(encoded.reset());
-        if (encoded.getLength() + GapList.MAX_ENCODED_GAP_BYTES > capacity) {
-          capacity = encoded.getLength() + 2 * GapList.MAX_ENCODED_GAP_BYTES;
-        }
-      }
-    }
-    // A snapshot cannot tell an empty block from none.
-    capacity = Math.max(capacity, Math.max(encoded.getLength(), MIN_BLOCK_BYTES));
-    if (block == null || capacity != block.length) {
-      block = new byte[capacity];
-      setBlock(handle, block);
-    }
-    System.arraycopy(encoded.getArray(), 0, block, 0, encoded.getLength());
-    usedLengths[handle] = (char) encoded.getLength();
-  }
-
-  private void setBlock(int handle, byte @Nullable [] block) {
-    extraBytes += countExtraBytes(block) - countExtraBytes(blocks[handle]);
-    blocks[handle] = block;
-  }
-
-  private static int countExtraBytes(byte @Nullable [] block) {
-    return block == null ? 0 : Math.max(0, block.length - BASE_BLOCK_BYTES);
-  }
-
-  private void ensureCapacity(int sourceCount) {
-    if (sourceCount > runStarts.length) {
-      int capacity = Math.max(sourceCount, runStarts.length + runStarts.length / 4);
-      runStarts = Arrays.copyOf(runStarts, capacity);
-      usedLengths = Arrays.copyOf(usedLengths, capacity);
-      blocks = Arrays.copyOf(blocks, capacity);
-      pastGenerations = Arrays.copyOf(pastGenerations, capacity);
-    }
+    loadedSum = tails.sampleRings(handles, count);
   }
 
   /** Writes what the tracker holds of one source. The caller also moves its row values. */
   public void exportSource(int handle, WireWriter output) {
-    ensureCapacity(handle + 1);
-    byte[] block = blocks[handle];
-    byte[] past = pastGenerations[handle];
-    output.writeVarLong(runStarts[handle]);
-    output.writeVarLong((block == null ? 0 : block.length) << 1 | (past == null ? 0 : 1));
-    if (block != null) {
-      output.writeVarLong(usedLengths[handle]).writeRaw(block, 0, usedLengths[handle]);
-    }
-    if (past != null) {
-      output.writeBytes(past);
+    if (headers.getLength(handle) == 0) {
+      version1.exportSource(handle, output);
+    } else {
+      // In version 1 these bytes would announce a block of one byte, which it never has.
+      writeSource(handle, output.writeByte(0).writeByte(VERSION));
     }
   }
 
-  /** Replaces the state of {@code handle} by what {@link #exportSource} wrote. */
+  /** Replaces the state of {@code handle} by what {@link #exportSource} wrote, in any format version. */
   public void importSource(int handle, WireReader input) {
-    ensureCapacity(handle + 1);
     removeSource(handle);
-    runStarts[handle] = input.readVarLong();
-    int header = input.readIndex(2 * Character.MAX_VALUE);
-    if (header >= 2) {
-      byte[] block = new byte[header >> 1];
-      int usedLength = input.readIndex(block.length + 1);
-      System.arraycopy(input.getArray(), input.skipBytes(usedLength), block, 0, usedLength);
-      usedLengths[handle] = (char) usedLength;
-      setBlock(handle, block);
+    byte[] bytes = input.getArray();
+    int position = input.getPosition();
+    if (input.getRemaining() < 2 || bytes[position] != 0 || bytes[position + 1] != VERSION) {
+      version1.importSource(handle, input);
+      return;
     }
-    if ((header & 1) != 0) {
-      pastGenerations[handle] = input.readBytes();
+    input.skipBytes(2);
+    handleLimit = Math.max(handleLimit, handle + 1);
+    readSource(handle, input);
+    source.loadHeader(handle);
+    int pageCount = pages.getLength(handle) / PageList.PAGE_BYTES;
+    int expectedCount = source.countPages(source.getCount());
+    if (pageCount != expectedCount) {
+      throw new MalformedDataException("sequence state has " + pageCount + " pages; expected " + expectedCount);
     }
   }
 
   /** Frees the state of a source that left the partition. */
   public void removeSource(int handle) {
-    if (handle < runStarts.length) {
-      runStarts[handle] = 0;
-      usedLengths[handle] = 0;
-      setBlock(handle, null);
-      pastGenerations[handle] = null;
+    version1.removeSource(handle);
+    headers.resizeRecord(handle, 0);
+    pages.resizeRecord(handle, 0);
+    tails.clearRing(handle);
+  }
+
+  private void writeSource(int handle, WireWriter output) {
+    int headerLength = headers.getLength(handle);
+    boolean hasRing = tails.hasRingSteps(handle);
+    output.writeVarLong(headerLength << 1 | (hasRing ? 1 : 0));
+    if (headerLength > 0) {
+      output.writeRaw(headers.getArray(handle), headers.getOffset(handle), headerLength);
+      PageList.exportPages(pages, handle, output);
+    }
+    if (hasRing) {
+      tails.exportRing(handle, output);
+    }
+  }
+
+  private void readSource(int handle, WireReader input) {
+    int prefix = input.readIndex(2 * MAX_HEADER_BYTES);
+    int headerLength = prefix >> 1;
+    if (headerLength > 0) {
+      headers.writeRecord(handle, input.getArray(), input.skipBytes(headerLength), headerLength);
+      PageList.importPages(pages, handle, GapRetention.MAX_PAGE_COUNT, input);
+    }
+    if ((prefix & 1) != 0) {
+      tails.importRing(handle, input);
     }
   }
 
   /** Writes the state of every source. Equal states give equal bytes. */
   public void writeSnapshot(WireWriter output) {
-    int count = runStarts.length;
-    while (count > 0
-        && runStarts[count - 1] == 0
-        && blocks[count - 1] == null
-        && pastGenerations[count - 1] == null) {
-      count--;
+    output.writeByte(VERSION).writeVarLong(retention.sweepHandle).writeVarLong(handleLimit);
+    for (int handle = 0; handle < handleLimit; handle++) {
+      writeSource(handle, output);
     }
-    output.writeByte(VERSION).writeVarLong(count);
-    for (int handle = 0; handle < count; handle++) {
-      exportSource(handle, output);
-    }
+    version1.writeSnapshot(output);
   }
 
-  /** Replaces the state of every source. */
+  /** Replaces the state of every source by a snapshot of any format version. */
   public void restoreSnapshot(WireReader input) {
-    int version = input.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "sequence state has format version " + version + "; expected " + VERSION);
+    while (handleLimit > 0) {
+      removeSource(--handleLimit);
     }
-    int count = input.readCount();
-    ensureCapacity(count);
-    for (int handle = 0; handle < runStarts.length; handle++) {
-      if (handle < count) {
-        importSource(handle, input);
-      } else {
-        removeSource(handle);
+    retention.sweepHandle = 0;
+    int version = new WireReader(input.getArray(), input.getPosition(), input.getRemaining()).readByte();
+    if (version == VERSION) {
+      input.skipBytes(1);
+      retention.sweepHandle = input.readVarInt();
+      handleLimit = input.readCount();
+      for (int handle = 0; handle < handleLimit; handle++) {
+        readSource(handle, input);
       }
+    } else if (version != Version1Tracker.VERSION) {
+      throw new MalformedDataException("sequence state has format version " + version + "; expected at most " + VERSION);
     }
+    version1.restoreSnapshot(input);
   }
 }

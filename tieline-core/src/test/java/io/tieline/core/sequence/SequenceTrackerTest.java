@@ -5,31 +5,40 @@ import static io.tieline.core.sequence.SequenceOutcome.DUPLICATE;
 import static io.tieline.core.sequence.SequenceOutcome.EXPIRED;
 import static io.tieline.core.sequence.SequenceOutcome.LATE;
 import static io.tieline.core.sequence.SequenceOutcome.NEWEST;
+import static io.tieline.core.sequence.TrackedSources.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventValidator;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Which events are shown, late, duplicates or contradictions. */
 class SequenceTrackerTest {
-  private static final long START_MS = 1_800_000_000_000L;
+  private static final long HOUR_MS = 3_600_000;
+  private static final long YEAR_MS = 365 * 24 * HOUR_MS;
+  private static final long YEAR_2000_MS = 946_684_800_000L;
 
-  private SequenceTracker tracker = new SequenceTracker(0);
-  private long[] row = new long[SequenceTracker.ROW_LENGTH];
+  private final TrackedSources sources = new TrackedSources(4, 0);
 
   private SequenceOutcome recordEvent(long generation, long sequence, long timestampMs) {
-    return tracker.recordEvent(row, 0, 3, generation, sequence, timestampMs);
+    return sources.recordEvent(3, generation, sequence, timestampMs);
   }
 
   private SequenceOutcome recordTimestamp(long timestampMs) {
     return recordEvent(0, timestampMs, timestampMs);
+  }
+
+  private long advanceClock() {
+    sources.wallClockMs += 2000;
+    return sources.wallClockMs;
+  }
+
+  /** Sends current readings with the sequences {@code first} to {@code last}. */
+  private void assertCurrentReadings(long first, long last, long clockErrorMs, SequenceOutcome expected) {
+    for (long sequence = first; sequence <= last; sequence++) {
+      assertThat(recordEvent(0, sequence, advanceClock() + clockErrorMs)).as("sequence %d", sequence).isEqualTo(expected);
+    }
   }
 
   @Test
@@ -46,7 +55,8 @@ class SequenceTrackerTest {
   void reportsACounterResetAsAConflict() {
     recordEvent(0, 1, 1000);
     recordEvent(0, 2, 2000);
-    assertThat(recordEvent(0, 1, 2000)).isEqualTo(DUPLICATE);
+    assertThat(recordEvent(0, 1, 1000)).isEqualTo(DUPLICATE);
+    assertThat(recordEvent(0, 1, 2000)).isEqualTo(CONFLICT);
     assertThat(recordEvent(0, 1, 2001)).isEqualTo(CONFLICT);
     assertThat(recordEvent(0, 1, 2001)).isEqualTo(CONFLICT);
     assertThat(recordEvent(1, 1, 2001)).isEqualTo(NEWEST);
@@ -68,37 +78,6 @@ class SequenceTrackerTest {
   }
 
   @Test
-  void acceptsTheBackfillOfAnOutageAnHourLater() {
-    SplittableRandom random = new SplittableRandom(1);
-    List<Long> missedMs = new ArrayList<>();
-    for (int index = 0; index < 2200; index++) {
-      long timestampMs = START_MS + 2000L * index + random.nextInt(100);
-      if (index >= 100 && index < 400) {
-        missedMs.add(timestampMs);
-      } else {
-        assertThat(recordTimestamp(timestampMs)).isEqualTo(NEWEST);
-      }
-    }
-    for (int index = 0; index < missedMs.size(); index++) {
-      assertThat(recordTimestamp(missedMs.get(index))).isEqualTo(LATE);
-      assertThat(recordTimestamp(missedMs.get(Math.max(0, index - 5)))).isEqualTo(DUPLICATE);
-    }
-    WireWriter exported = new WireWriter();
-    tracker.exportSource(3, exported);
-    assertThat(exported.getLength()).isLessThan(256);
-  }
-
-  @Test
-  void decidesTheRetryOfALongBatchWithinTheBudget() {
-    tracker = new SequenceTracker();
-    for (SequenceOutcome expected : List.of(NEWEST, DUPLICATE)) {
-      for (int index = 0; index < 1400; index++) {
-        assertThat(recordTimestamp(START_MS + 2000L * index)).isEqualTo(expected);
-      }
-    }
-  }
-
-  @Test
   void handlesTheExtremeSequences() {
     long highest = EventValidator.MAX_SEQUENCE;
     assertThat(recordEvent(0, 0, 0)).isEqualTo(NEWEST);
@@ -112,72 +91,104 @@ class SequenceTrackerTest {
     assertThat(recordEvent(1, highest, 0)).isEqualTo(DUPLICATE);
   }
 
-  @Test
-  void keepsTheMostRecentAndTheLongestGaps() {
-    SplittableRandom random = new SplittableRandom(2);
-    List<long[]> gaps = new ArrayList<>();
-    long sequence = 0;
-    recordEvent(0, sequence, 0);
-    for (int index = 0; index < 3000; index++) {
-      long length = random.nextLong(1, 1L << 40);
-      gaps.add(new long[] {sequence + 1, length});
-      sequence += length + 1;
-      recordEvent(0, sequence, 0);
-    }
-    WireWriter snapshot = new WireWriter();
-    tracker.writeSnapshot(snapshot);
-    List<long[]> expected = new ArrayList<>(gaps.subList(gaps.size() - 16, gaps.size()));
-    gaps.sort(Comparator.comparingLong(gap -> -gap[1]));
-    expected.addAll(gaps.subList(0, 16));
-    for (long[] gap : expected) {
-      tracker.restoreSnapshot(new WireReader(snapshot.toByteArray()));
-      assertThat(recordEvent(0, gap[0] + gap[1] / 2, 0)).isEqualTo(LATE);
-    }
-    assertThat(recordEvent(0, gaps.getLast()[0], 0)).isEqualTo(EXPIRED);
+  @ParameterizedTest
+  @ValueSource(longs = {0, HOUR_MS, -HOUR_MS, -START_MS})
+  void showsCountersAroundAReadingWithoutASequence(long clockErrorMs) {
+    assertCurrentReadings(1, 1, clockErrorMs, NEWEST);
+    long unnumberedMs = advanceClock();
+    assertThat(recordTimestamp(unnumberedMs)).isEqualTo(NEWEST);
+    assertCurrentReadings(2, 9, clockErrorMs, NEWEST);
+    assertThat(recordTimestamp(unnumberedMs)).isEqualTo(DUPLICATE);
+    assertThat(recordTimestamp(unnumberedMs - 1)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 1, START_MS + 2000 + clockErrorMs)).isEqualTo(DUPLICATE);
   }
 
   @Test
-  void agreesWithASetAndWithARestoredCopy() {
-    for (int seed = 0; seed < 300; seed++) {
-      checkRandomHistory(seed);
+  void ordersCountersAndTimestampsByTime() {
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 1, START_MS - HOUR_MS)).isEqualTo(LATE);
+    assertCurrentReadings(START_MS * 1000, START_MS * 1000 + 3, 0, NEWEST);
+    assertThat(recordTimestamp(START_MS + 2001)).isEqualTo(LATE);
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
+  }
+
+  @Test
+  void reportsAWrappedCounterAsAConflict() {
+    assertCurrentReadings(65534, 65535, 0, NEWEST);
+    assertCurrentReadings(0, 100, 0, CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, HOUR_MS, YEAR_MS, -HOUR_MS})
+  void reportsReadingsAfterAFarFutureSequenceAsConflicts(long clockErrorMs) {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    assertCurrentReadings(4_000_000_000L, 4_000_000_000L, clockErrorMs, NEWEST);
+    assertCurrentReadings(6, 100, 0, CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, YEAR_2000_MS})
+  void reportsAResetOfCounterAndClockAsAConflict(long epochMs) {
+    assertCurrentReadings(50, 100, 0, NEWEST);
+    assertCurrentReadings(0, 100, epochMs - sources.wallClockMs, CONFLICT);
+    sources.backfill = true;
+    assertThat(recordEvent(0, 1, epochMs)).isEqualTo(LATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {120_000, HOUR_MS, YEAR_MS})
+  void reportsACounterResetAfterAFutureTimestampAsAConflict(long clockErrorMs) {
+    assertCurrentReadings(5, 20, 0, NEWEST);
+    assertCurrentReadings(21, 21, clockErrorMs, NEWEST);
+    assertCurrentReadings(0, 21, 0, CONFLICT);
+    assertCurrentReadings(22, 30, 0, NEWEST);
+    assertCurrentReadings(0, 30, 0, CONFLICT);
+  }
+
+  @Test
+  void reportsACurrentReadingOfALowerGenerationAsAConflict() {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    long delayedMs = advanceClock();
+    assertThat(recordEvent(7, 1, 0)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 6, delayedMs)).isEqualTo(LATE);
+    sources.wallClockMs += 6000;
+    assertCurrentReadings(7, 20, 0, CONFLICT);
+    assertThat(recordEvent(3, 1, advanceClock())).isEqualTo(CONFLICT);
+  }
+
+  @Test
+  void reportsAnOmittedGenerationAsAConflict() {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    assertThat(recordEvent(1, 6, advanceClock())).isEqualTo(NEWEST);
+    assertCurrentReadings(7, 20, 0, CONFLICT);
+  }
+
+  @Test
+  void reportsCurrentReadingsBelowAFutureTimestampAsConflicts() {
+    recordTimestamp(advanceClock());
+    assertThat(recordTimestamp(advanceClock() + 50_001)).isEqualTo(NEWEST);
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(CONFLICT);
+    sources.backfill = true;
+    assertThat(recordTimestamp(sources.wallClockMs)).isEqualTo(LATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000, HOUR_MS, -HOUR_MS, -START_MS})
+  void savesLateReadingsOfAMeterWithAWrongClock(long clockErrorMs) {
+    assertCurrentReadings(1, 5, clockErrorMs, NEWEST);
+    sources.wallClockMs += 2 * HOUR_MS;
+    assertCurrentReadings(3606, 3610, clockErrorMs, NEWEST);
+    for (long sequence = 3605; sequence > 5; sequence--) {
+      assertThat(recordEvent(0, sequence, START_MS + 2000 * sequence + clockErrorMs)).isEqualTo(LATE);
     }
   }
 
-  private void checkRandomHistory(int seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    long budgetBytes = random.nextBoolean() ? 0 : 1000;
-    tracker = new SequenceTracker(budgetBytes);
-    row = new long[SequenceTracker.ROW_LENGTH];
-    SequenceTracker copy = new SequenceTracker(budgetBytes);
-    long[] copyRow = row.clone();
-    TreeMap<Long, TreeSet<Long>> seen = new TreeMap<>();
-    int maxStep = 1 + (1 << random.nextInt(1, 6));
-    int lateRange = 1 << random.nextInt(3, 12);
-    long highest = random.nextInt(3);
-    long currentGeneration = 0;
-    for (int step = 0; step < 3000; step++) {
-      currentGeneration += random.nextInt(1000) == 0 ? 1 : 0;
-      long generation = Math.max(0, currentGeneration - (random.nextInt(20) == 0 ? 1 : 0));
-      boolean late = random.nextInt(10) < (step / 300 % 2 == 0 ? 2 : 9);
-      highest += late ? 0 : random.nextInt(1, maxStep);
-      long sequence = late ? Math.max(0, highest - random.nextInt(lateRange)) : highest;
-      boolean newest = generation > (seen.isEmpty() ? -1 : seen.lastKey());
-      TreeSet<Long> sequences = seen.computeIfAbsent(generation, key -> new TreeSet<>());
-      newest |= generation == seen.lastKey() && sequences.ceiling(sequence) == null;
-      SequenceOutcome expected = sequences.contains(sequence) ? DUPLICATE : newest ? NEWEST : LATE;
-      SequenceOutcome outcome = recordEvent(generation, sequence, 0);
-      if (outcome != EXPIRED || newest || sequences.size() < 32) {
-        assertThat(outcome).as("seed %d, step %d", seed, step).isEqualTo(expected);
-        sequences.add(sequence);
-      }
-      assertThat(copy.recordEvent(copyRow, 0, 3, generation, sequence, 0)).isEqualTo(outcome);
-      if (random.nextInt(100) == 0) {
-        WireWriter snapshot = new WireWriter();
-        copy.writeSnapshot(snapshot);
-        copy = new SequenceTracker(budgetBytes);
-        copy.restoreSnapshot(new WireReader(snapshot.toByteArray()));
-        assertThat(snapshot.getLength()).as("seed %d", seed).isLessThan(4000);
-      }
-    }
+  @Test
+  void savesALateReadingFromBeforeTheClockSteppedBack() {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    long delayedMs = advanceClock();
+    assertCurrentReadings(7, 9, -HOUR_MS, NEWEST);
+    assertThat(recordEvent(0, 6, delayedMs)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 6, delayedMs)).isEqualTo(DUPLICATE);
   }
 }

@@ -42,7 +42,7 @@ public final class EventErrors {
               + " ms ahead of the owner's clock, and there is no sequence";
       case SEQUENCE_CONFLICT ->
           subject
-              + " already used this sequence for an earlier event; after a counter reset, raise generation";
+              + " has events that contradict this sequence, generation and timestamp; after a counter reset, raise generation";
     };
   }
 }

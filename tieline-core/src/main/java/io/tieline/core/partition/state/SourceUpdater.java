@@ -4,7 +4,6 @@ import static io.tieline.core.partition.state.SourceTable.STATUS_MASK;
 
 import io.tieline.api.SourceType;
 import io.tieline.core.sequence.SequenceOutcome;
-import io.tieline.core.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
 
@@ -43,11 +42,6 @@ final class SourceUpdater {
   /** Whether the batch is an {@link EntryType#EVENTS_V1} entry, which keeps its old outcomes. */
   private boolean legacy;
 
-  /**
-   * Whether the last stage had many rare events, as in backfill or with timestamps as sequences.
-   */
-  private boolean outOfOrder;
-
   SourceUpdater(ActorGraph graph) {
     this.graph = graph;
     sources = graph.getSources();
@@ -65,6 +59,11 @@ final class SourceUpdater {
     this.status = status;
     this.version = version;
     selectedView = NO_VIEW;
+    if (legacy) {
+      sources.sequences.startVersion1Batch();
+    } else {
+      sources.sequences.startBatch(graph.getWallClockMs(), backfill);
+    }
   }
 
   /**
@@ -80,10 +79,7 @@ final class SourceUpdater {
     if (!dense) {
       loadViews(count);
     }
-    if (outOfOrder) {
-      sources.sequences.loadSources(handles, count);
-    }
-    int rareCount = 0;
+    sources.sequences.loadSources(handles, count);
     SourceType type = graph.types.getSourceType(events.getTypeIndex());
     boolean allSaved = true;
     for (int index = 0; index < count; ) {
@@ -99,10 +95,8 @@ final class SourceUpdater {
         index = applyCommonEvents(type, index, count);
       } else {
         allSaved &= applyRareEvent(type, index++);
-        rareCount++;
       }
     }
-    outOfOrder = rareCount > count / 4;
     if (graph.observer.observesSources()) {
       notifyObserver(count);
     }
@@ -136,8 +130,8 @@ final class SourceUpdater {
   private boolean isNextCurrentEvent(SourceCursor cursor, int index) {
     event.index = index;
     return clocks.isCommonEvent(cursor, event)
-        && SequenceTracker.isNextEvent(
-            sources.rows, cursor.getSequenceOffset(), event.getGeneration(), event.getSequence());
+        && sources.sequences.isNextEvent(
+            sources.rows, cursor.getSequenceOffset(), (int) handles[index], event.getGeneration(), event.getSequence(), event.getTimestampMs());
   }
 
   /** Applies common events from {@code start} on, at least one, and returns the next index. */
@@ -195,8 +189,8 @@ final class SourceUpdater {
 
   private void recordCommonEvent(SourceCursor cursor) {
     clocks.recordCommonEvent(cursor, event);
-    SequenceTracker.recordNextEvent(
-        sources.rows, cursor.getSequenceOffset(), event.getTimestampMs());
+    sources.sequences.recordNextEvent(
+        sources.rows, cursor.getSequenceOffset(), (int) handles[event.index], event.getTimestampMs());
   }
 
   private void applyNewestEvent(SourceType type, SourceCursor cursor) {

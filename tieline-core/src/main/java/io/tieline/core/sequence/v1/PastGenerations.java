@@ -1,8 +1,10 @@
-package io.tieline.core.sequence;
+package io.tieline.core.sequence.v1;
 
 import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +39,9 @@ final class PastGenerations {
   }
 
   /** Like {@link GapList#recordSequence}; {@code gaps} is the work area. */
-  SequenceOutcome recordSequence(long generation, long sequence, GapList gaps) {
+  Version1Outcome recordSequence(long generation, long sequence, GapList gaps) {
     if (generation < lowestDecidable) {
-      return SequenceOutcome.EXPIRED;
+      return Version1Outcome.EXPIRED;
     }
     byte[] history = histories.get(generation);
     if (history == null) {
@@ -48,8 +50,8 @@ final class PastGenerations {
     } else {
       gaps.decode(new WireReader(history));
     }
-    SequenceOutcome outcome = gaps.recordSequence(sequence);
-    if (outcome == SequenceOutcome.LATE) {
+    Version1Outcome outcome = gaps.recordSequence(sequence);
+    if (outcome == Version1Outcome.LATE) {
       storeHistory(generation, gaps);
     }
     return outcome;
@@ -66,6 +68,20 @@ final class PastGenerations {
     if (histories.size() > MAX_GENERATION_COUNT) {
       lowestDecidable = histories.pollFirstEntry().getKey() + 1;
     }
+  }
+
+  long getLowestDecidable() {
+    return lowestDecidable;
+  }
+
+  /** Decodes the generations in ascending order; {@code gaps} is the work area. */
+  List<Version1Source.Generation> listGenerations(GapList gaps) {
+    List<Version1Source.Generation> generations = new ArrayList<>();
+    histories.forEach((generation, history) -> {
+      gaps.decode(new WireReader(history));
+      generations.add(new Version1Source.Generation(generation, gaps.listRuns()));
+    });
+    return generations;
   }
 
   byte[] encode() {

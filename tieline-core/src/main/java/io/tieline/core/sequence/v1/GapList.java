@@ -1,9 +1,11 @@
-package io.tieline.core.sequence;
+package io.tieline.core.sequence.v1;
 
 import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The decoded gaps of one generation of one source; a reusable work area.
@@ -115,23 +117,34 @@ final class GapList {
     return gapIndex == 0 ? -1 : lasts[gapIndex - 1] + 1;
   }
 
+  /** Returns the run before each gap, without the imaginary sequence. */
+  List<Version1Source.Run> listRuns() {
+    List<Version1Source.Run> runs = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      if (firsts[index] > 0) {
+        runs.add(new Version1Source.Run(Math.max(0, getRunStart(index)), firsts[index] - 1, expiredRuns[index]));
+      }
+    }
+    return runs;
+  }
+
   /** Adds a gap above all others. */
   void addGap(long first, long last) {
     insertGap(count, first, last);
   }
 
   /** Looks {@code sequence} up, and marks it as seen if the outcome is {@code LATE}. */
-  SequenceOutcome recordSequence(long sequence) {
+  Version1Outcome recordSequence(long sequence) {
     int index = count;
     while (index > 0 && lasts[index - 1] >= sequence) {
       index--;
     }
     if (index == count) {
-      return SequenceOutcome.DUPLICATE;
+      return Version1Outcome.DUPLICATE;
     }
     if (sequence < firsts[index]) {
       boolean isRunEnd = sequence == getRunStart(index) || sequence == firsts[index] - 1;
-      return expiredRuns[index] && !isRunEnd ? SequenceOutcome.EXPIRED : SequenceOutcome.DUPLICATE;
+      return expiredRuns[index] && !isRunEnd ? Version1Outcome.EXPIRED : Version1Outcome.DUPLICATE;
     }
     insertionIndex = index;
     if (firsts[index] == lasts[index]) {
@@ -144,7 +157,7 @@ final class GapList {
       insertGap(index + 1, sequence + 1, lasts[index]);
       lasts[index] = sequence - 1;
     }
-    return SequenceOutcome.LATE;
+    return Version1Outcome.LATE;
   }
 
   /**
