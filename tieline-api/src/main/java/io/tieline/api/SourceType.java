@@ -19,7 +19,10 @@ public non-sealed interface SourceType extends ActorType {
     return true;
   }
 
-  /** Applies the source's newest event: by generation, then by sequence, and between a counter and a timestamp that serves as the sequence, by time. */
+  /**
+   * Applies the source's newest event: by generation, then by sequence, and between a counter and a
+   * timestamp that serves as the sequence, by time.
+   */
   void applyEvent(Event event, MutableRow row);
 
   /** Applies an event that is older than one already applied. It must replace no newer value. */

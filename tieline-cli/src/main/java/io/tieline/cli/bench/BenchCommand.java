@@ -128,6 +128,7 @@ public final class BenchCommand implements Callable<Integer> {
                     : Math.clamp(2L * seconds, MIN_WARM_UP_SECONDS, MAX_DEFAULT_WARM_UP_SECONDS)),
             traffic.getGatewaysPerSite(),
             subscriberCount,
+            traffic.getSequenceMode(),
             createTarget(),
             line ->
                 command

@@ -90,7 +90,9 @@ public final class LoadCommand implements Callable<Integer> {
             shape.seed(),
             traffic.getShard(),
             false,
-            traffic.getGatewaysPerSite());
+            traffic.getGatewaysPerSite(),
+            traffic.getSequenceMode(),
+            null);
     ClusterAccess cluster = new ClusterAccess(connection.getUrls(), connection.getCredentials());
     LoadCheck loadCheck = new LoadCheck(cluster, options, CHECK_TIMEOUT);
     if (check) {

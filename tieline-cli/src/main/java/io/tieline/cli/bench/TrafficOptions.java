@@ -1,5 +1,6 @@
 package io.tieline.cli.bench;
 
+import io.tieline.testkit.load.SequenceMode;
 import io.tieline.testkit.load.Shard;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -25,6 +26,18 @@ final class TrafficOptions {
       description =
           "Send only part I of N, counted from 0. N is a multiple of the sites; run part I in site I modulo their number.")
   private String shard;
+
+  @Option(
+      names = "--sequences",
+      paramLabel = "counter|timestamp",
+      defaultValue = "counter",
+      description =
+          "With timestamp, readings have no sequence, their timestamps have jitter, and some are skipped (default: counter).")
+  private SequenceMode sequenceMode;
+
+  SequenceMode getSequenceMode() {
+    return sequenceMode;
+  }
 
   double getRate(long meterCount) {
     return rate == null ? Math.max(1, meterCount / 2.0) : rate;

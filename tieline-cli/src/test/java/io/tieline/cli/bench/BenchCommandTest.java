@@ -129,7 +129,18 @@ class BenchCommandTest {
 
   @Test
   void measuresReadingsWithoutSequences() {
-    JsonNode result = JsonFiles.MAPPER.readTree(runCommand(0, "bench", "steady", "--sequences=timestamp", "--meters=1000", "--sites=2", "--rate=20000", "--seconds=1", "--warm-up-seconds=0"));
+    JsonNode result =
+        JsonFiles.MAPPER.readTree(
+            runCommand(
+                0,
+                "bench",
+                "steady",
+                "--sequences=timestamp",
+                "--meters=1000",
+                "--sites=2",
+                "--rate=20000",
+                "--seconds=1",
+                "--warm-up-seconds=0"));
     assertThat(result.path("correct").asBoolean()).isTrue();
     assertThat(result.path("lag_max_ms").asDouble()).isFinite().isPositive();
   }

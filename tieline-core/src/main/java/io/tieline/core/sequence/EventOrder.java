@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Judges a new event that does not follow the one that its source shows.
  *
- * <p>A late event is saved and never shown. So an event is late only if it can be older than the shown
- * one. If the timestamps or the owner's wall clock say that it is the source's current reading, its
- * sequence or generation is a contradiction. A constant error of the source's clock is none.
+ * <p>A late event is saved and never shown. So an event is late only if it can be older than the
+ * shown one. If the timestamps or the owner's wall clock say that it is the source's current
+ * reading, its sequence or generation is a contradiction. A constant error of the source's clock is
+ * none.
  */
 final class EventOrder {
   /** A timestamp this near the wall clock is taken to come from a correct clock, without delay. */
@@ -38,7 +39,8 @@ final class EventOrder {
   /**
    * Returns whether an event below the head of its {@code history} cannot be late.
    *
-   * @param step the length of the step in which {@code sequence} is missing, or 0 if that is not known
+   * @param step the length of the step in which {@code sequence} is missing, or 0 if that is not
+   *     known
    */
   boolean contradictsHistory(History history, long sequence, long timestampMs, long step) {
     long headLeadMs = history.getHeadTimestampMs() - wallClockMs;
@@ -52,35 +54,49 @@ final class EventOrder {
     }
     int index = history.bounds.findRange(sequence);
     Range upper = history.bounds.getRange(index);
-    boolean newest = timestampMs > upper.maxMs && (timestampMs > history.getHeadTimestampMs() || headLeadMs > CLOCK_TOLERANCE_MS);
+    boolean newest =
+        timestampMs > upper.maxMs
+            && (timestampMs > history.getHeadTimestampMs() || headLeadMs > CLOCK_TOLERANCE_MS);
     if (sequence >= upper.first) {
       return newest;
     }
     if (index > 0 && history.bounds.getRange(index - 1).maxMs > upper.minMs) {
       // The clock stepped back inside this gap, so its readings may well have later timestamps.
-      return newest && upper.first - sequence > MAX_REORDER_DISTANCE && isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS);
+      return newest
+          && upper.first - sequence > MAX_REORDER_DISTANCE
+          && isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS);
     }
-    return newest || precedesFutureRange(timestampMs, upper) || (index == 0 && hasUnsetClock(sequence, timestampMs, upper));
+    return newest
+        || precedesFutureRange(timestampMs, upper)
+        || (index == 0 && hasUnsetClock(sequence, timestampMs, upper));
   }
 
   /**
-   * Judges an event that is the highest of an inactive history: as {@code NEWEST} if that history is to
-   * become the {@code active} one.
+   * Judges an event that is the highest of an inactive history: as {@code NEWEST} if that history
+   * is to become the {@code active} one.
    *
    * @param history the event's history, or null if the event is its first
    */
-  SequenceOutcome compareWithActive(History active, @Nullable History history, long generation, long sequence, long timestampMs) {
+  SequenceOutcome compareWithActive(
+      History active, @Nullable History history, long generation, long sequence, long timestampMs) {
     if (generation > active.generation) {
       return SequenceOutcome.NEWEST;
     }
     Range lowest = active.bounds.getRange(0);
     boolean contradiction;
     if (generation < active.generation) {
-      // If the new generation set the clock back, the former one's last readings have later timestamps.
-      boolean precedesClockStep = history != null && history.getHeadTimestampMs() > lowest.minMs && timestampMs - history.deactivatedMs <= CLOCK_TOLERANCE_MS;
-      contradiction = !precedesClockStep
-              && (timestampMs > active.getHeadTimestampMs() || precedesFutureRange(timestampMs, lowest));
-    } else if (followsOtherDomain(active, history != null && history.deactivatedMs != 0, sequence, timestampMs)) {
+      // If the new generation set the clock back, the former one's last readings have later
+      // timestamps.
+      boolean precedesClockStep =
+          history != null
+              && history.getHeadTimestampMs() > lowest.minMs
+              && timestampMs - history.deactivatedMs <= CLOCK_TOLERANCE_MS;
+      contradiction =
+          !precedesClockStep
+              && (timestampMs > active.getHeadTimestampMs()
+                  || precedesFutureRange(timestampMs, lowest));
+    } else if (followsOtherDomain(
+        active, history != null && history.deactivatedMs != 0, sequence, timestampMs)) {
       return SequenceOutcome.NEWEST;
     } else {
       contradiction = hasUnsetClock(sequence, timestampMs, lowest);
@@ -88,9 +104,12 @@ final class EventOrder {
     return contradiction ? SequenceOutcome.CONFLICT : SequenceOutcome.LATE;
   }
 
-  private boolean followsOtherDomain(History active, boolean wasActive, long sequence, long timestampMs) {
+  private boolean followsOtherDomain(
+      History active, boolean wasActive, long sequence, long timestampMs) {
     long headTimestampMs = active.getHeadTimestampMs();
-    if (timestampMs >= headTimestampMs || (headTimestampMs - wallClockMs > CLOCK_TOLERANCE_MS && isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS))) {
+    if (timestampMs >= headTimestampMs
+        || (headTimestampMs - wallClockMs > CLOCK_TOLERANCE_MS
+            && isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS))) {
       return true;
     }
     boolean numbered = sequence != timestampMs;
@@ -98,21 +117,31 @@ final class EventOrder {
       return sequence > active.getHeadSequence();
     }
     // The counter continues with a wrong clock, after a reading that a gateway stamped instead.
-    return numbered && wasActive && !backfill && headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS;
-  }
-
-  /** Returns whether a current event is older than {@code range} only because that is far in the future. */
-  private boolean precedesFutureRange(long timestampMs, Range range) {
-    return isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS)
-        && range.minMs - wallClockMs > (range.first == range.last ? MAX_DRIFT_MS : MAX_ZONE_ERROR_MS);
+    return numbered
+        && wasActive
+        && !backfill
+        && headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS;
   }
 
   /**
-   * Returns whether an event below the {@code lowest} range looks like a restart of both the counter and the
-   * clock, which then starts at an epoch such as 1970 or 2000.
+   * Returns whether a current event is older than {@code range} only because that is far in the
+   * future.
+   */
+  private boolean precedesFutureRange(long timestampMs, Range range) {
+    return isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS)
+        && range.minMs - wallClockMs
+            > (range.first == range.last ? MAX_DRIFT_MS : MAX_ZONE_ERROR_MS);
+  }
+
+  /**
+   * Returns whether an event below the {@code lowest} range looks like a restart of both the
+   * counter and the clock, which then starts at an epoch such as 1970 or 2000.
    */
   private boolean hasUnsetClock(long sequence, long timestampMs, Range lowest) {
-    return !backfill && sequence != timestampMs && timestampMs < History.MIN_TIME_SEQUENCE && lowest.minMs - History.MIN_TIME_SEQUENCE > MAX_ZONE_ERROR_MS;
+    return !backfill
+        && sequence != timestampMs
+        && timestampMs < History.MIN_TIME_SEQUENCE
+        && lowest.minMs - History.MIN_TIME_SEQUENCE > MAX_ZONE_ERROR_MS;
   }
 
   private boolean isCurrent(long timestampMs, long toleranceMs) {

@@ -7,12 +7,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * Limits the pages of a partition's sources by dropping their gaps.
  *
- * <p>Every gap is kept for an hour after its page's last change, and a long one for seven days. Only a
- * source above its limit loses detail earlier, oldest first: usual steps, in which no reading is
- * missing, then short gaps, then long ones.
+ * <p>Every gap is kept for an hour after its page's last change, and a long one for seven days.
+ * Only a source above its limit loses detail earlier, oldest first: usual steps, in which no
+ * reading is missing, then short gaps, then long ones.
  *
- * <p>There is no timer. An event that adds a page compacts a few pages of its own source and of the next
- * sources in turn, so the work follows the allocations and never falls due for all sources at once.
+ * <p>There is no timer. An event that adds a page compacts a few pages of its own source and of the
+ * next sources in turn, so the work follows the allocations and never falls due for all sources at
+ * once.
  */
 final class GapRetention {
   /** A gap of at least this duration is long. */
@@ -24,13 +25,19 @@ final class GapRetention {
   private static final int MAX_COMPACTIONS_PER_VISIT = 8;
   private static final int SWEPT_SOURCES_PER_PAGE = 2;
 
-  /** From here, a growing source has the time to compact each of its pages before it reaches the cap. */
-  private static final int SOFT_PAGE_LIMIT = MAX_PAGE_COUNT - MAX_PAGE_COUNT / MAX_COMPACTIONS_PER_VISIT;
+  /**
+   * From here, a growing source has the time to compact each of its pages before it reaches the
+   * cap.
+   */
+  private static final int SOFT_PAGE_LIMIT =
+      MAX_PAGE_COUNT - MAX_PAGE_COUNT / MAX_COMPACTIONS_PER_VISIT;
 
   /** A source's share of the partition's budget, and its limit while that budget is exceeded. */
   private static final int RESERVED_PAGE_COUNT = 8;
 
-  /** The budget beyond the sources' shares. No gap is dropped for its age while half of it is free. */
+  /**
+   * The budget beyond the sources' shares. No gap is dropped for its age while half of it is free.
+   */
   static final long DEFAULT_SHARED_BYTES = 16 << 20;
 
   private static final long MAX_USUAL_STEP_MS = TimeUnit.HOURS.toMillis(1);
@@ -72,7 +79,9 @@ final class GapRetention {
     return (int) TimeUnit.MILLISECONDS.toMinutes(wallClockMs) << LEVEL_BITS | NOTHING;
   }
 
-  /** Call this after storing a source that gained a page. All handles are below {@code handleLimit}. */
+  /**
+   * Call this after storing a source that gained a page. All handles are below {@code handleLimit}.
+   */
   void reclaimPages(int handle, int handleLimit, long wallClockMs) {
     long minute = TimeUnit.MILLISECONDS.toMinutes(wallClockMs);
     compactSource(handle, minute);
@@ -87,7 +96,8 @@ final class GapRetention {
     if (countPages(handle) <= (totalBytes > sharedBytes / 2 ? 1 : SOFT_PAGE_LIMIT)) {
       return;
     }
-    long budgetBytes = sharedBytes + (long) headerStore.getRecordCount() * RESERVED_PAGE_COUNT * PAGE_BYTES;
+    long budgetBytes =
+        sharedBytes + (long) headerStore.getRecordCount() * RESERVED_PAGE_COUNT * PAGE_BYTES;
     int pageLimit = totalBytes > budgetBytes ? RESERVED_PAGE_COUNT : SOFT_PAGE_LIMIT;
     source.loadHeader(handle);
     int compactionCount = 0;
@@ -105,9 +115,9 @@ final class GapRetention {
   }
 
   /**
-   * Compacts a page whose retention has ended, or else, if {@code overLimit}, the oldest of the pages
-   * with the most detail. Returns whether there was one. A history's last page is spared while it is
-   * young, because it decides the retries of recent events.
+   * Compacts a page whose retention has ended, or else, if {@code overLimit}, the oldest of the
+   * pages with the most detail. Returns whether there was one. A history's last page is spared
+   * while it is young, because it decides the retries of recent events.
    */
   private boolean compactNextPage(long minute, boolean overLimit) {
     long lowestRank = Long.MAX_VALUE;
@@ -162,7 +172,8 @@ final class GapRetention {
     if (level == USUAL_STEPS) {
       steps.dropSteps(1, findMaxUsualStep(history), TailTable.MAX_JITTER_REPEAT_COUNT);
     } else if (level == SHORT_GAPS) {
-      steps.dropSteps(1, history.timestampSequences ? LONG_GAP_MS - 1 : Long.MAX_VALUE, Long.MAX_VALUE);
+      steps.dropSteps(
+          1, history.timestampSequences ? LONG_GAP_MS - 1 : Long.MAX_VALUE, Long.MAX_VALUE);
     } else {
       long span = steps.getLast() - steps.getFirst();
       steps.reset(steps.getFirst());

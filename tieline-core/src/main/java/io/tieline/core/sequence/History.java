@@ -6,9 +6,10 @@ import io.tieline.protocol.wire.WireWriter;
 /**
  * The decoded header of one generation and domain of one source; a reusable work area.
  *
- * <p>The <i>time domain</i> has the sequences that are plausible Unix times in milliseconds, and the
- * counter domain has all others. With a history for each, a source can alternate between counters
- * and timestamps. The domain depends only on the sequence, so an event has exactly one history.
+ * <p>The <i>time domain</i> has the sequences that are plausible Unix times in milliseconds, and
+ * the counter domain has all others. With a history for each, a source can alternate between
+ * counters and timestamps. The domain depends only on the sequence, so an event has exactly one
+ * history.
  */
 final class History {
   /** The time domain starts at this value, in 2004, and ends at a multiple of it, in 2109. */
@@ -45,7 +46,10 @@ final class History {
   /** Steps stay exact until the tail starts above this timestamp, because events were delayed. */
   long exactThroughMs;
 
-  /** When another history replaced this one as the active one, or 0. Never below the head's timestamp then. */
+  /**
+   * When another history replaced this one as the active one, or 0. Never below the head's
+   * timestamp then.
+   */
   long deactivatedMs;
 
   static boolean isInTimeDomain(long sequence) {
@@ -100,7 +104,9 @@ final class History {
     return usualStepMs + usualStepMs / 4;
   }
 
-  /** Omits the generation and the head of the {@code active} history, which are in the source's row. */
+  /**
+   * Omits the generation and the head of the {@code active} history, which are in the source's row.
+   */
   void encode(boolean active, WireWriter output) {
     boolean hasTimes = (slowerSinceMs | exactThroughMs) != 0;
     output.writeVarLong(
@@ -118,7 +124,10 @@ final class History {
       output.writeVarLong(slowerSinceMs).writeVarLong(exactThroughMs);
     }
     if (!active) {
-      output.writeVarLong(generation).writeVarLong(getHeadTimestampMs()).writeVarLong(deactivatedMs);
+      output
+          .writeVarLong(generation)
+          .writeVarLong(getHeadTimestampMs())
+          .writeVarLong(deactivatedMs);
     }
   }
 

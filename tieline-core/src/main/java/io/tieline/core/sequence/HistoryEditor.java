@@ -2,7 +2,9 @@ package io.tieline.core.sequence;
 
 import io.tieline.core.sequence.StepList.Membership;
 
-/** Classifies and records the events that are not the common one, on one loaded source at a time. */
+/**
+ * Classifies and records the events that are not the common one, on one loaded source at a time.
+ */
 final class HistoryEditor {
   /** Where a clock does not advance, a gap of this many sequences is long: a minute at 2 s each. */
   private static final long LONG_GAP_SEQUENCE_COUNT = 30;
@@ -33,7 +35,8 @@ final class HistoryEditor {
   }
 
   /** Changes the source's state only if the outcome is {@code NEWEST} or {@code LATE}. */
-  SequenceOutcome recordEvent(long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+  SequenceOutcome recordEvent(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
     source.loadHeader(handle);
     SequenceOutcome outcome;
     if (source.getCount() == 0) {
@@ -70,18 +73,24 @@ final class HistoryEditor {
   private SequenceOutcome recordBelowHead(int index, long sequence, long timestampMs) {
     History history = source.getHistory(index);
     pages.selectHistory(index);
-    boolean inTail = index == source.getActiveIndex() && (sequence >= history.tailStart || history.pageCount == 0);
+    boolean inTail =
+        index == source.getActiveIndex()
+            && (sequence >= history.tailStart || history.pageCount == 0);
     StepList steps = inTail ? tail : page;
     int pageIndex = inTail ? 0 : pages.readPageOf(sequence, page);
     Membership membership = steps.findSequence(sequence);
     if (membership == Membership.SAVED) {
-      if (history.bounds.getRange(history.bounds.findRange(sequence)).admitsEvent(sequence, timestampMs)) {
+      if (history
+          .bounds
+          .getRange(history.bounds.findRange(sequence))
+          .admitsEvent(sequence, timestampMs)) {
         return SequenceOutcome.DUPLICATE;
       }
       return SequenceOutcome.CONFLICT;
     }
     boolean missing = membership == Membership.MISSING;
-    if (order.contradictsHistory(history, sequence, timestampMs, missing ? steps.getFoundStep() : 0)) {
+    if (order.contradictsHistory(
+        history, sequence, timestampMs, missing ? steps.getFoundStep() : 0)) {
       return SequenceOutcome.CONFLICT;
     }
     if (!missing) {
@@ -98,10 +107,12 @@ final class HistoryEditor {
   }
 
   /** {@code foundIndex} is that of the event's history, or -1 if the event is its first. */
-  private SequenceOutcome recordInactiveHead(int foundIndex, long generation, long sequence, long timestampMs) {
+  private SequenceOutcome recordInactiveHead(
+      int foundIndex, long generation, long sequence, long timestampMs) {
     History active = source.getActiveHistory();
     History found = foundIndex < 0 ? null : source.getHistory(foundIndex);
-    SequenceOutcome outcome = order.compareWithActive(active, found, generation, sequence, timestampMs);
+    SequenceOutcome outcome =
+        order.compareWithActive(active, found, generation, sequence, timestampMs);
     if (outcome == SequenceOutcome.CONFLICT) {
       return outcome;
     }
@@ -124,9 +135,11 @@ final class HistoryEditor {
   private static void appendHead(History history, StepList steps, long sequence, long timestampMs) {
     long step = sequence - history.getHeadSequence();
     long stepMs = timestampMs - history.getHeadTimestampMs();
-    boolean longGap = stepMs >= GapRetention.LONG_GAP_MS || (stepMs <= 0 && step >= LONG_GAP_SEQUENCE_COUNT);
+    boolean longGap =
+        stepMs >= GapRetention.LONG_GAP_MS || (stepMs <= 0 && step >= LONG_GAP_SEQUENCE_COUNT);
     // A step between timestamps is its own duration.
-    steps.appendSteps(longGap && sequence != timestampMs ? StepList.LONG_GAP : StepList.EXACT, step, 1);
+    steps.appendSteps(
+        longGap && sequence != timestampMs ? StepList.LONG_GAP : StepList.EXACT, step, 1);
     history.addEvent(sequence, timestampMs);
   }
 

@@ -8,15 +8,17 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * A flyweight over the pages of one history, which hold its steps below the tail in ascending order.
- * A page ends at the sequence at which the next one starts. A look-up is a binary search, and a change
- * decodes and encodes one page, whatever the history's length.
+ * A flyweight over the pages of one history, which hold its steps below the tail in ascending
+ * order. A page ends at the sequence at which the next one starts. A look-up is a binary search,
+ * and a change decodes and encodes one page, whatever the history's length.
  */
 final class PageList {
   static final int PAGE_BYTES = 64;
 
-  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** The byte offsets in a page, which starts with its first sequence. */
   private static final int STAMP = 8;
@@ -51,8 +53,9 @@ final class PageList {
   }
 
   /**
-   * Decodes the last page that does not start above {@code sequence}, or else the first one, and returns its
-   * index. Without pages, {@code steps} gets only the tail's start, and {@link #writePage} adds the page.
+   * Decodes the last page that does not start above {@code sequence}, or else the first one, and
+   * returns its index. Without pages, {@code steps} gets only the tail's start, and {@link
+   * #writePage} adds the page.
    */
   int readPageOf(long sequence, StepList steps) {
     if (getCount() == 0) {
@@ -77,7 +80,8 @@ final class PageList {
   /** Returns whether the entries of a page and of the next one fit in one page. */
   boolean canMergeWithNext(int index) {
     byte[] array = getArray();
-    return array[getOffset(index) + ENTRY_LENGTH] + array[getOffset(index + 1) + ENTRY_LENGTH] <= MAX_ENTRY_LENGTH;
+    return array[getOffset(index) + ENTRY_LENGTH] + array[getOffset(index + 1) + ENTRY_LENGTH]
+        <= MAX_ENTRY_LENGTH;
   }
 
   /** Replaces the content of {@code steps} by that of {@code count} pages from {@code index} on. */
@@ -111,7 +115,10 @@ final class PageList {
     }
   }
 
-  /** Decodes only the last entry, with which {@code steps} may merge. Returns false if the page is full. */
+  /**
+   * Decodes only the last entry, with which {@code steps} may merge. Returns false if the page is
+   * full.
+   */
   private boolean appendInPlace(StepList steps, StepList scratch, int stamp) {
     byte[] array = getArray();
     int offset = getOffset(getCount() - 1);
@@ -201,7 +208,12 @@ final class PageList {
   /** Moves the source's pages from {@code fromIndex} up to the byte {@code recordLength}. */
   private void movePages(int fromIndex, int toIndex, int recordLength) {
     byte[] array = getArray();
-    System.arraycopy(array, getOffset(fromIndex), array, getOffset(toIndex), recordLength - (firstIndex + fromIndex) * PAGE_BYTES);
+    System.arraycopy(
+        array,
+        getOffset(fromIndex),
+        array,
+        getOffset(toIndex),
+        recordLength - (firstIndex + fromIndex) * PAGE_BYTES);
   }
 
   private byte[] getArray() {
@@ -233,10 +245,19 @@ final class PageList {
       int inputOffset = input.skipBytes(ENTRY_LENGTH);
       int entryLength = input.readByte();
       if (entryLength > MAX_ENTRY_LENGTH) {
-        throw new MalformedDataException("sequence page has " + entryLength + " bytes of entries; the limit is " + MAX_ENTRY_LENGTH);
+        throw new MalformedDataException(
+            "sequence page has "
+                + entryLength
+                + " bytes of entries; the limit is "
+                + MAX_ENTRY_LENGTH);
       }
       input.skipBytes(entryLength);
-      System.arraycopy(input.getArray(), inputOffset, pages.getArray(handle), pages.getOffset(handle) + index * PAGE_BYTES, ENTRIES + entryLength);
+      System.arraycopy(
+          input.getArray(),
+          inputOffset,
+          pages.getArray(handle),
+          pages.getOffset(handle) + index * PAGE_BYTES,
+          ENTRIES + entryLength);
     }
   }
 }

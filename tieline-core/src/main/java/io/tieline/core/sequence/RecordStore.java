@@ -6,8 +6,8 @@ import java.util.Arrays;
  * One resizable byte record per handle, in large arrays rather than in an object each.
  *
  * <p>A record occupies a slot of the smallest size class that holds it. Freeing a slot moves the
- * class's last record into it, so the store never fragments. Any {@link #resizeRecord} may therefore
- * change the array and offset of any record.
+ * class's last record into it, so the store never fragments. Any {@link #resizeRecord} may
+ * therefore change the array and offset of any record.
  */
 final class RecordStore {
   private static final int MIN_SLOT_BYTES = 16;
@@ -50,7 +50,8 @@ final class RecordStore {
     /** Returns the handle of the record that moved into {@code slot}. */
     int freeSlot(int slot) {
       count--;
-      System.arraycopy(getArray(count), getOffset(count), getArray(slot), getOffset(slot), slotBytes);
+      System.arraycopy(
+          getArray(count), getOffset(count), getArray(slot), getOffset(slot), slotBytes);
       handles[slot] = handles[count];
       // One empty chunk stays, so a count that alternates at a chunk's boundary allocates nothing.
       int unusedChunk = (count >> chunkShift) + 1;
@@ -115,7 +116,12 @@ final class RecordStore {
     int slot = length == 0 ? 0 : slab.allocateSlot(handle);
     if (oldLength > 0) {
       if (length > 0) {
-        System.arraycopy(getArray(handle), getOffset(handle), slab.getArray(slot), slab.getOffset(slot), Math.min(length, oldLength));
+        System.arraycopy(
+            getArray(handle),
+            getOffset(handle),
+            slab.getArray(slot),
+            slab.getOffset(slot),
+            Math.min(length, oldLength));
       }
       int movedHandle = oldSlab.freeSlot(oldSlot);
       setLocation(movedHandle, oldSlot, getLength(movedHandle));

@@ -9,12 +9,12 @@ import io.tieline.protocol.wire.WireWriter;
 /**
  * Decides for the sources of one partition whether an event is new. Deterministic replicated state.
  *
- * <p>A source's newest event is in {@link #ROW_LENGTH} values of the caller's source row, which start as
- * zeros, and which the caller stores in its snapshots. The rest is here, by handle, in flat arrays. An event
- * without a sequence has its timestamp as its sequence.
+ * <p>A source's newest event is in {@link #ROW_LENGTH} values of the caller's source row, which
+ * start as zeros, and which the caller stores in its snapshots. The rest is here, by handle, in
+ * flat arrays. An event without a sequence has its timestamp as its sequence.
  *
- * <p>A source without a header has no event, or has its state in format version 1. The common event with
- * a counter means the same in both formats, and the first other event converts the source.
+ * <p>A source without a header has no event, or has its state in format version 1. The common event
+ * with a counter means the same in both formats, and the first other event converts the source.
  */
 public final class SequenceTracker {
   /** The number of row values that the tracker uses. */
@@ -64,18 +64,24 @@ public final class SequenceTracker {
     editor.startBatch(batchWallClockMs, backfill);
   }
 
-  /** Precedes the events of a log entry of format version 1. No batch of a later version may precede it. */
+  /**
+   * Precedes the events of a log entry of format version 1. No batch of a later version may precede
+   * it.
+   */
   public void startVersion1Batch() {
     version1Batch = true;
   }
 
-  /** Returns the timestamp of a source's newest event, or 0; in format version 1, the highest one. */
+  /**
+   * Returns the timestamp of a source's newest event, or 0; in format version 1, the highest one.
+   */
   public static long getHeadTimestampMs(long[] row, int offset) {
     return row[offset + TailTable.HEAD_TIMESTAMP_MS];
   }
 
   /** Returns whether an event is the common one: the newest of its source, after a regular step. */
-  public boolean isNextEvent(long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+  public boolean isNextEvent(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
     return tails.isNextEvent(row, offset, handle, generation, sequence, timestampMs);
   }
 
@@ -90,7 +96,8 @@ public final class SequenceTracker {
    * @param row holds the source's {@link #ROW_LENGTH} values at {@code offset}
    * @param handle the source's small, dense number
    */
-  public SequenceOutcome recordEvent(long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+  public SequenceOutcome recordEvent(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
     if (isNextEvent(row, offset, handle, generation, sequence, timestampMs)) {
       recordNextEvent(row, offset, handle, timestampMs);
       return SequenceOutcome.NEWEST;
@@ -98,20 +105,24 @@ public final class SequenceTracker {
     return recordOutOfOrder(row, offset, handle, generation, sequence, timestampMs);
   }
 
-  private SequenceOutcome recordOutOfOrder(long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+  private SequenceOutcome recordOutOfOrder(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
     if (version1Batch) {
-      return convertOutcome(version1.recordEvent(row, offset, handle, generation, sequence, timestampMs));
+      return convertOutcome(
+          version1.recordEvent(row, offset, handle, generation, sequence, timestampMs));
     }
     if (TailTable.isHeadEvent(row, offset, generation, sequence, timestampMs)) {
       return SequenceOutcome.DUPLICATE;
     }
     handleLimit = Math.max(handleLimit, handle + 1);
     if (headers.getLength(handle) == 0 && Version1Tracker.hasEvents(row, offset)) {
-      converter.convertSource(version1.decodeSource(row, offset, handle), row, offset, handle, wallClockMs);
+      converter.convertSource(
+          version1.decodeSource(row, offset, handle), row, offset, handle, wallClockMs);
       version1.removeSource(handle);
     }
     long pageBytes = pages.getTotalBytes();
-    SequenceOutcome outcome = editor.recordEvent(row, offset, handle, generation, sequence, timestampMs);
+    SequenceOutcome outcome =
+        editor.recordEvent(row, offset, handle, generation, sequence, timestampMs);
     if (pages.getTotalBytes() > pageBytes) {
       retention.reclaimPages(handle, handleLimit, wallClockMs);
     }
@@ -129,8 +140,8 @@ public final class SequenceTracker {
   }
 
   /**
-   * Brings what common events need beyond their rows into the cache, so that the misses overlap. Handles may
-   * be invalid. It does nothing in a partition that has only seen counters.
+   * Brings what common events need beyond their rows into the cache, so that the misses overlap.
+   * Handles may be invalid. It does nothing in a partition that has only seen counters.
    */
   public void loadSources(long[] handles, int count) {
     loadedSum = tails.sampleRings(handles, count);
@@ -146,7 +157,10 @@ public final class SequenceTracker {
     }
   }
 
-  /** Replaces the state of {@code handle} by what {@link #exportSource} wrote, in any format version. */
+  /**
+   * Replaces the state of {@code handle} by what {@link #exportSource} wrote, in any format
+   * version.
+   */
   public void importSource(int handle, WireReader input) {
     removeSource(handle);
     byte[] bytes = input.getArray();
@@ -162,7 +176,8 @@ public final class SequenceTracker {
     int pageCount = pages.getLength(handle) / PageList.PAGE_BYTES;
     int expectedCount = source.countPages(source.getCount());
     if (pageCount != expectedCount) {
-      throw new MalformedDataException("sequence state has " + pageCount + " pages; expected " + expectedCount);
+      throw new MalformedDataException(
+          "sequence state has " + pageCount + " pages; expected " + expectedCount);
     }
   }
 
@@ -214,7 +229,8 @@ public final class SequenceTracker {
       removeSource(--handleLimit);
     }
     retention.sweepHandle = 0;
-    int version = new WireReader(input.getArray(), input.getPosition(), input.getRemaining()).readByte();
+    int version =
+        new WireReader(input.getArray(), input.getPosition(), input.getRemaining()).readByte();
     if (version == VERSION) {
       input.skipBytes(1);
       retention.sweepHandle = input.readVarInt();
@@ -223,7 +239,8 @@ public final class SequenceTracker {
         readSource(handle, input);
       }
     } else if (version != Version1Tracker.VERSION) {
-      throw new MalformedDataException("sequence state has format version " + version + "; expected at most " + VERSION);
+      throw new MalformedDataException(
+          "sequence state has format version " + version + "; expected at most " + VERSION);
     }
     version1.restoreSnapshot(input);
   }

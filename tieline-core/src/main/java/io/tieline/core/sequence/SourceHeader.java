@@ -46,7 +46,8 @@ final class SourceHeader {
     count = counts & ((1 << COUNT_BITS) - 1);
     activeIndex = counts >> COUNT_BITS;
     if (count > MAX_HISTORY_COUNT || activeIndex >= count) {
-      throw new MalformedDataException("sequence state has " + count + " histories and the active index " + activeIndex);
+      throw new MalformedDataException(
+          "sequence state has " + count + " histories and the active index " + activeIndex);
     }
     for (int index = 0; index < count; index++) {
       histories[index].decode(index == activeIndex, input);
@@ -92,7 +93,8 @@ final class SourceHeader {
   /** Returns the index of the history to which an event belongs, or -1. */
   int findHistory(long generation, long sequence) {
     for (int index = 0; index < count; index++) {
-      if (histories[index].generation == generation && histories[index].timeDomain == History.isInTimeDomain(sequence)) {
+      if (histories[index].generation == generation
+          && histories[index].timeDomain == History.isInTimeDomain(sequence)) {
         return index;
       }
     }
@@ -119,7 +121,12 @@ final class SourceHeader {
     if (count <= MAX_GENERATION_COUNT) {
       return;
     }
-    long[] generations = Arrays.stream(histories, 0, count).mapToLong(history -> history.generation).distinct().sorted().toArray();
+    long[] generations =
+        Arrays.stream(histories, 0, count)
+            .mapToLong(history -> history.generation)
+            .distinct()
+            .sorted()
+            .toArray();
     if (generations.length > MAX_GENERATION_COUNT) {
       lowestGeneration = generations[0] + 1;
     }

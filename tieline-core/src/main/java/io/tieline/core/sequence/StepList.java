@@ -7,9 +7,9 @@ import java.util.Arrays;
 /**
  * A decoded, non-empty range of a history; a reusable work area.
  *
- * <p>It is a first saved sequence, and entries that each lead to further saved sequences by a number
- * of equal steps. Only an {@link #UNKNOWN} step may have saved sequences inside it. A counter without
- * gaps is thus one entry, and so are timestamps with a constant step.
+ * <p>It is a first saved sequence, and entries that each lead to further saved sequences by a
+ * number of equal steps. Only an {@link #UNKNOWN} step may have saved sequences inside it. A
+ * counter without gaps is thus one entry, and so are timestamps with a constant step.
  */
 final class StepList {
   /** No sequence inside the step was saved. */
@@ -195,7 +195,10 @@ final class StepList {
     int oldCount = count;
     reset(first);
     for (int index = 0; index < oldCount; index++) {
-      if (kinds[index] == EXACT && steps[index] >= minStep && steps[index] <= maxStep && repeatCounts[index] <= maxRepeatCount) {
+      if (kinds[index] == EXACT
+          && steps[index] >= minStep
+          && steps[index] <= maxStep
+          && repeatCounts[index] <= maxRepeatCount) {
         appendSteps(UNKNOWN, getSpan(index), 1);
       } else {
         appendSteps(kinds[index], steps[index], repeatCounts[index]);
@@ -212,11 +215,15 @@ final class StepList {
       if (firstByte >= CONTINUATION_BIT) {
         step |= input.readVarLong() << FIRST_BYTE_STEP_BITS;
       }
-      appendSteps(kind == REPEATED ? EXACT : kind, step, kind == REPEATED ? input.readVarLong() : 1);
+      appendSteps(
+          kind == REPEATED ? EXACT : kind, step, kind == REPEATED ? input.readVarLong() : 1);
     }
   }
 
-  /** Returns the offset of the last of the entries that are encoded from {@code offset} to {@code endOffset}. */
+  /**
+   * Returns the offset of the last of the entries that are encoded from {@code offset} to {@code
+   * endOffset}.
+   */
   static int findLastEntry(byte[] array, int offset, int endOffset) {
     int entryOffset = offset;
     for (int position = offset; position < endOffset; ) {

@@ -8,10 +8,10 @@ import java.util.Arrays;
  * The newest steps of each source's active history, in the form that the common event updates.
  *
  * <p>With counters the tail is a run of steps of 1, and the common event changes only the source's
- * row. With timestamps as sequences it is a run followed by a ring of the latest 16 steps. The common
- * event shifts its step into the ring, and the oldest step into the run. That run is exact if its step is
- * constant. With jitter it takes every step of the usual length, and only its ends stay known. Any other
- * step leaves the ring for the pages, as a gap.
+ * row. With timestamps as sequences it is a run followed by a ring of the latest 16 steps. The
+ * common event shifts its step into the ring, and the oldest step into the run. That run is exact
+ * if its step is constant. With jitter it takes every step of the usual length, and only its ends
+ * stay known. Any other step leaves the ring for the pages, as a gap.
  */
 final class TailTable {
   static final int ROW_LENGTH = 3;
@@ -19,7 +19,10 @@ final class TailTable {
   /** More equal steps in succession are a constant step rather than jitter, and stay exact. */
   static final int MAX_JITTER_REPEAT_COUNT = 8;
 
-  /** The sequence after the head; or, for a source with a ring, {@link #HAS_RING}, three limits and a clock offset. */
+  /**
+   * The sequence after the head; or, for a source with a ring, {@link #HAS_RING}, three limits and
+   * a clock offset.
+   */
   private static final int CONTROL = 0;
 
   private static final int GENERATION = 1;
@@ -27,12 +30,16 @@ final class TailTable {
 
   private static final long HAS_RING = Long.MIN_VALUE;
 
-  /** The run takes the steps from the first limit to the second, and the ring those up to the third. */
+  /**
+   * The run takes the steps from the first limit to the second, and the ring those up to the third.
+   */
   private static final int MAX_RUN_STEP_SHIFT = Character.SIZE;
 
   private static final int MAX_RING_STEP_SHIFT = 2 * Character.SIZE;
 
-  /** The offset is a recent timestamp minus its wall-clock time, in units of 1,024 ms, modulo 2^15. */
+  /**
+   * The offset is a recent timestamp minus its wall-clock time, in units of 1,024 ms, modulo 2^15.
+   */
   private static final int CLOCK_OFFSET_SHIFT = 3 * Character.SIZE;
 
   private static final int CLOCK_OFFSET_MASK = Short.MAX_VALUE;
@@ -46,8 +53,8 @@ final class TailTable {
   private static final int OLDEST_STEP_SHIFT = Long.SIZE - Character.SIZE;
 
   /**
-   * A longer step than this many usual ones is an outage. It moves the ring to the pages unchanged, since
-   * the writer may resend the events before it much later.
+   * A longer step than this many usual ones is an outage. It moves the ring to the pages unchanged,
+   * since the writer may resend the events before it much later.
    */
   private static final int MAX_RING_STEP_FACTOR = 4;
 
@@ -55,9 +62,10 @@ final class TailTable {
   private static final int MIN_LOSSY_STEP_MS = 900;
 
   /**
-   * An event is delayed if its clock offset differs from the recent one by more than this many of the run's
-   * longest steps. That holds throughout a backlog or a file, which may come in any order, and twice, and so
-   * keeps exact steps. It does not hold for a constant latency or a wrong clock.
+   * An event is delayed if its clock offset differs from the recent one by more than this many of
+   * the run's longest steps. That holds throughout a backlog or a file, which may come in any
+   * order, and twice, and so keeps exact steps. It does not hold for a constant latency or a wrong
+   * clock.
    */
   private static final int MAX_DELAY_FACTOR = 5;
 
@@ -70,7 +78,8 @@ final class TailTable {
     wallClockMs = newWallClockMs;
   }
 
-  boolean isNextEvent(long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+  boolean isNextEvent(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
     long control = row[offset + CONTROL];
     long stepMs = timestampMs - row[offset + HEAD_TIMESTAMP_MS];
     if (generation != row[offset + GENERATION]) {
@@ -93,7 +102,10 @@ final class TailTable {
     int minStep = (char) control;
     int maxStep = (char) (control >>> MAX_RUN_STEP_SHIFT);
     return oldestStep == 0
-        || (oldestStep >= minStep && oldestStep <= maxStep && (minStep == maxStep || !isDelayed(timestampMs, extractClockOffset(control), maxStep)));
+        || (oldestStep >= minStep
+            && oldestStep <= maxStep
+            && (minStep == maxStep
+                || !isDelayed(timestampMs, extractClockOffset(control), maxStep)));
   }
 
   private static int extractClockOffset(long control) {
@@ -106,7 +118,8 @@ final class TailTable {
 
   private boolean isDelayed(long timestampMs, int recentOffset, long maxStepMs) {
     long tolerance = (MAX_DELAY_FACTOR * maxStepMs) >> CLOCK_OFFSET_UNIT_SHIFT;
-    return ((computeClockOffset(timestampMs) - recentOffset + tolerance) & CLOCK_OFFSET_MASK) > 2 * tolerance;
+    return ((computeClockOffset(timestampMs) - recentOffset + tolerance) & CLOCK_OFFSET_MASK)
+        > 2 * tolerance;
   }
 
   void recordNextEvent(long[] row, int offset, int handle, long timestampMs) {
@@ -124,8 +137,11 @@ final class TailTable {
   }
 
   /** Returns whether an event repeats the head of the active history. */
-  static boolean isHeadEvent(long[] row, int offset, long generation, long sequence, long timestampMs) {
-    return timestampMs == row[offset + HEAD_TIMESTAMP_MS] && sequence == getHeadSequence(row, offset) && generation == row[offset + GENERATION];
+  static boolean isHeadEvent(
+      long[] row, int offset, long generation, long sequence, long timestampMs) {
+    return timestampMs == row[offset + HEAD_TIMESTAMP_MS]
+        && sequence == getHeadSequence(row, offset)
+        && generation == row[offset + GENERATION];
   }
 
   private static long getHeadSequence(long[] row, int offset) {
@@ -174,8 +190,8 @@ final class TailTable {
   }
 
   /**
-   * Moves the newest steps from {@code tail} to the row and the ring, and sets the tail's start in the
-   * active {@code history}. The steps that remain in {@code tail} belong in the pages.
+   * Moves the newest steps from {@code tail} to the row and the ring, and sets the tail's start in
+   * the active {@code history}. The steps that remain in {@code tail} belong in the pages.
    */
   void storeTail(long[] row, int offset, int handle, History history, StepList tail) {
     row[offset + GENERATION] = history.generation;
@@ -200,8 +216,12 @@ final class TailTable {
     }
     long minStep = history.getMinUsualStepMs();
     long maxStep = Math.min(history.getMaxUsualStepMs(), Character.MAX_VALUE);
-    boolean delayed = updateDelay(history, tail, history.usualStepMs == 0 ? MIN_LOSSY_STEP_MS : maxStep);
-    if (stepCount == RING_STEP_COUNT && history.usualStepMs >= MIN_LOSSY_STEP_MS && hasJitter(history) && !delayed) {
+    boolean delayed =
+        updateDelay(history, tail, history.usualStepMs == 0 ? MIN_LOSSY_STEP_MS : maxStep);
+    if (stepCount == RING_STEP_COUNT
+        && history.usualStepMs >= MIN_LOSSY_STEP_MS
+        && hasJitter(history)
+        && !delayed) {
       tail.dropSteps(minStep, maxStep, MAX_JITTER_REPEAT_COUNT);
       if (tail.getCount() > 0 && tail.getKind(tail.getCount() - 1) == StepList.UNKNOWN) {
         tail.removeLastEntry();
@@ -213,14 +233,23 @@ final class TailTable {
     }
     // An empty ring is not exported, so a restored table may have no room for it yet.
     long maxRingStep = stepCount == 0 ? 0 : getMaxRingStep(history);
-    return HAS_RING | (long) history.clockOffset << CLOCK_OFFSET_SHIFT | maxRingStep << MAX_RING_STEP_SHIFT | maxStep << MAX_RUN_STEP_SHIFT | minStep;
+    return HAS_RING
+        | (long) history.clockOffset << CLOCK_OFFSET_SHIFT
+        | maxRingStep << MAX_RING_STEP_SHIFT
+        | maxStep << MAX_RUN_STEP_SHIFT
+        | minStep;
   }
 
   private static long getMaxRingStep(History history) {
-    return history.usualStepMs == 0 ? Character.MAX_VALUE : Math.min(MAX_RING_STEP_FACTOR * history.usualStepMs, Character.MAX_VALUE);
+    return history.usualStepMs == 0
+        ? Character.MAX_VALUE
+        : Math.min(MAX_RING_STEP_FACTOR * history.usualStepMs, Character.MAX_VALUE);
   }
 
-  /** Moves the newest steps of {@code tail} to the empty ring and to {@link #ringSteps}, and counts them. */
+  /**
+   * Moves the newest steps of {@code tail} to the empty ring and to {@link #ringSteps}, and counts
+   * them.
+   */
   private int fillRing(int handle, StepList tail, long maxStep) {
     ensureCapacity(handle);
     int stepCount = 0;
@@ -231,7 +260,8 @@ final class TailTable {
       }
       tail.removeLastStep();
       ringSteps[stepCount] = (int) step;
-      rings[handle * RING_LENGTH + stepCount / STEPS_PER_WORD] |= step << (stepCount % STEPS_PER_WORD * Character.SIZE);
+      rings[handle * RING_LENGTH + stepCount / STEPS_PER_WORD] |=
+          step << (stepCount % STEPS_PER_WORD * Character.SIZE);
     }
     return stepCount;
   }
@@ -258,16 +288,21 @@ final class TailTable {
     return history.exactThroughMs != 0;
   }
 
-  /** Keeps the steps up to a late event in the tail exact if it is delayed, as those of any backlog. */
+  /**
+   * Keeps the steps up to a late event in the tail exact if it is delayed, as those of any backlog.
+   */
   void recordLateEvent(History history, long timestampMs) {
-    if (history.hasTimestampHead() && isDelayed(timestampMs, history.clockOffset, history.getMaxUsualStepMs())) {
+    if (history.hasTimestampHead()
+        && isDelayed(timestampMs, history.clockOffset, history.getMaxUsualStepMs())) {
       history.exactThroughMs = Math.max(history.exactThroughMs, timestampMs);
     }
   }
 
   private static void removeExactRun(StepList tail, long step) {
     int lastIndex = tail.getCount() - 1;
-    if (lastIndex >= 0 && tail.getKind(lastIndex) == StepList.EXACT && tail.getStep(lastIndex) == step) {
+    if (lastIndex >= 0
+        && tail.getKind(lastIndex) == StepList.EXACT
+        && tail.getStep(lastIndex) == step) {
       tail.removeLastEntry();
     }
   }

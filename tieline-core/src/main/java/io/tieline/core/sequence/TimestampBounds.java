@@ -6,10 +6,12 @@ import java.util.Arrays;
 
 /**
  * Bounds on the timestamps of a history's events, by range of sequences. The ranges ascend and are
- * disjoint. Every saved event is within the bounds of its range, so an event outside them is no retry.
+ * disjoint. Every saved event is within the bounds of its range, so an event outside them is no
+ * retry.
  *
- * <p>A jump of the source's clock starts a range, so that one wrong timestamp does not widen the bounds
- * of other events. The last range always ends with the head: the event with the highest sequence.
+ * <p>A jump of the source's clock starts a range, so that one wrong timestamp does not widen the
+ * bounds of other events. The last range always ends with the head: the event with the highest
+ * sequence.
  */
 final class TimestampBounds {
   /** A longer or negative step between timestamps starts a range. */
@@ -25,7 +27,9 @@ final class TimestampBounds {
     long minMs;
     long maxMs;
 
-    /** Whether {@code first} has the timestamp {@code minMs}, and {@code last} has {@code maxMs}. */
+    /**
+     * Whether {@code first} has the timestamp {@code minMs}, and {@code last} has {@code maxMs}.
+     */
     boolean exactEnds;
 
     /** Returns whether a saved event with {@code sequence} can have {@code timestampMs}. */
@@ -65,7 +69,9 @@ final class TimestampBounds {
     return ranges[count - 1];
   }
 
-  /** Returns the index of the first range that does not end below {@code sequence}, or the count. */
+  /**
+   * Returns the index of the first range that does not end below {@code sequence}, or the count.
+   */
   int findRange(long sequence) {
     int index = 0;
     while (index < count && ranges[index].last < sequence) {
@@ -155,7 +161,9 @@ final class TimestampBounds {
     output.writeByte(flags);
     for (int index = 0; index < count; index++) {
       Range range = ranges[index];
-      output.writeVarLong(range.first).writeVarLong(range.minMs == range.first ? 0 : range.minMs + 1);
+      output
+          .writeVarLong(range.first)
+          .writeVarLong(range.minMs == range.first ? 0 : range.minMs + 1);
       if (index + 1 < count) {
         output.writeVarLong(range.last - range.first).writeVarLong(range.maxMs - range.minMs);
       }

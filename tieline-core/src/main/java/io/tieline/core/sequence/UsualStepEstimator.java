@@ -6,9 +6,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Learns a source's reporting interval from its latest steps.
  *
- * <p>An estimate that is too low only costs memory, but one that is too high takes gaps for usual steps.
- * So it falls immediately, and rises only after an hour: until then, longer steps may mean that a part of
- * the readings is delayed.
+ * <p>An estimate that is too low only costs memory, but one that is too high takes gaps for usual
+ * steps. So it falls immediately, and rises only after an hour: until then, longer steps may mean
+ * that a part of the readings is delayed.
  */
 final class UsualStepEstimator {
   private static final long RISE_DELAY_MS = TimeUnit.HOURS.toMillis(1);
@@ -36,7 +36,10 @@ final class UsualStepEstimator {
     }
   }
 
-  /** Notes that the latest steps are longer than the usual one, and discards it after an hour of that. */
+  /**
+   * Notes that the latest steps are longer than the usual one, and discards it after an hour of
+   * that.
+   */
   static void recordSlowerSteps(History history, long wallClockMs) {
     if (history.slowerSinceMs == 0) {
       history.slowerSinceMs = history.usualStepMs == 0 ? 0 : wallClockMs;
@@ -46,7 +49,9 @@ final class UsualStepEstimator {
     }
   }
 
-  /** Returns the mean of the steps near the lower quartile, which leaves out those that span a gap. */
+  /**
+   * Returns the mean of the steps near the lower quartile, which leaves out those that span a gap.
+   */
   private int estimateStep(int[] steps) {
     System.arraycopy(steps, 0, sortedSteps, 0, steps.length);
     Arrays.sort(sortedSteps);

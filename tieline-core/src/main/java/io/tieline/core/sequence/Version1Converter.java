@@ -5,8 +5,8 @@ import io.tieline.core.sequence.v1.Version1Source.Generation;
 import io.tieline.core.sequence.v1.Version1Source.Run;
 
 /**
- * Converts a source's state from format version 1. Every saved sequence and every gap stays known, and the
- * retention of each gap starts anew.
+ * Converts a source's state from format version 1. Every saved sequence and every gap stays known,
+ * and the retention of each gap starts anew.
  */
 final class Version1Converter {
   private final TailTable tails;
@@ -50,8 +50,9 @@ final class Version1Converter {
   }
 
   /**
-   * Fills {@link #steps} with the runs that reach into a domain, and returns whether there is one. A run
-   * that crosses a boundary is whole in both histories, each of which is asked only about its domain.
+   * Fills {@link #steps} with the runs that reach into a domain, and returns whether there is one.
+   * A run that crosses a boundary is whole in both histories, each of which is asked only about its
+   * domain.
    */
   private boolean collectSteps(Generation generation, boolean timeDomain) {
     boolean found = false;
@@ -64,7 +65,8 @@ final class Version1Converter {
         found = true;
       }
       // Version 1 has no durations, so any gap between counters may be long.
-      steps.appendSteps(timeDomain ? StepList.EXACT : StepList.LONG_GAP, run.first() - steps.getLast(), 1);
+      steps.appendSteps(
+          timeDomain ? StepList.EXACT : StepList.LONG_GAP, run.first() - steps.getLast(), 1);
       if (run.expired()) {
         steps.appendSteps(StepList.UNKNOWN, run.last() - run.first(), 1);
       } else {

@@ -46,7 +46,10 @@ class GapRetentionTest {
   }
 
   private long computeTimestampMs(int handle, int index) {
-    int jitterMs = numbering == Numbering.EXACT_TIMESTAMP ? 0 : new SplittableRandom((long) handle << 32 | index).nextInt(200);
+    int jitterMs =
+        numbering == Numbering.EXACT_TIMESTAMP
+            ? 0
+            : new SplittableRandom((long) handle << 32 | index).nextInt(200);
     return START_MS + 2000L * index - jitterMs;
   }
 
@@ -55,7 +58,8 @@ class GapRetentionTest {
   }
 
   private SequenceOutcome recordReading(int handle, int index) {
-    return sources.recordEvent(handle, 0, computeSequence(handle, index), computeTimestampMs(handle, index));
+    return sources.recordEvent(
+        handle, 0, computeSequence(handle, index), computeTimestampMs(handle, index));
   }
 
   /** Sends readings when they are due, except the missed ones, whose indexes it returns. */
@@ -89,7 +93,9 @@ class GapRetentionTest {
 
   @Test
   void savesTheBackfillOfThirtyOutagesOfAMinute() {
-    List<Integer> missed = sendCurrentReadings(0, 30 * 10 * READINGS_PER_MINUTE, index -> index / READINGS_PER_MINUTE % 10 == 5);
+    List<Integer> missed =
+        sendCurrentReadings(
+            0, 30 * 10 * READINGS_PER_MINUTE, index -> index / READINGS_PER_MINUTE % 10 == 5);
     assertThat(missed).hasSize(900);
     assertSavedOnce(missed);
   }
@@ -98,7 +104,11 @@ class GapRetentionTest {
   void savesTheBackfillOfAnOutageAfterSixteenLongerOnes() {
     int startIndex = 16 * 3 * READINGS_PER_HOUR;
     sendCurrentReadings(0, startIndex, index -> index / READINGS_PER_HOUR % 3 != 0);
-    List<Integer> missed = sendCurrentReadings(startIndex, startIndex + 5000, index -> (index - startIndex) / (10 * READINGS_PER_MINUTE) == 1);
+    List<Integer> missed =
+        sendCurrentReadings(
+            startIndex,
+            startIndex + 5000,
+            index -> (index - startIndex) / (10 * READINGS_PER_MINUTE) == 1);
     Collections.shuffle(missed, new Random(1));
     assertSavedOnce(missed);
   }
@@ -107,14 +117,17 @@ class GapRetentionTest {
   void savesTheLateFivePercentOfTheLastHour() {
     Random random = new Random(2);
     sendCurrentReadings(0, 3 * READINGS_PER_HOUR, index -> random.nextInt(20) == 0);
-    List<Integer> missed = sendCurrentReadings(3 * READINGS_PER_HOUR, 4 * READINGS_PER_HOUR, index -> random.nextInt(20) == 0);
+    List<Integer> missed =
+        sendCurrentReadings(
+            3 * READINGS_PER_HOUR, 4 * READINGS_PER_HOUR, index -> random.nextInt(20) == 0);
     Collections.shuffle(missed, random);
     assertSavedOnce(missed);
   }
 
   @Test
   void savesEveryOtherReadingFiftyMinutesLate() {
-    assertSavedOnce(sendCurrentReadings(0, READINGS_PER_HOUR, index -> index > 300 && index % 2 == 0));
+    assertSavedOnce(
+        sendCurrentReadings(0, READINGS_PER_HOUR, index -> index > 300 && index % 2 == 0));
   }
 
   @Test
@@ -166,7 +179,8 @@ class GapRetentionTest {
 
   @Test
   void dropsLongGapsAfterSevenDays() {
-    List<Integer> missed = sendCurrentReadings(0, 9 * READINGS_PER_DAY, index -> index % READINGS_PER_HOUR > 20);
+    List<Integer> missed =
+        sendCurrentReadings(0, 9 * READINGS_PER_DAY, index -> index % READINGS_PER_HOUR > 20);
     assertOutcomes(missed.subList(0, 100), EXPIRED);
     assertThat(recordReading(0, 2 * READINGS_PER_DAY + 100)).isEqualTo(LATE);
   }
@@ -175,7 +189,8 @@ class GapRetentionTest {
   void savesABackfillBeyondTheCapWithoutDroppingOtherGaps() {
     int endIndex = 2 * READINGS_PER_DAY;
     List<Integer> outage = sendCurrentReadings(0, endIndex, index -> index > 100);
-    List<Integer> skipped = sendCurrentReadings(endIndex, endIndex + 1000, index -> index % 20 == 5);
+    List<Integer> skipped =
+        sendCurrentReadings(endIndex, endIndex + 1000, index -> index % 20 == 5);
     assertOutcomes(outage, LATE);
     assertThat(sources.exportSource(0).length).isLessThan(64 << 10);
     assertOutcomes(outage, DUPLICATE, EXPIRED);
@@ -193,7 +208,14 @@ class GapRetentionTest {
       int rareCount = 0;
       for (int handle = 0; handle < SOURCE_COUNT; handle++) {
         if (random.nextInt(200) != 0) {
-          boolean common = sources.tracker.isNextEvent(sources.rows, handle * SequenceTracker.ROW_LENGTH, handle, 0, computeSequence(handle, index), computeTimestampMs(handle, index));
+          boolean common =
+              sources.tracker.isNextEvent(
+                  sources.rows,
+                  handle * SequenceTracker.ROW_LENGTH,
+                  handle,
+                  0,
+                  computeSequence(handle, index),
+                  computeTimestampMs(handle, index));
           rareCount += common ? 0 : 1;
           recordReading(handle, index);
         }

@@ -25,7 +25,13 @@ import org.junit.jupiter.api.Test;
 /** Compares the tracker with exact models. {@code -Dseed=N -DseedCount=N} selects other seeds. */
 class SequencePropertyTest {
   private static final long[] FIRST_SEQUENCES = {
-    0, 1, 70_000, History.MIN_TIME_SEQUENCE - 500, START_MS, History.TIME_SEQUENCE_LIMIT - 500, EventValidator.MAX_SEQUENCE - (1L << 40)
+    0,
+    1,
+    70_000,
+    History.MIN_TIME_SEQUENCE - 500,
+    START_MS,
+    History.TIME_SEQUENCE_LIMIT - 500,
+    EventValidator.MAX_SEQUENCE - (1L << 40)
   };
 
   private record Event(long generation, long sequence, long timestampMs) {}
@@ -69,11 +75,16 @@ class SequencePropertyTest {
 
   private static void runSeeds(int defaultCount, Consumer<SplittableRandom> check) {
     int firstSeed = Integer.getInteger("seed", 0);
-    for (int seed = firstSeed; seed < firstSeed + Integer.getInteger("seedCount", defaultCount); seed++) {
+    for (int seed = firstSeed;
+        seed < firstSeed + Integer.getInteger("seedCount", defaultCount);
+        seed++) {
       try {
         check.accept(new SplittableRandom(seed));
       } catch (AssertionError | RuntimeException failure) {
-        throw new AssertionError("replay with: mvn test -pl tieline-core -am -Dtest=SequencePropertyTest -Dsurefire.failIfNoSpecifiedTests=false -DseedCount=1 -Dseed=" + seed, failure);
+        throw new AssertionError(
+            "replay with: mvn test -pl tieline-core -am -Dtest=SequencePropertyTest -Dsurefire.failIfNoSpecifiedTests=false -DseedCount=1 -Dseed="
+                + seed,
+            failure);
       }
     }
   }
@@ -109,14 +120,23 @@ class SequencePropertyTest {
     }
   }
 
-  private static void checkDelivery(TrackedSources sources, int handle, Meter meter, int index, boolean withinBudget) {
+  private static void checkDelivery(
+      TrackedSources sources, int handle, Meter meter, int index, boolean withinBudget) {
     Event event = meter.events.get(index);
-    SequenceOutcome expected = meter.saved.get(index) ? DUPLICATE : index >= meter.saved.length() ? NEWEST : LATE;
-    SequenceOutcome outcome = sources.recordEvent(handle, event.generation, event.sequence, event.timestampMs);
+    SequenceOutcome expected =
+        meter.saved.get(index) ? DUPLICATE : index >= meter.saved.length() ? NEWEST : LATE;
+    SequenceOutcome outcome =
+        sources.recordEvent(handle, event.generation, event.sequence, event.timestampMs);
     boolean retained = withinBudget && sources.wallClockMs - event.timestampMs <= 3_600_000;
-    boolean inJitteredRun = expected == DUPLICATE && !meter.numbered && meter.jitterMs > 1 && meter.saved.get(index, meter.events.size()).cardinality() > 17;
+    boolean inJitteredRun =
+        expected == DUPLICATE
+            && !meter.numbered
+            && meter.jitterMs > 1
+            && meter.saved.get(index, meter.events.size()).cardinality() > 17;
     if (outcome != EXPIRED || expected == NEWEST || (retained && !inJitteredRun)) {
-      assertThat(outcome).as("%s, index %d of %d", event, index, meter.events.size()).isEqualTo(expected);
+      assertThat(outcome)
+          .as("%s, index %d of %d", event, index, meter.events.size())
+          .isEqualTo(expected);
       meter.saved.set(index);
     }
   }
@@ -135,30 +155,43 @@ class SequencePropertyTest {
     int anomalyInterval = 1 << random.nextInt(1, 9);
     long firstSequence = 0;
     for (int index = 0; index < 3000; index++) {
-      sources.wallClockMs += random.nextInt(500) == 0 ? random.nextLong(1L << 30) : random.nextInt(900, 1100);
+      sources.wallClockMs +=
+          random.nextInt(500) == 0 ? random.nextLong(1L << 30) : random.nextInt(900, 1100);
       sources.backfill = random.nextInt(10) == 0;
       copy.wallClockMs = sources.wallClockMs;
       copy.backfill = sources.backfill;
-      firstSequence = random.nextInt(anomalyInterval) == 0 ? FIRST_SEQUENCES[random.nextInt(FIRST_SEQUENCES.length)] : firstSequence;
+      firstSequence =
+          random.nextInt(anomalyInterval) == 0
+              ? FIRST_SEQUENCES[random.nextInt(FIRST_SEQUENCES.length)]
+              : firstSequence;
       long sequence = firstSequence + index + random.nextInt(spread);
-      long timestampMs = random.nextInt(anomalyInterval) != 0 ? sources.wallClockMs : random.nextBoolean() ? sequence : random.nextLong(2 * START_MS);
-      long generation = random.nextInt(anomalyInterval) == 0 ? random.nextInt(1 + index / 400) : index / 400;
+      long timestampMs =
+          random.nextInt(anomalyInterval) != 0
+              ? sources.wallClockMs
+              : random.nextBoolean() ? sequence : random.nextLong(2 * START_MS);
+      long generation =
+          random.nextInt(anomalyInterval) == 0 ? random.nextInt(1 + index / 400) : index / 400;
       events.add(new Event(generation, index / 100 % 2 == 0 ? sequence : timestampMs, timestampMs));
-      Event event = events.get(random.nextInt(4) == 0 ? Math.max(0, index - random.nextInt(spread)) : index);
+      Event event =
+          events.get(random.nextInt(4) == 0 ? Math.max(0, index - random.nextInt(spread)) : index);
       int handle = random.nextInt(anomalyInterval) == 0 ? random.nextInt(3) : 1;
 
-      SequenceOutcome outcome = sources.recordEvent(handle, event.generation, event.sequence, event.timestampMs);
+      SequenceOutcome outcome =
+          sources.recordEvent(handle, event.generation, event.sequence, event.timestampMs);
       List<Long> identity = List.of((long) handle, event.generation, event.sequence);
       Long savedMs = savedTimestampsMs.get(identity);
       if (savedMs == null) {
         assertThat(outcome).as("%s", event).isNotEqualTo(DUPLICATE);
       } else {
-        assertThat(outcome).as("%s", event).isIn(DUPLICATE, EXPIRED, savedMs == event.timestampMs ? DUPLICATE : CONFLICT);
+        assertThat(outcome)
+            .as("%s", event)
+            .isIn(DUPLICATE, EXPIRED, savedMs == event.timestampMs ? DUPLICATE : CONFLICT);
       }
       if (outcome == NEWEST || outcome == LATE) {
         savedTimestampsMs.put(identity, event.timestampMs);
       }
-      assertThat(copy.recordEvent(handle, event.generation, event.sequence, event.timestampMs)).isEqualTo(outcome);
+      assertThat(copy.recordEvent(handle, event.generation, event.sequence, event.timestampMs))
+          .isEqualTo(outcome);
       if (random.nextInt(100) == 0) {
         copy = copy.restoreCopy();
         copy.tracker.importSource(handle, new WireReader(copy.exportSource(handle)));
@@ -187,11 +220,19 @@ class SequencePropertyTest {
     for (int index = 0, count = 1 << random.nextInt(14), generation = 0; index < count; index++) {
       generation += random.nextInt(1000) == 0 ? 1 : 0;
       highest += 1 + random.nextInt(maxStep);
-      long sequence = random.nextInt(10) == 0 ? Math.max(first, highest - random.nextInt(50 * maxStep)) : highest;
-      Event event = new Event(generation, sequence, numbered ? START_MS + index - random.nextInt(3) : sequence);
+      long sequence =
+          random.nextInt(10) == 0
+              ? Math.max(first, highest - random.nextInt(50 * maxStep))
+              : highest;
+      Event event =
+          new Event(
+              generation, sequence, numbered ? START_MS + index - random.nextInt(3) : sequence);
       events.add(event);
       assertThat(sources.recordEvent(0, generation, sequence, event.timestampMs).name())
-          .isEqualTo(original.recordEvent(originalRow, 0, 0, generation, sequence, event.timestampMs).name());
+          .isEqualTo(
+              original
+                  .recordEvent(originalRow, 0, 0, generation, sequence, event.timestampMs)
+                  .name());
       sources = random.nextInt(500) == 0 ? sources.restoreCopy() : sources;
     }
     assertThat(sources.rows).isEqualTo(originalRow);
@@ -207,10 +248,13 @@ class SequencePropertyTest {
       Event event = events.get(random.nextInt(events.size()));
       long sequence = Math.max(0, event.sequence - random.nextInt(3));
       long timestampMs = numbered ? START_MS - 3 : sequence;
-      SequenceOutcome expected = sources.restoreCopy().recordEvent(0, event.generation, sequence, timestampMs);
+      SequenceOutcome expected =
+          sources.restoreCopy().recordEvent(0, event.generation, sequence, timestampMs);
       TrackedSources converted = sources.restoreCopy();
       converted.version1 = false;
-      assertThat(converted.recordEvent(0, event.generation, sequence, timestampMs)).as("sequence %d near %s", sequence, event).isEqualTo(expected);
+      assertThat(converted.recordEvent(0, event.generation, sequence, timestampMs))
+          .as("sequence %d near %s", sequence, event)
+          .isEqualTo(expected);
     }
   }
 }

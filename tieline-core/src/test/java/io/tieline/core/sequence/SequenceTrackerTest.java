@@ -35,9 +35,12 @@ class SequenceTrackerTest {
   }
 
   /** Sends current readings with the sequences {@code first} to {@code last}. */
-  private void assertCurrentReadings(long first, long last, long clockErrorMs, SequenceOutcome expected) {
+  private void assertCurrentReadings(
+      long first, long last, long clockErrorMs, SequenceOutcome expected) {
     for (long sequence = first; sequence <= last; sequence++) {
-      assertThat(recordEvent(0, sequence, advanceClock() + clockErrorMs)).as("sequence %d", sequence).isEqualTo(expected);
+      assertThat(recordEvent(0, sequence, advanceClock() + clockErrorMs))
+          .as("sequence %d", sequence)
+          .isEqualTo(expected);
     }
   }
 
@@ -179,7 +182,8 @@ class SequenceTrackerTest {
     sources.wallClockMs += 2 * HOUR_MS;
     assertCurrentReadings(3606, 3610, clockErrorMs, NEWEST);
     for (long sequence = 3605; sequence > 5; sequence--) {
-      assertThat(recordEvent(0, sequence, START_MS + 2000 * sequence + clockErrorMs)).isEqualTo(LATE);
+      assertThat(recordEvent(0, sequence, START_MS + 2000 * sequence + clockErrorMs))
+          .isEqualTo(LATE);
     }
   }
 

@@ -29,7 +29,8 @@ final class TrackedSources {
     } else {
       tracker.startBatch(wallClockMs, backfill);
     }
-    return tracker.recordEvent(rows, handle * ROW_LENGTH, handle, generation, sequence, timestampMs);
+    return tracker.recordEvent(
+        rows, handle * ROW_LENGTH, handle, generation, sequence, timestampMs);
   }
 
   byte[] writeSnapshot() {

@@ -3,6 +3,7 @@ package io.tieline.testkit.bench;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.testkit.load.ClusterAccess;
 import io.tieline.testkit.load.MarkerPlan;
+import io.tieline.testkit.load.SequenceMode;
 import io.tieline.testkit.load.Shard;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,7 @@ public record BenchOptions(
     Duration warmUp,
     int gatewaysPerSite,
     int subscriberCount,
+    SequenceMode sequenceMode,
     Target target,
     Consumer<String> progress) {
   /** The cluster to measure. */
@@ -89,12 +91,28 @@ public record BenchOptions(
 
   public BenchOptions withGrid(GridShape newShape, double rate) {
     return new BenchOptions(
-        newShape, rate, duration, warmUp, gatewaysPerSite, subscriberCount, target, progress);
+        newShape,
+        rate,
+        duration,
+        warmUp,
+        gatewaysPerSite,
+        subscriberCount,
+        sequenceMode,
+        target,
+        progress);
   }
 
   public BenchOptions withClients(int gateways, int subscribers) {
     return new BenchOptions(
-        shape, readingsPerSecond, duration, warmUp, gateways, subscribers, target, progress);
+        shape,
+        readingsPerSecond,
+        duration,
+        warmUp,
+        gateways,
+        subscribers,
+        sequenceMode,
+        target,
+        progress);
   }
 
   public BenchOptions withTarget(Target newTarget) {
@@ -105,6 +123,7 @@ public record BenchOptions(
         warmUp,
         gatewaysPerSite,
         subscriberCount,
+        sequenceMode,
         newTarget,
         progress);
   }

@@ -67,6 +67,7 @@ public final class Harness implements AutoCloseable {
             options.getShard(),
             burst,
             options.gatewaysPerSite(),
+            options.sequenceMode(),
             httpFormat);
     List<String> sites = load.shard().selectSites(topology);
     clock = ShardClock.open(options);
@@ -175,6 +176,7 @@ public final class Harness implements AutoCloseable {
     report
         .addErrors(outcome.mismatches())
         .putNumber("checked_view_count", outcome.checkedViewCount())
+        .putNumber("refused_reading_count", driver.countRefusals())
         .putNumber("resent_reading_count", driver.countResults(EventResult.OVERLOADED));
     if (testbed != null) {
       report

@@ -34,6 +34,7 @@ public final class Report {
     putNumber("server_rss_mib", servers.sumRssMib());
     putNumber(
         "false_stale_fraction", (double) measurement.staleReadCount() / measurement.readCount());
+    putNumber("stale_read_count", measurement.staleReadCount());
     putNumber("unflagged_lag_max_ms", measurement.maxUnflaggedLagMs());
     putNumber("cross_site_mbit_s", measurement.crossSiteMbitS());
     putNumber("readings_per_cpu_s", measurement.readingsPerSecond() / servers.sumCores());

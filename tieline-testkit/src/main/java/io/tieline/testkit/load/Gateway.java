@@ -1,6 +1,10 @@
 package io.tieline.testkit.load;
 
+import static io.tieline.testkit.load.ReadingTag.TICK_NS;
+
+import io.tieline.api.ActorSchema;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.load.MarkerPlan.MarkerMeter;
 import java.io.IOException;
@@ -14,7 +18,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.HdrHistogram.Recorder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A named feed that sends the readings of some of one site's transformers when they are due. If the
@@ -23,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * time may use it.
  */
 final class Gateway implements AutoCloseable {
-  private static final long TICK_NS = 1_000_000;
   private static final int MAX_LATENCY_SAMPLES_PER_TICK = 4;
 
   /** The most resent readings per current one. */
@@ -50,21 +52,21 @@ final class Gateway implements AutoCloseable {
   private final BitSet markerMeters = new BitSet();
   private final ReadingGenerator generator;
   private final ReadingSink sink;
+  private final boolean numbered;
   private final long wallClockOffsetMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
   private long nextSampleBits;
-  private boolean resending;
+  private long tick;
 
   Gateway(
       ClusterAccess cluster,
-      @Nullable EventFormat httpFormat,
+      LoadOptions options,
       List<Transformer> transformers,
       MarkerPlan markerPlan,
-      long seed,
       Recorder latenciesUs)
       throws IOException, InterruptedException {
     this.markerPlan = markerPlan;
     String firstId = transformers.getFirst().id();
-    SplittableRandom random = new SplittableRandom(seed * 31 + firstId.hashCode());
+    SplittableRandom random = new SplittableRandom(options.seed() * 31 + firstId.hashCode());
     states = new MeterStates(transformers, random);
     if (states.count > ReadingTag.MAX_METER_COUNT) {
       throw new IllegalArgumentException(
@@ -85,24 +87,50 @@ final class Gateway implements AutoCloseable {
     }
     String site = transformers.getFirst().site();
     String feed = "load-" + Integer.toHexString(firstId.hashCode());
+    EventFormat httpFormat = options.httpFormat();
     sink =
         httpFormat == null
             ? new BinarySink(cluster, site, feed, meterIds, counters)
             : new HttpSink(cluster, httpFormat, site, feed, meterIds, counters);
-    // Microseconds are above the sequences of earlier runs, and above timestamps used as sequences.
+    numbered = options.sequenceMode() == SequenceMode.COUNTER;
+    // Microseconds are above the counters of earlier runs.
+    long firstSequence = System.currentTimeMillis() * (numbered ? 1_000 : 1);
     generator =
         new ReadingGenerator(
-            states, markerMeters, System.currentTimeMillis() * 1_000, random, this::writeReading);
+            states,
+            markerMeters,
+            options.sequenceMode(),
+            firstSequence,
+            random,
+            this::writeReading);
   }
 
   private void writeReading(int meter, long sequence, long timestampMs, long[] fields)
       throws InterruptedException {
-    long tag = ReadingTag.createTag(meter, sequence) | nextSampleBits;
-    nextSampleBits = 0;
-    if (resending) {
-      sink.writeBackfill(meter, sequence, timestampMs, fields, tag);
+    long readingTick = numbered ? timestampMs - wallClockOffsetMs : tick;
+    long tag = ReadingTag.createTag(meter, sequence, readingTick);
+    if (readingTick == tick) {
+      tag |= nextSampleBits;
+      nextSampleBits = 0;
+    }
+    sink.writeReading(meter, numbered ? sequence : ActorSchema.NULL, timestampMs, fields, tag);
+  }
+
+  /**
+   * Resends a reading with its own identity and its meter's latest values: those of a lower
+   * sequence do not count. The tag keeps the scheduled send time, so the wait counts toward the
+   * latency.
+   */
+  private void resendReading(long tag) throws InterruptedException {
+    int meter = ReadingTag.extractMeter(tag);
+    long tickMs = wallClockOffsetMs + ReadingTag.extractTick(tag, tick);
+    long[] fields = generator.loadFields(meter);
+    if (numbered) {
+      sink.writeBackfill(
+          meter, ReadingTag.extractSequence(tag, states.sequences[meter]), tickMs, fields, tag);
     } else {
-      sink.writeReading(meter, sequence, timestampMs, fields, tag);
+      long timestampMs = ReadingTag.extractSequence(tag, tickMs + EventValidator.MAX_FUTURE_MS);
+      sink.writeBackfill(meter, ActorSchema.NULL, timestampMs, fields, tag);
     }
   }
 
@@ -114,24 +142,20 @@ final class Gateway implements AutoCloseable {
       if (tag == ResultCounters.NO_TAG) {
         return count > 0;
       }
-      int meter = ReadingTag.extractMeter(tag);
-      // The tag keeps the scheduled send time, so the wait counts toward the latency.
-      nextSampleBits = tag;
-      resending = true;
-      generator.resendReading(meter, ReadingTag.extractSequence(tag, states.sequences[meter]));
-      resending = false;
+      resendReading(tag);
     }
     return true;
   }
 
   /** Sends one reading for every meter, as fast as the cluster takes them. */
   void sendFirstReadings() throws InterruptedException {
-    generator.setTimestamp(System.currentTimeMillis());
     for (int meter = markerMeters.nextClearBit(0);
         meter < states.count;
         meter = markerMeters.nextClearBit(meter + 1)) {
+      startTick(System.nanoTime());
       generator.sendReading(meter);
     }
+    startTick(System.nanoTime());
     for (PendingMarker marker : markers) {
       String regionId = marker.role.regionId();
       generator.sendReading(
@@ -157,16 +181,15 @@ final class Gateway implements AutoCloseable {
       queue.add(marker);
     }
     long sentCount = 0;
-    for (long tickNs = schedule.startNs(); !stopped.getAsBoolean(); tickNs = waitForTick(tickNs)) {
-      if (tickNs > System.nanoTime()) {
-        continue;
-      }
+    for (long tickNs = waitForTick(schedule.startNs());
+        !stopped.getAsBoolean();
+        tickNs = waitForTick(tickNs)) {
       long dueCount = schedule.countDueEvents(tickNs);
       long sampleStride = 1 + (dueCount - sentCount) / MAX_LATENCY_SAMPLES_PER_TICK;
       resendReadings(MAX_BACKFILL_FACTOR * (dueCount - sentCount));
       for (long nextSample = sentCount; sentCount < dueCount; sentCount++) {
         if (sentCount == nextSample) {
-          nextSampleBits = ReadingTag.createSampleBits(schedule.getDueTimeNs(sentCount));
+          nextSampleBits = ReadingTag.createSampleBits(tickNs - schedule.getDueTimeNs(sentCount));
           nextSample += sampleStride;
         }
         generator.sendNextReading();
@@ -186,7 +209,9 @@ final class Gateway implements AutoCloseable {
   /** Keeps every meter from falling silent, and changes no value. */
   void repeatReadings(Schedule schedule, BooleanSupplier stopped) throws InterruptedException {
     long sentCount = 0;
-    for (long tickNs = schedule.startNs(); !stopped.getAsBoolean(); tickNs = waitForTick(tickNs)) {
+    for (long tickNs = waitForTick(schedule.startNs());
+        !stopped.getAsBoolean();
+        tickNs = waitForTick(tickNs)) {
       for (long dueCount = schedule.countDueEvents(tickNs); sentCount < dueCount; sentCount++) {
         generator.repeatNextReading();
       }
@@ -198,15 +223,20 @@ final class Gateway implements AutoCloseable {
    * backlog.
    */
   private long waitForTick(long tickNs) throws InterruptedException {
-    long nextTickNs = tickNs + TICK_NS;
+    long nextTickNs = (Math.floorDiv(tickNs, TICK_NS) + 1) * TICK_NS;
     for (long waitNs; (waitNs = nextTickNs - System.nanoTime()) > 0; ) {
       LockSupport.parkNanos(waitNs);
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
     }
-    generator.setTimestamp(wallClockOffsetMs + nextTickNs / 1_000_000);
+    startTick(nextTickNs);
     return nextTickNs;
+  }
+
+  private void startTick(long timeNs) {
+    tick = Math.floorDiv(timeNs, TICK_NS);
+    generator.setTimestamp(wallClockOffsetMs + tick);
   }
 
   /** Returns whether every reading had its result within {@code timeout}. */

@@ -5,6 +5,7 @@ import io.tieline.protocol.ingest.EventResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -53,13 +54,7 @@ public final class LoadDriver implements AutoCloseable {
         driver.tasks.add(
             driver.executor.submit(() -> {
               Gateway gateway =
-                  new Gateway(
-                      cluster,
-                      options.httpFormat(),
-                      transformers,
-                      markers,
-                      options.seed(),
-                      driver.latenciesUs);
+                  new Gateway(cluster, options, transformers, markers, driver.latenciesUs);
               driver.gateways.add(gateway);
               gateway.sendFirstReadings();
               return null;
@@ -156,6 +151,14 @@ public final class LoadDriver implements AutoCloseable {
   /** Returns the number of readings that have had {@code result} so far. */
   public long countResults(EventResult result) {
     return gateways.stream().mapToLong(gateway -> gateway.getCounters().getCount(result)).sum();
+  }
+
+  /** Returns how often a reading has had a result that asks for a retry. */
+  public long countRefusals() {
+    return Arrays.stream(EventResult.values())
+        .filter(EventResult::isRetryable)
+        .mapToLong(this::countResults)
+        .sum();
   }
 
   /** Returns the numbers of rejected readings, by result. */

@@ -22,10 +22,14 @@ public record LoadOptions(
     Shard shard,
     boolean burst,
     int gatewaysPerSite,
+    SequenceMode sequenceMode,
     @Nullable EventFormat httpFormat) {
   public static final long BURST_SPREAD_NS = 200_000_000;
 
   private static final double READINGS_PER_SECOND_PER_GATEWAY = 1_500_000;
+
+  /** Each reading of a meter needs its own millisecond, with room for skipped and late ones. */
+  private static final int MAX_TIMESTAMPS_PER_SECOND_PER_METER = 500;
 
   public LoadOptions {
     if (!(readingsPerSecond >= 1 && readingsPerSecond <= 1e9) || gatewaysPerSite < 0) {
@@ -34,6 +38,18 @@ public record LoadOptions(
               + readingsPerSecond
               + " and "
               + gatewaysPerSite);
+    }
+    if (sequenceMode == SequenceMode.TIMESTAMP
+        && readingsPerSecond
+            > (double) MAX_TIMESTAMPS_PER_SECOND_PER_METER * topology.countMeters()) {
+      throw new IllegalArgumentException(
+          "timestamps as sequences allow "
+              + MAX_TIMESTAMPS_PER_SECOND_PER_METER
+              + " readings per second and meter, got a rate of "
+              + readingsPerSecond
+              + " for "
+              + topology.countMeters()
+              + " meters");
     }
     if (gatewaysPerSite == 0) {
       double peakRate =
@@ -49,25 +65,22 @@ public record LoadOptions(
     }
   }
 
-  /** Creates traffic that the Java client sends. */
-  public LoadOptions(
-      Topology topology,
-      double readingsPerSecond,
-      long seed,
-      Shard shard,
-      boolean burst,
-      int gatewaysPerSite) {
-    this(topology, readingsPerSecond, seed, shard, burst, gatewaysPerSite, null);
-  }
-
   /** Returns steady traffic for the whole grid, in which each meter reports every 2 s. */
   public static LoadOptions create(Topology topology) {
     return new LoadOptions(
-        topology, Math.max(1, topology.countMeters() / 2.0), 1, Shard.WHOLE_GRID, false, 0);
+        topology,
+        Math.max(1, topology.countMeters() / 2.0),
+        1,
+        Shard.WHOLE_GRID,
+        false,
+        0,
+        SequenceMode.COUNTER,
+        null);
   }
 
   public LoadOptions withRate(double rate) {
-    return new LoadOptions(topology, rate, seed, shard, burst, gatewaysPerSite, httpFormat);
+    return new LoadOptions(
+        topology, rate, seed, shard, burst, gatewaysPerSite, sequenceMode, httpFormat);
   }
 
   /** Returns the mean time between two readings of a meter. */

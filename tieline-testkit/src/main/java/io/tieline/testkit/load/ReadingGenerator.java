@@ -13,6 +13,9 @@ import java.util.stream.IntStream;
  * <p>Meters report in turn, except that 1% of the readings come from four hot meters. One meter in
  * ten exports. One reading in 10,000 is a last gasp. To each 1,000 readings it adds 10 duplicates,
  * and 5 readings that are about a cycle late.
+ *
+ * <p>With {@link SequenceMode#TIMESTAMP}, a reading's sequence is its timestamp, which has jitter.
+ * A meter skips 1% of its turns, and half of the skipped readings are the late ones.
  */
 final class ReadingGenerator {
   /** Receives a reading. {@code fields} holds power, voltage and energy, and is reused. */
@@ -27,6 +30,10 @@ final class ReadingGenerator {
   private static final int LATE_END = HOT_END + 50;
   private static final int DUPLICATE_END = LATE_END + 50;
   private static final int LAST_GASP_END = DUPLICATE_END + 1;
+  private static final int SKIP_END = LAST_GASP_END + 100;
+
+  /** A timestamp that serves as the sequence precedes the send time by less than this. */
+  private static final int JITTER_MS = 128;
 
   /** No current reading has this power, so a late reading that replaces one shows in every sum. */
   private static final int LATE_POWER_W = 99_999;
@@ -39,6 +46,12 @@ final class ReadingGenerator {
   private final Sink sink;
   private final long[] fields = new long[3];
   private final int[] basePowersW;
+  private final boolean numbered;
+
+  /**
+   * The meters that skipped their last turn. They do not skip the next, and so never fall silent.
+   */
+  private final boolean[] skippedTurns;
 
   /** The meters that report in turn: all but the marker meters. */
   private final int[] rotation;
@@ -58,12 +71,15 @@ final class ReadingGenerator {
   ReadingGenerator(
       MeterStates states,
       BitSet markerMeters,
+      SequenceMode sequenceMode,
       long firstSequence,
       SplittableRandom random,
       Sink sink) {
     this.states = states;
     this.random = random;
     this.sink = sink;
+    numbered = sequenceMode == SequenceMode.COUNTER;
+    skippedTurns = new boolean[states.count];
     rotation = IntStream.range(0, states.count).filter(meter -> !markerMeters.get(meter)).toArray();
     lateMeters = new int[Math.max(1, states.count / (PROBABILITY_SCALE / (LATE_END - HOT_END)))];
     lateSequences = new long[lateMeters.length];
@@ -97,28 +113,55 @@ final class ReadingGenerator {
     }
     int choice = random.nextInt(PROBABILITY_SCALE);
     if (choice < HOT_END) {
-      sendReading(rotation[choice % Math.min(HOT_METER_COUNT, rotation.length)]);
-      return;
+      int hotMeter = rotation[choice % Math.min(HOT_METER_COUNT, rotation.length)];
+      // Without sequences, a meter has at most one reading per millisecond.
+      if (numbered || states.sequences[hotMeter] < timestampMs) {
+        sendReading(hotMeter);
+        return;
+      }
+    }
+    if (!numbered && choice >= LAST_GASP_END && choice < SKIP_END) {
+      skipTurn();
     }
     int meter = rotation[rotationIndex];
-    if (choice < LATE_END && rotationIndex >= HOT_METER_COUNT) {
-      exchangeLateReading(meter);
+    long previousSequence = states.sequences[meter];
+    if (numbered && choice < LATE_END && rotationIndex >= HOT_METER_COUNT) {
+      exchangeLateReading(meter, ++states.sequences[meter], timestampMs);
     }
-    rotationIndex = rotationIndex + 1 == rotation.length ? 0 : rotationIndex + 1;
+    advanceRotation();
     if (choice == LAST_GASP_END - 1) {
       states.powersW[meter] = 0;
       states.voltagesMv[meter] = 0;
       sendState(meter);
-      return;
+    } else {
+      sendReading(meter);
     }
-    sendReading(meter);
     if (choice >= LATE_END && choice < DUPLICATE_END) {
-      sink.sendReading(meter, states.sequences[meter], timestampMs, fields);
+      sendLatestReading(meter);
+    }
+    if (skippedTurns[meter]) {
+      skippedTurns[meter] = false;
+      long skippedMs = (previousSequence + states.sequences[meter]) / 2;
+      if (skippedMs > previousSequence && random.nextBoolean()) {
+        exchangeLateReading(meter, skippedMs, skippedMs);
+      }
     }
   }
 
-  /** Skips a sequence of {@code meter}, and sends the oldest skipped one, twice. */
-  private void exchangeLateReading(int meter) throws InterruptedException {
+  private void skipTurn() {
+    if (rotationIndex >= HOT_METER_COUNT && !skippedTurns[rotation[rotationIndex]]) {
+      skippedTurns[rotation[rotationIndex]] = true;
+      advanceRotation();
+    }
+  }
+
+  private void advanceRotation() {
+    rotationIndex = rotationIndex + 1 == rotation.length ? 0 : rotationIndex + 1;
+  }
+
+  /** Queues a skipped reading of {@code meter}, and sends the oldest queued one, twice. */
+  private void exchangeLateReading(int meter, long sequence, long readingTimestampMs)
+      throws InterruptedException {
     int lateMeter = lateMeters[lateIndex];
     if (lateMeter >= 0) {
       states.readingCounts[lateMeter]++;
@@ -129,8 +172,8 @@ final class ReadingGenerator {
       sink.sendReading(lateMeter, lateSequences[lateIndex], lateTimestampsMs[lateIndex], fields);
     }
     lateMeters[lateIndex] = meter;
-    lateSequences[lateIndex] = ++states.sequences[meter];
-    lateTimestampsMs[lateIndex] = timestampMs;
+    lateSequences[lateIndex] = sequence;
+    lateTimestampsMs[lateIndex] = readingTimestampMs;
     lateIndex = (lateIndex + 1) % lateMeters.length;
   }
 
@@ -156,22 +199,24 @@ final class ReadingGenerator {
 
   private void sendState(int meter) throws InterruptedException {
     states.readingCounts[meter]++;
-    sendState(meter, ++states.sequences[meter], timestampMs);
+    states.sequences[meter]++;
+    if (!numbered) {
+      states.sequences[meter] =
+          Math.max(states.sequences[meter], timestampMs - random.nextInt(JITTER_MS));
+    }
+    sendLatestReading(meter);
   }
 
-  /**
-   * Sends a sequence again, with the meter's latest values: those of any lower sequence do not
-   * count. Its timestamp is 0, so that a duplicate is no conflict.
-   */
-  void resendReading(int meter, long sequence) throws InterruptedException {
-    sendState(meter, sequence, 0);
+  private void sendLatestReading(int meter) throws InterruptedException {
+    long sequence = states.sequences[meter];
+    sink.sendReading(meter, sequence, numbered ? timestampMs : sequence, loadFields(meter));
   }
 
-  private void sendState(int meter, long sequence, long readingTimestampMs)
-      throws InterruptedException {
+  /** Returns the latest values of {@code meter}, in an array that is reused. */
+  long[] loadFields(int meter) {
     fields[0] = states.powersW[meter];
     fields[1] = states.voltagesMv[meter];
     fields[2] = states.energiesWh[meter];
-    sink.sendReading(meter, sequence, readingTimestampMs, fields);
+    return fields;
   }
 }

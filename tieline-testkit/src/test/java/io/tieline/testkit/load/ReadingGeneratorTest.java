@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ReadingGeneratorTest {
   private static final Topology TOPOLOGY =
@@ -23,8 +25,9 @@ class ReadingGeneratorTest {
   private int duplicateCount;
   private int lateCount;
 
-  @Test
-  void recordsExactlyWhatItSends() throws InterruptedException {
+  @ParameterizedTest
+  @EnumSource(SequenceMode.class)
+  void recordsExactlyWhatItSends(SequenceMode mode) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(5);
     MeterStates states = new MeterStates(TOPOLOGY.transformers(), random);
     List<TreeMap<Long, long[]>> received = new ArrayList<>();
@@ -33,9 +36,11 @@ class ReadingGeneratorTest {
         new ReadingGenerator(
             states,
             new BitSet(),
+            mode,
             100,
             random,
             (meter, sequence, timestampMs, fields) -> {
+              assertThat(mode == SequenceMode.COUNTER || sequence == timestampMs).isTrue();
               long[] previous = received.get(meter).put(sequence, fields.clone());
               if (previous != null) {
                 assertThat(fields).isEqualTo(previous);
@@ -45,6 +50,7 @@ class ReadingGeneratorTest {
               }
             });
     for (int count = 0; count < 100_000; count++) {
+      generator.setTimestamp(1_000 + count);
       generator.sendNextReading();
     }
 

@@ -131,7 +131,12 @@ final class SourceUpdater {
     event.index = index;
     return clocks.isCommonEvent(cursor, event)
         && sources.sequences.isNextEvent(
-            sources.rows, cursor.getSequenceOffset(), (int) handles[index], event.getGeneration(), event.getSequence(), event.getTimestampMs());
+            sources.rows,
+            cursor.getSequenceOffset(),
+            (int) handles[index],
+            event.getGeneration(),
+            event.getSequence(),
+            event.getTimestampMs());
   }
 
   /** Applies common events from {@code start} on, at least one, and returns the next index. */
@@ -190,7 +195,10 @@ final class SourceUpdater {
   private void recordCommonEvent(SourceCursor cursor) {
     clocks.recordCommonEvent(cursor, event);
     sources.sequences.recordNextEvent(
-        sources.rows, cursor.getSequenceOffset(), (int) handles[event.index], event.getTimestampMs());
+        sources.rows,
+        cursor.getSequenceOffset(),
+        (int) handles[event.index],
+        event.getTimestampMs());
   }
 
   private void applyNewestEvent(SourceType type, SourceCursor cursor) {

@@ -122,7 +122,9 @@ final class GapList {
     List<Version1Source.Run> runs = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       if (firsts[index] > 0) {
-        runs.add(new Version1Source.Run(Math.max(0, getRunStart(index)), firsts[index] - 1, expiredRuns[index]));
+        runs.add(
+            new Version1Source.Run(
+                Math.max(0, getRunStart(index)), firsts[index] - 1, expiredRuns[index]));
       }
     }
     return runs;

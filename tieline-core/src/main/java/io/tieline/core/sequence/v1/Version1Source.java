@@ -9,7 +9,8 @@ import java.util.List;
  * @param maxTimestampMs the highest timestamp of a saved event in any generation
  * @param generations in ascending order; the last is the current one
  */
-public record Version1Source(long lowestGeneration, long maxTimestampMs, List<Generation> generations) {
+public record Version1Source(
+    long lowestGeneration, long maxTimestampMs, List<Generation> generations) {
   /** A generation's runs in ascending order. No sequence outside them was seen. */
   public record Generation(long number, List<Run> runs) {}
 

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * The sequence tracker of format version 1. Its outcomes must never change, because replicas replay
  * the log entries of that version with it.
  *
- * <p>What the next event in order needs is in three values of the caller's source
- * row, which start as zeros, and which the caller stores in its snapshots. The rest is here, by
- * handle: where the run of seen sequences that ends at the highest one starts, and, for a source
- * with gaps, a block of {@link GapList}'s encoding. A new gap is appended to the block; only a full
- * block is decoded and compacted.
+ * <p>What the next event in order needs is in three values of the caller's source row, which start
+ * as zeros, and which the caller stores in its snapshots. The rest is here, by handle: where the
+ * run of seen sequences that ends at the highest one starts, and, for a source with gaps, a block
+ * of {@link GapList}'s encoding. A new gap is appended to the block; only a full block is decoded
+ * and compacted.
  *
  * <p>A block grows to {@link #BASE_BLOCK_BYTES}, and beyond that while the partition's budget
  * lasts. The busiest sources fill their blocks first, so they get the longest histories.
@@ -74,7 +74,8 @@ public final class Version1Tracker {
     loadGaps(handle);
     gaps.addGap(row[offset + NEXT_SEQUENCE], EventValidator.MAX_SEQUENCE + 1);
     generations.add(new Version1Source.Generation(row[offset + GENERATION], gaps.listRuns()));
-    return new Version1Source(past.getLowestDecidable(), row[offset + MAX_TIMESTAMP_MS], generations);
+    return new Version1Source(
+        past.getLowestDecidable(), row[offset + MAX_TIMESTAMP_MS], generations);
   }
 
   private Version1Outcome recordOutOfOrder(
