@@ -4,27 +4,19 @@ import asyncio
 import itertools
 import json
 import logging
-import ssl
-import urllib.error
 import urllib.parse
-import urllib.request
 from collections import defaultdict
-from dataclasses import dataclass, replace
-from typing import Any, Mapping, Sequence
+from dataclasses import dataclass, fields, replace
+from typing import Any, Iterable, Mapping, Sequence
 
-import websockets
 from websockets.exceptions import WebSocketException
 
 from tieline.subscription import Clock, Proof, Row, Subscription
+from tieline.transport import TielineError, Transport
 
-CONNECT_TIMEOUT_S = 2.0
 SILENCE_TIMEOUT_S = 1.0
-REQUEST_TIMEOUT_S = 10.0
 RECONNECT_DELAY_S = 0.1
-
-
-class TielineError(Exception):
-    """A node refused a request."""
+ROW_MEMBERS = [field.name for field in fields(Row)]
 
 
 @dataclass(frozen=True)
@@ -37,13 +29,17 @@ class IngestResult:
 class Client:
     """Reads and writes through any of the given nodes, and moves to the next one when a node fails."""
 
-    def __init__(self, *urls: str, token: str | None = None, ca_file: str | None = None) -> None:
-        if not urls:
+    def __init__(self, *urls: str | Iterable[str], token: str | None = None, ca_file: str | None = None) -> None:
+        """Each of urls is a node's URL or a list of them. With a token, each must be https:// or loopback."""
+        self._transport = Transport(token, ca_file)
+        self._urls: list[str] = []
+        for argument in urls:
+            for url in [argument] if isinstance(argument, str) else argument:
+                self._transport.check_url(url)
+                self._urls.append(url.rstrip("/"))
+        if not self._urls:
             raise ValueError("urls must name at least one node")
-        self._urls = itertools.cycle(url.rstrip("/") for url in urls)
-        self._url = next(self._urls)
-        self._token = token
-        self._tls = ssl.create_default_context(cafile=ca_file)
+        self._post_url_index = 0
         self._clock = Clock()
         self._link_ids = itertools.count(1)
         self._subscriptions: dict[int, Subscription] = {}
@@ -78,50 +74,39 @@ class Client:
             self._task = None
 
     async def post_events(self, collection: str, events: Sequence[Mapping[str, object]]) -> IngestResult:
-        """Posts events once. Resending those with the result "retry", or all after an OSError, is always safe."""
-        headers = {"Content-Type": "application/json"}
-        if self._token:
-            headers["Authorization"] = f"Bearer {self._token}"
-        url = f"{self._url}/v1/{urllib.parse.quote(collection, safe='')}"
-        request = urllib.request.Request(url, json.dumps(events).encode(), headers)
-        try:
-            reply = await asyncio.to_thread(self._send_request, request)
-        except OSError:
-            self._url = next(self._urls)
-            raise
-        if "saved_count" not in reply:
-            raise TielineError(reply["detail"])
+        """Posts events to the first node that answers, and tries each node at most once.
+
+        Resending the events with the result "retry", or all after an OSError, is always safe.
+        """
+        path = f"/v1/{urllib.parse.quote(collection, safe='')}"
+        body = json.dumps(events).encode()
+        first_index = index = self._post_url_index
+        while True:
+            next_index = (index + 1) % len(self._urls)
+            try:
+                reply = await asyncio.to_thread(self._transport.post_events, self._urls[index] + path, body)
+                break
+            except OSError:
+                index = next_index
+                if index == first_index:
+                    raise
+        # A node that is cut off from the owners answers "retry" for as long as it is used.
+        needs_retry = any(error["result"] == "retry" for error in reply["errors"])
+        self._post_url_index = next_index if needs_retry else index
         return IngestResult(reply["saved_count"], reply["duplicate_count"], reply["errors"])
 
-    def _send_request(self, request: urllib.request.Request) -> Any:
-        try:
-            with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S, context=self._tls) as response:
-                return json.load(response)
-        except urllib.error.HTTPError as error:
-            with error:
-                return json.load(error)
-
     async def _maintain_links(self) -> None:
-        while True:
-            url = self._url
+        for url in itertools.cycle(self._urls):
             try:
                 await self._run_connection(url)
             except (OSError, WebSocketException, TielineError) as error:
                 logging.getLogger(__name__).warning("link to %s failed: %r", url, error)
             for subscription in self._subscriptions.values():
                 subscription.proof.reason = "owner_unreachable"
-            self._url = next(self._urls)
             await asyncio.sleep(RECONNECT_DELAY_S)
 
     async def _run_connection(self, url: str) -> None:
-        query = "?" + urllib.parse.urlencode({"access_token": self._token}) if self._token else ""
-        async with websockets.connect(  # type: ignore[attr-defined]
-            f"ws{url.removeprefix('http')}/v1/links{query}",
-            ssl=self._tls if url.startswith("https:") else None,
-            open_timeout=CONNECT_TIMEOUT_S,
-            close_timeout=0,
-            max_size=None,
-        ) as socket:
+        async with self._transport.connect_socket(url) as socket:
             groups: defaultdict[str, Proof] = defaultdict(Proof)
             sent_ids: set[int] = set()
             outgoing: list[dict[str, object]] = [{"type": "credit"}]
@@ -156,15 +141,14 @@ class Client:
                 case "proof":
                     proof = groups[message["group"]]
                     proof.time_ms, proof.reason = message["time_ms"], message["reason"]
+                    proof.has_feeds, proof.feed_time_ms = "feed_time_ms" in message, message.get("feed_time_ms")
                     proof.estimated_unix_ms = message.get("estimated_unix_ms")
                 case "link" if subscription:
                     group = message["group"]
                     subscription.proof = replace(subscription.proof) if group is None else groups[group]
                     subscription.stale_after_ms = self._stale_after_ms
                 case "row" if subscription:
-                    subscription.set_row(
-                        Row(message["version"], message["degraded"], message["value"], message["topology_changing"])
-                    )
+                    subscription.set_row(Row(**{name: message[name] for name in ROW_MEMBERS if name in message}))
                 case "gone" | "error" if subscription:
                     subscription.set_row(None, message.get("message", "not_found"))
         return replies

@@ -49,6 +49,8 @@ class View:
     age_ms: int | None
     estimated_age_ms: int | None
     value: Mapping[str, int | None] | None
+    degraded_reason: str | None = None
+    feed_age_ms: int | None = None
 
 
 @dataclass
@@ -58,6 +60,8 @@ class Proof:
     time_ms: float | None = None
     reason: str = "owner_unreachable"
     estimated_unix_ms: int | None = None
+    has_feeds: bool = False
+    feed_time_ms: float | None = None
 
 
 @dataclass(frozen=True)
@@ -66,6 +70,11 @@ class Row:
     degraded: bool
     value: Mapping[str, int | None]
     topology_changing: bool = False
+    feed_status: str = "fresh"
+
+
+def get_change_key(view: View) -> tuple[object, ...]:
+    return view.version, view.status, view.reason, view.degraded_reason
 
 
 class Subscription:
@@ -84,20 +93,38 @@ class Subscription:
     def read(self) -> View:
         """Returns the copy with its status and age at this moment."""
         row, proof = self.row, self.proof if self.row else Proof()
-        age_ms = None if proof.time_ms is None else math.ceil((self._clock.read_ms() - proof.time_ms) * DRIFT_FACTOR)
-        expired = age_ms is None or age_ms > self.stale_after_ms
-        changing = row is not None and row.topology_changing
-        row_reason = "topology_changing" if changing else None
+        age_ms = self._compute_age_ms(proof.time_ms)
+        feed_age_ms = self._compute_age_ms(proof.feed_time_ms)
         estimate_ms = proof.estimated_unix_ms
+        estimated_age_ms = max(0, int(time.time() * 1000) - estimate_ms) if estimate_ms else None
+        reason = degraded_reason = None
+        if row and row.topology_changing:
+            reason = "topology_changing"
+        elif row and row.feed_status == "stale":
+            reason = "feed_behind"
+        elif not row or self._is_expired(age_ms):
+            reason = self.refusal or proof.reason
+        elif row.feed_status == "degraded" or (proof.has_feeds and self._is_expired(feed_age_ms)):
+            degraded_reason = "feed_behind"
+        elif row.degraded:
+            degraded_reason = "sources_silent"
         return View(
             view=self.view,
             version=row.version if row else None,
-            status="stale" if expired or changing else "degraded" if row and row.degraded else "fresh",
-            reason=(self.refusal or row_reason or proof.reason) if expired else row_reason,
-            age_ms=age_ms,
-            estimated_age_ms=max(0, int(time.time() * 1000) - estimate_ms) if estimate_ms else None,
+            status="stale" if reason else "degraded" if degraded_reason else "fresh",
+            reason=reason,
+            age_ms=feed_age_ms if reason == "feed_behind" and proof.has_feeds else age_ms,
+            estimated_age_ms=estimated_age_ms,
             value=row.value if row else None,
+            degraded_reason=degraded_reason,
+            feed_age_ms=estimated_age_ms if proof.has_feeds and feed_age_ms is None else feed_age_ms,
         )
+
+    def _compute_age_ms(self, time_ms: float | None) -> int | None:
+        return None if time_ms is None else math.ceil((self._clock.read_ms() - time_ms) * DRIFT_FACTOR)
+
+    def _is_expired(self, age_ms: int | None) -> bool:
+        return age_ms is None or age_ms > self.stale_after_ms
 
     async def wait_for_change(self, previous: View | None = None) -> View:
         """Returns the first read whose version, status or reason differs from previous."""
@@ -105,7 +132,7 @@ class Subscription:
         while True:
             self._changed.clear()
             view = self.read()
-            if (view.version, view.status, view.reason) != (previous.version, previous.status, previous.reason):
+            if get_change_key(view) != get_change_key(previous):
                 return view
             try:
                 async with asyncio.timeout(0.05):

@@ -8,6 +8,20 @@ const REQUEST_TIMEOUT_MS = 10_000;
 /** Linux's uptime includes sleep and never steps. A browser has no such clock. */
 const nodeProcess = globalThis.process;
 const operatingSystem = nodeProcess?.platform === "linux" ? nodeProcess.getBuiltinModule?.("node:os") : undefined;
+function checkUrl(text, hasToken) {
+    const { protocol, hostname } = new URL(text);
+    if (protocol !== "http:" && protocol !== "https:")
+        throw new Error(`each of urls must start with http:// or https://, got "${text}"`);
+    if (hasToken && protocol === "http:" && !/^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname))
+        throw new Error(`a token requires https:// unless the host is loopback, got "${text}"`);
+}
+/** Returns the values of Sec-WebSocket-Protocol, the only header that a browser can set on a WebSocket. */
+function listSubprotocols(token) {
+    if (!token)
+        return [];
+    const digits = Array.from(new TextEncoder().encode(token.trim()), (byte) => byte.toString(16).padStart(2, "0"));
+    return ["tieline", `tieline.token.${digits.join("")}`];
+}
 /** Never goes back, and includes the time that the machine slept. */
 class Clock {
     monotonicMs = performance.now();
@@ -50,7 +64,8 @@ export class Client {
     groups = new Map();
     socket = null;
     timer;
-    urlIndex = 0;
+    socketUrlIndex = 0;
+    requestUrlIndex = 0;
     nextId = 1;
     deadlineMs = 0;
     lastFrameMs = -Infinity;
@@ -61,6 +76,8 @@ export class Client {
         this.urls = [urls].flat();
         if (this.urls.length === 0)
             throw new Error("urls must name at least one node");
+        for (const url of this.urls)
+            checkUrl(url, Boolean(options.token));
     }
     /** Opens a link to `view`, such as "region/R1". `listener` runs after each new version; staleness needs no message, so poll `read` too. */
     subscribe(view, listener = () => { }) {
@@ -93,29 +110,55 @@ export class Client {
     isConnected() {
         return this.clock.readMs() - this.lastFrameMs < SILENCE_TIMEOUT_MS;
     }
-    /** Posts events once. Resending those with the result "retry", or all after an exception, is always safe. */
+    /** Posts events. Resending those with the result "retry", or all after an exception, is always safe. */
     async postEvents(collection, events) {
-        return this.request(`/v1/${encodeURIComponent(collection)}`, JSON.stringify(events));
+        const result = await this.request(`/v1/${encodeURIComponent(collection)}`, JSON.stringify(events));
+        // A node that is cut off from the owners answers "retry" for as long as it is used.
+        if (result.errors.some((error) => error.result === "retry"))
+            this.requestUrlIndex++;
+        return result;
     }
-    /** Sends a GET request, or a POST with `body`. Throws on a problem reply, with the HTTP status as the error's cause. */
+    /**
+     * Sends a GET request, or a POST with `body`, and tries each node at most once until one serves or refuses it.
+     * Throws on a problem reply, with the HTTP status as the error's cause.
+     */
     async request(path, body) {
+        const lastIndex = this.requestUrlIndex + this.urls.length - 1;
+        for (let index = this.requestUrlIndex;; index++) {
+            try {
+                const content = await this.sendRequest(this.createUrl(path, index), body);
+                this.requestUrlIndex = index;
+                return content;
+            }
+            catch (error) {
+                const status = error.cause;
+                const refused = typeof status === "number" && status >= 400 && status < 500 && ![408, 429].includes(status);
+                if (refused || index === lastIndex)
+                    throw error;
+            }
+        }
+    }
+    async sendRequest(url, body) {
+        // fetch would quote an invalid header value in its exception.
+        if (/[^ -~]/.test(this.options.token?.trim() ?? ""))
+            throw new Error("token must consist of printable ASCII characters", { cause: 401 });
         const headers = body === undefined ? {} : { "Content-Type": "application/json" };
         if (this.options.token)
-            headers.Authorization = `Bearer ${this.options.token}`;
-        const url = this.createUrl(path);
+            headers.Authorization = `Bearer ${this.options.token.trim()}`;
         const response = await fetch(url, {
             method: body === undefined ? "GET" : "POST",
             headers,
             body,
+            redirect: "error",
             signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-        }).catch((error) => {
-            this.urlIndex++;
-            throw error;
         });
-        const content = await response.json();
-        if (response.headers.get("Content-Type")?.includes("problem+json"))
-            throw new Error(content.detail, { cause: response.status });
-        return content;
+        const content = await response.json().catch(() => null);
+        // An ingest reply has its results with the statuses 422 and 503 too.
+        if (content !== null && (response.ok || content.saved_count !== undefined))
+            return content;
+        throw new Error(content?.detail ?? `${url} answered with status ${response.status} and no Tieline reply`, {
+            cause: response.status,
+        });
     }
     /** Ends all subscriptions. Their copies stay readable and turn stale. */
     close() {
@@ -124,39 +167,55 @@ export class Client {
         this.copies.clear();
         this.disconnect();
     }
-    createUrl(path) {
-        return new URL(path, this.urls[this.urlIndex % this.urls.length]);
+    createUrl(path, urlIndex) {
+        return new URL(path, this.urls[urlIndex % this.urls.length]);
     }
     readCopy({ view, row, group, refusal }) {
         const proof = row ? group.proof : NO_PROOF;
-        const ageMs = proof.time_ms === null ? null : Math.ceil((this.clock.readMs() - proof.time_ms) * DRIFT_FACTOR);
-        const expired = ageMs === null || ageMs > this.staleAfterMs;
-        const rowReason = row?.topology_changing ? "topology_changing" : null;
+        const nowMs = this.clock.readMs();
+        const computeAgeMs = (timeMs) => timeMs === null ? null : Math.ceil((nowMs - timeMs) * DRIFT_FACTOR);
+        const isExpired = (ageMs) => ageMs === null || ageMs > this.staleAfterMs;
+        const ageMs = computeAgeMs(proof.time_ms);
+        const hasFeeds = proof.feed_time_ms !== undefined;
+        const feedAgeMs = computeAgeMs(proof.feed_time_ms ?? null);
+        const estimatedAgeMs = proof.estimated_unix_ms ? Math.max(0, Date.now() - proof.estimated_unix_ms) : null;
+        let reason = null;
+        let degradedReason = null;
+        if (row?.topology_changing)
+            reason = "topology_changing";
+        else if (row?.feed_status === "stale")
+            reason = "feed_behind";
+        else if (!row || isExpired(ageMs))
+            reason = refusal ?? (this.isConnected() ? proof.reason : NO_PROOF.reason);
+        else if (row.feed_status === "degraded" || (hasFeeds && isExpired(feedAgeMs)))
+            degradedReason = "feed_behind";
+        else if (row.degraded)
+            degradedReason = "sources_silent";
         return {
             view,
             version: row?.version ?? null,
-            status: expired || rowReason ? "stale" : row?.degraded ? "degraded" : "fresh",
-            reason: expired ? (refusal ?? rowReason ?? (this.isConnected() ? proof.reason : NO_PROOF.reason)) : rowReason,
-            age_ms: ageMs,
-            estimated_age_ms: proof.estimated_unix_ms ? Math.max(0, Date.now() - proof.estimated_unix_ms) : null,
+            status: reason ? "stale" : degradedReason ? "degraded" : "fresh",
+            reason,
+            degraded_reason: degradedReason,
+            age_ms: reason === "feed_behind" && hasFeeds ? feedAgeMs : ageMs,
+            feed_age_ms: hasFeeds ? (feedAgeMs ?? estimatedAgeMs) : null,
+            estimated_age_ms: estimatedAgeMs,
             value: row?.value ?? null,
         };
     }
     checkConnection() {
         if (this.socket === null || this.clock.readMs() > this.deadlineMs) {
-            this.urlIndex++;
+            this.socketUrlIndex++;
             this.connect();
         }
     }
     connect() {
         this.disconnect();
-        const url = this.createUrl("/v1/links");
+        const url = this.createUrl("/v1/links", this.socketUrlIndex);
         url.protocol = url.protocol.replace("http", "ws");
-        if (this.options.token)
-            url.searchParams.set("access_token", this.options.token);
         if (this.options.intervalMs)
             url.searchParams.set("interval_ms", String(this.options.intervalMs));
-        const socket = new (this.options.WebSocket ?? WebSocket)(url);
+        const socket = new (this.options.WebSocket ?? WebSocket)(url, listSubprotocols(this.options.token));
         this.socket = socket;
         this.groups = new Map();
         this.deadlineMs = this.clock.readMs() + CONNECT_TIMEOUT_MS;

@@ -1,5 +1,6 @@
 package io.tieline.cli.view;
 
+import io.tieline.protocol.link.DegradedReason;
 import io.tieline.api.ActorAddress;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
@@ -86,6 +87,7 @@ public final class WatchCommand implements Callable<Integer> {
     private long printedNs = System.nanoTime();
     private long printedVersion = -1;
     private @Nullable ViewStatus printedStatus;
+    private @Nullable DegradedReason printedDegradedReason;
 
     Printer(TielineClient client, Subscription subscription) {
       this.client = client;
@@ -104,12 +106,13 @@ public final class WatchCommand implements Callable<Integer> {
       boolean isStale = freshness.status() == ViewStatus.STALE;
       // A link that has just opened gets a second for its row and its first proof.
       boolean changed =
-          (version != printedVersion || freshness.status() != printedStatus)
+          (version != printedVersion || freshness.status() != printedStatus || freshness.degradedReason() != printedDegradedReason)
               && !(isStale && printedStatus == null);
       if (changed || (isStale && System.nanoTime() - printedNs >= NS_PER_S)) {
         printedNs = System.nanoTime();
         printedVersion = version;
         printedStatus = freshness.status();
+        printedDegradedReason = freshness.degradedReason();
         PinnedView pinned = client.getMap().findPinnedView(address);
         TokenBuffer json = TokenBuffer.forGeneration();
         ViewJson.writeMembers(

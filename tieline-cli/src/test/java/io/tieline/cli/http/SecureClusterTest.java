@@ -1,5 +1,8 @@
 package io.tieline.cli.http;
 
+import java.net.http.WebSocketHandshakeException;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import static io.tieline.cli.http.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -92,6 +95,28 @@ class SecureClusterTest {
             URI.create(nodes.url.replace("https", "wss") + "/v1/links?access_token=" + token),
             new WebSocket.Listener() {})
         .join();
+  }
+
+  private WebSocket openSocketWithSubprotocol(String token) {
+    return nodes
+        .http
+        .newWebSocketBuilder()
+        .subprotocols(
+            "tieline",
+            "tieline.token." + HexFormat.of().formatHex(token.getBytes(StandardCharsets.UTF_8)))
+        .buildAsync(
+            URI.create(nodes.url.replace("https", "wss") + "/v1/links"),
+            new WebSocket.Listener() {})
+        .join();
+  }
+
+  @Test
+  void webSocketAcceptsTheTokenAsASubprotocol() {
+    WebSocket socket = openSocketWithSubprotocol(viewerToken);
+    assertThat(socket.getSubprotocol()).isEqualTo("tieline");
+    socket.abort();
+    assertThatThrownBy(() -> openSocketWithSubprotocol(ingestToken))
+        .hasCauseInstanceOf(WebSocketHandshakeException.class);
   }
 
   @Test

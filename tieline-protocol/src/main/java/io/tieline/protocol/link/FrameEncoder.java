@@ -11,6 +11,14 @@ public interface FrameEncoder {
   /** Sets a group's proof, whose time is on the subscriber's clock. */
   void writeProof(int group, Proof proof);
 
+  /**
+   * Returns whether the rows that lost feeds make stale get a group of their own, whose number is
+   * the bitwise complement of their proof group's.
+   */
+  default boolean separatesRowsOfLostFeeds() {
+    return false;
+  }
+
   /** Puts a link under the proofs of {@code group}. Its row follows unless that is already held. */
   void writeJoin(int linkId, int serial, int group);
 

@@ -55,10 +55,10 @@ public record Freshness(
     if (RowLayout.hasMixedTopology(row)) {
       // This reason comes first, because it says that the sums may be partial and not merely old.
       reason = StaleReason.TOPOLOGY_CHANGING;
-    } else if (isExpired(ownerAgeMs, staleAfterMs)) {
-      reason = proof.reason();
     } else if (feedStatus == ViewStatus.STALE) {
       reason = StaleReason.FEED_BEHIND;
+    } else if (isExpired(ownerAgeMs, staleAfterMs)) {
+      reason = proof.reason();
     }
     if (reason != null) {
       boolean staleByFeed = reason == StaleReason.FEED_BEHIND || feedStatus == ViewStatus.STALE;

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class PublisherStream {
   /** What the subscriber knows of one proof group. */
   static final class SentGroup {
+    /** Negative for a group of {@link FrameEncoder#separatesRowsOfLostFeeds}. */
     final int number;
+
     Proof sentProof;
 
     /** The proof that is due at the end of the present sweep, or null. */
@@ -161,7 +163,7 @@ final class PublisherStream {
       proofsChanged = false;
       nextCaptureNs = publisher.loop.getNowNs() + publisher.limits.proofIntervalNs();
       for (SentGroup group : groups.values()) {
-        ProofGroup source = channel.table.groups.findGroup(group.number);
+        ProofGroup source = channel.table.groups.findGroup(Math.max(group.number, ~group.number));
         if (source != null && !source.proof.equals(group.sentProof)) {
           group.capturedProof = source.proof;
           capturedGroups.add(group);
@@ -182,10 +184,14 @@ final class PublisherStream {
       return;
     }
     SentGroup group = link.group;
-    if (group != null && group.number == source.number) {
+    boolean separated =
+        encoder.separatesRowsOfLostFeeds()
+            && Freshness.getFeedStatus(link.copy.getRow()) == ViewStatus.STALE;
+    int number = separated ? ~source.number : source.number;
+    if (group != null && group.number == number) {
       lowerProof(encoder, group, source.proof);
     } else {
-      joinGroup(encoder, link, source);
+      joinGroup(encoder, link, number, source);
     }
     long version = table.rows.getVersion(link.slot);
     if (version > link.heldVersion) {
@@ -197,11 +203,11 @@ final class PublisherStream {
     }
   }
 
-  private void joinGroup(FrameEncoder encoder, PublishedLink link, ProofGroup source) {
+  private void joinGroup(FrameEncoder encoder, PublishedLink link, int number, ProofGroup source) {
     leaveGroup(link);
-    SentGroup group = groups.get(source.number);
+    SentGroup group = groups.get(number);
     if (group == null) {
-      group = new SentGroup(source.number, source.proof);
+      group = new SentGroup(number, source.proof);
       groups.put(group.number, group);
       writeProof(encoder, group, source.proof);
     } else {

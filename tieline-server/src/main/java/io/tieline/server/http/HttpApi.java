@@ -165,6 +165,7 @@ public final class HttpApi {
             .setIdleTimeout(IDLE_TIMEOUT_S)
             .setMaxChunkSize(MAX_CHUNK_BYTES)
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .addWebSocketSubProtocol("tieline")
             .setPerFrameWebSocketCompressionSupported(false)
             .setPerMessageWebSocketCompressionSupported(false);
     NodeSecurity security = configuration.security();

@@ -1,5 +1,9 @@
 package io.tieline.server.http;
 
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import io.netty.util.NetUtil;
 import io.tieline.client.transport.ClientAdmission.Authenticator;
 import io.tieline.csv.CsvException;
@@ -23,6 +27,7 @@ import java.util.Set;
 final class RequestGuard {
   private static final String ROLE_KEY = "role";
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final Pattern TOKEN_SUBPROTOCOL = Pattern.compile("tieline\\.token\\.([0-9a-f]+)");
 
   private final Authenticator authenticator;
   private final Set<String> hostNames;
@@ -85,20 +90,28 @@ final class RequestGuard {
       case PUBLIC, ANY_TOKEN -> true;
       case VIEWER -> role.includes(Role.VIEWER);
       case INGEST -> role.includes(Role.INGEST);
+      case ADMIN -> role.includes(Role.ADMIN);
     };
   }
 
   /**
-   * A browser cannot set headers on a WebSocket, so only there the token may be a query parameter.
+   * A browser cannot set {@code Authorization} on a WebSocket, so only there the token may be a
+   * subprotocol or a query parameter.
    */
   static String getToken(RoutingContext routing) {
     String header = routing.request().getHeader(HttpHeaders.AUTHORIZATION);
     if (header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       return header.substring(BEARER_PREFIX.length()).strip();
     }
-    return routing.request().canUpgradeToWebSocket()
-        ? Parameters.getText(routing, "access_token")
-        : "";
+    if (!routing.request().canUpgradeToWebSocket()) {
+      return "";
+    }
+    Matcher subprotocol =
+        TOKEN_SUBPROTOCOL.matcher(
+            String.join(",", routing.request().headers().getAll("Sec-WebSocket-Protocol")));
+    return subprotocol.find() && subprotocol.group(1).length() % 2 == 0
+        ? new String(HexFormat.of().parseHex(subprotocol.group(1)), StandardCharsets.UTF_8)
+        : Parameters.getText(routing, "access_token");
   }
 
   private void checkHost(HttpServerRequest request) {

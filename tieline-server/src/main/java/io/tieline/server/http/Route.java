@@ -19,7 +19,8 @@ public record Route(
     PUBLIC,
     ANY_TOKEN,
     VIEWER,
-    INGEST
+    INGEST,
+    ADMIN
   }
 
   public static Route createGet(

@@ -1,5 +1,6 @@
 package io.tieline.server.websocket;
 
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
@@ -51,14 +52,32 @@ final class JsonEncoder implements AddressSession.Transport {
   @Override
   public void writeProof(int group, Proof proof) {
     beginMessage("proof");
-    appendGroup(group).append(",\"time_ms\":");
-    if (proof.hasTime()) {
-      text.append(Math.floorDiv(proof.timeNs(), 1_000_000));
-    } else {
-      long estimateMs = proof.estimatedWallClockMs();
-      text.append("null,\"estimated_unix_ms\":").append(estimateMs == 0 ? "null" : estimateMs);
+    appendGroup(group);
+    appendTime("time_ms", group < 0 ? proof.feedTimeNs() : proof.timeNs());
+    if (proof.hasFeeds()) {
+      appendTime("feed_time_ms", proof.feedTimeNs());
     }
-    text.append(",\"reason\":\"").append(ViewJson.formatName(proof.reason())).append("\"}");
+    if (!proof.hasFeedTime()) {
+      long estimateMs = proof.estimatedWallClockMs();
+      text.append(",\"estimated_unix_ms\":").append(estimateMs == 0 ? "null" : estimateMs);
+    }
+    StaleReason reason = group < 0 ? StaleReason.FEED_BEHIND : proof.reason();
+    text.append(",\"reason\":\"").append(ViewJson.formatName(reason)).append("\"}");
+  }
+
+  private void appendTime(String name, long timeNs) {
+    text.append(",\"").append(name).append("\":");
+    if (timeNs == Proof.NO_TIME) {
+      text.append("null");
+    } else {
+      text.append(Math.floorDiv(timeNs, 1_000_000));
+    }
+  }
+
+  /** A client that reads only {@code time_ms} must find such rows stale too. */
+  @Override
+  public boolean separatesRowsOfLostFeeds() {
+    return true;
   }
 
   @Override

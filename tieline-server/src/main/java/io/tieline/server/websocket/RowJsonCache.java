@@ -1,5 +1,7 @@
 package io.tieline.server.websocket;
 
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.ViewStatus;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.RowLayout;
@@ -28,8 +30,11 @@ final class RowJsonCache {
         long[] row = copy.getRow();
         json.writeStartObject();
         json.writeNumberProperty("version", copy.getVersion());
+        ViewStatus feedStatus = Freshness.getFeedStatus(row);
         json.writeBooleanProperty(
-            "degraded", (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0);
+            "degraded",
+            (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0 || feedStatus != ViewStatus.FRESH);
+        json.writeStringProperty("feed_status", ViewJson.formatName(feedStatus));
         json.writeBooleanProperty("topology_changing", RowLayout.hasMixedTopology(row));
         json.writeName("value");
         int typeIndex = settings.findTypeIndex(copy.getAddress().type());
