@@ -12,7 +12,8 @@ final class ViewText {
   /** Returns the address, version, status and age. */
   static String formatHeading(JsonNode view) {
     String status = view.path("status").asString();
-    String reason = view.path(view.hasNonNull("reason") ? "reason" : "degraded_reason").asString("");
+    String reason =
+        view.path(view.hasNonNull("reason") ? "reason" : "degraded_reason").asString("");
     String age =
         view.hasNonNull("age_ms")
             ? "age " + view.get("age_ms") + " ms"
@@ -24,7 +25,9 @@ final class ViewText {
         ControlCharacters.replaceAll(view.path("view").asString()),
         view.hasNonNull("version") ? "version " + view.get("version") : "no copy",
         reason.isEmpty() ? status : status + " (" + reason + ")",
-        view.hasNonNull("feed_age_ms") ? age + "  feed age " + view.get("feed_age_ms") + " ms" : age);
+        view.hasNonNull("feed_age_ms")
+            ? age + "  feed age " + view.get("feed_age_ms") + " ms"
+            : age);
   }
 
   /** Returns the heading, then a line for each field and attribute. */

@@ -1,6 +1,5 @@
 package io.tieline.cli.view;
 
-import io.tieline.protocol.link.DegradedReason;
 import io.tieline.api.ActorAddress;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
@@ -9,6 +8,7 @@ import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.client.Subscription;
 import io.tieline.client.TielineClient;
 import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
@@ -106,7 +106,9 @@ public final class WatchCommand implements Callable<Integer> {
       boolean isStale = freshness.status() == ViewStatus.STALE;
       // A link that has just opened gets a second for its row and its first proof.
       boolean changed =
-          (version != printedVersion || freshness.status() != printedStatus || freshness.degradedReason() != printedDegradedReason)
+          (version != printedVersion
+                  || freshness.status() != printedStatus
+                  || freshness.degradedReason() != printedDegradedReason)
               && !(isStale && printedStatus == null);
       if (changed || (isStale && System.nanoTime() - printedNs >= NS_PER_S)) {
         printedNs = System.nanoTime();

@@ -81,8 +81,10 @@ public record Freshness(
    * to 10% of its sources, and stale above that.
    */
   public static ViewStatus getFeedStatus(long[] row) {
-    // Rows do not count their unreachable sources yet.
-    return ViewStatus.FRESH;
+    if (row[RowLayout.UNREACHABLE_COUNT] == 0) {
+      return ViewStatus.FRESH;
+    }
+    return RowLayout.exceedsUnreachableLimit(row, 0) ? ViewStatus.STALE : ViewStatus.DEGRADED;
   }
 
   /** Returns an upper bound on the age of {@code timeNs}; {@link #UNKNOWN} if it is missing. */

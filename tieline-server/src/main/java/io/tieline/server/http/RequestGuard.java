@@ -1,9 +1,5 @@
 package io.tieline.server.http;
 
-import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import io.netty.util.NetUtil;
 import io.tieline.client.transport.ClientAdmission.Authenticator;
 import io.tieline.csv.CsvException;
@@ -13,9 +9,13 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.HostAndPort;
 import io.vertx.ext.web.RoutingContext;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Decides whether a request may proceed: by its origin, its host name and its token.

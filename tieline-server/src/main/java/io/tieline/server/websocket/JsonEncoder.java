@@ -1,10 +1,10 @@
 package io.tieline.server.websocket;
 
-import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.StreamKind;
 import io.tieline.server.http.ViewJson;
 

@@ -1,10 +1,10 @@
 package io.tieline.server.websocket;
 
-import io.tieline.protocol.link.Freshness;
-import io.tieline.protocol.link.ViewStatus;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.Copy;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.link.ViewStatus;
 import io.tieline.server.http.ViewJson;
 import java.io.StringWriter;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,8 @@ final class RowJsonCache {
         ViewStatus feedStatus = Freshness.getFeedStatus(row);
         json.writeBooleanProperty(
             "degraded",
-            (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0 || feedStatus != ViewStatus.FRESH);
+            (row[RowLayout.FLAGS] & RowLayout.FLAG_DEGRADED) != 0
+                || feedStatus != ViewStatus.FRESH);
         json.writeStringProperty("feed_status", ViewJson.formatName(feedStatus));
         json.writeBooleanProperty("topology_changing", RowLayout.hasMixedTopology(row));
         json.writeName("value");

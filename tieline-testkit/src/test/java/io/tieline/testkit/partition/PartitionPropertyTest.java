@@ -172,15 +172,13 @@ class PartitionPropertyTest {
                 meter -> nowMs - meter.reportedMs > 6_000,
                 meter -> lostFeeds.contains(meter.feed));
         ViewStatus expectedStatus = ViewStatus.FRESH;
-        if (expected.getOrDefault("unreachable_meter_count", 0L) > 0) {
+        long unreachableCount = expected.getOrDefault("unreachable_meter_count", 0L);
+        long meterCount = expected.getOrDefault("meter_count", 0L);
+        if (10 * unreachableCount > meterCount) {
           expectedStatus = ViewStatus.STALE;
-        } else if (10 * expected.getOrDefault("silent_meter_count", 0L)
-            > expected.getOrDefault("meter_count", 0L)) {
+        } else if (unreachableCount > 0
+            || 10 * expected.getOrDefault("silent_meter_count", 0L) > meterCount) {
           expectedStatus = ViewStatus.DEGRADED;
-        }
-        if (expectedStatus == ViewStatus.STALE && address.startsWith("region")) {
-          // A remote input is logged as stale at any share of unreachable meters.
-          expected.keySet().removeIf(field -> field.startsWith("stale_"));
         }
         assertThat(cluster.read(address).value()).as(address).containsAllEntriesOf(expected);
         assertThat(cluster.read(address).status()).as(address).isEqualTo(expectedStatus);

@@ -131,7 +131,7 @@ class RemoteInputTest {
         .extracting(Explanation::kind, Explanation::subject)
         .containsExactly(Kind.FEED, "gateway");
     cluster.runForMs(6_000);
-    assertThat(explain(1, "transformer/B").causes().getFirst().message())
+    assertThat(explain(1, "transformer/B").causes().getLast().message())
         .contains("lost feed gateway", "MB");
     assertThat(explain(1, "transformer/A").kind()).isEqualTo(Kind.NOT_FOUND);
   }

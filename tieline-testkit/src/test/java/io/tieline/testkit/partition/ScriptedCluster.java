@@ -16,6 +16,7 @@ import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
@@ -47,7 +48,11 @@ final class ScriptedCluster {
   record Reading(String id, long generation, long sequence, long timestampMs, List<Long> fields) {}
 
   /** An actor as a reader at its owner sees it. */
-  record Read(long version, Map<String, Long> value, ViewStatus status, Proof proof) {}
+  record Read(long version, Map<String, Long> value, Freshness freshness, Proof proof) {
+    ViewStatus status() {
+      return freshness.status();
+    }
+  }
 
   final SimulatedWorld world = new SimulatedWorld(1);
   final SimulatedLoop loop = world.startProcess("node", new Peer("node", "site", Role.NODE));
@@ -232,11 +237,10 @@ final class ScriptedCluster {
     for (String field : settings.schemas().get(settings.findTypeIndex(address.type())).fields()) {
       value.put(field, row[RowLayout.FIRST_FIELD + value.size()]);
     }
-    ViewStatus status =
-        row[RowLayout.FLAGS] == RowLayout.FLAG_DEGRADED ? ViewStatus.DEGRADED : ViewStatus.FRESH;
-    boolean stale =
-        !proof.hasTime() || loop.getNowNs() - proof.timeNs() > settings.staleAfterMs() * NS_PER_MS;
-    return new Read(version, value, stale ? ViewStatus.STALE : status, proof);
+    Freshness freshness =
+        Freshness.compute(
+            row, proof, loop.getNowNs(), loop.getWallClockMs(), settings.staleAfterMs());
+    return new Read(version, value, freshness, proof);
   }
 
   private void copyRows() {

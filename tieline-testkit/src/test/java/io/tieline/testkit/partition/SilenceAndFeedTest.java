@@ -60,12 +60,12 @@ class SilenceAndFeedTest {
     cluster.runForMs(1);
     ScriptedCluster.Read deferred = cluster.read("transformer/T1");
     assertThat(deferred.value()).containsEntry("power_w", 100L);
-    assertThat(deferred.proof().timeNs()).isLessThan(tokenNs);
+    assertThat(deferred.proof().feedTimeNs()).isLessThan(tokenNs);
 
     cluster.runForMs(150);
     ScriptedCluster.Read published = cluster.read("transformer/T1");
     assertThat(published.value()).containsEntry("power_w", 200L);
-    assertThat(published.proof().timeNs()).isEqualTo(tokenNs);
+    assertThat(published.proof().feedTimeNs()).isEqualTo(tokenNs);
   }
 
   @Test
@@ -132,7 +132,8 @@ class SilenceAndFeedTest {
     runFeed("healthy", "M2", 1_200);
     assertThat(cluster.read("transformer/T2").status()).isEqualTo(FRESH);
     assertThat(cluster.read("meter/M1").status()).isEqualTo(STALE);
-    assertThat(cluster.read("substation/S").proof().reason()).isEqualTo(StaleReason.FEED_BEHIND);
+    assertThat(cluster.read("substation/S").freshness().reason())
+        .isEqualTo(StaleReason.FEED_BEHIND);
     assertThat(cluster.read("substation/S").value())
         .containsEntry("stale_input_count", 1L)
         .containsEntry("stale_power_w", 100L);

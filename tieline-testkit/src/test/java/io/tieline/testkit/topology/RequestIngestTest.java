@@ -133,7 +133,7 @@ final class RequestIngestTest {
     assertThat(
             Objects.requireNonNull(view.getSnapshot())
                 .getFreshness(client.getLoop().getNowNs(), client.getLoop().getWallClockMs())
-                .ageMs())
+                .feedAgeMs())
         .isBetween(500L, 650L);
   }
 

@@ -16,14 +16,35 @@ import java.util.Map;
  * The proofs of a partition's feeds.
  *
  * <p>A token is this owner's time plus a random offset, so the token of another owner falls outside
- * this owner's term, and counts only through a {@link TokenRange}. A new owner has no proof for any
- * feed until the feed confirms again, and so never shows its sources as fresh by mistake. It waits
- * for one staleness timeout before it logs such a feed as lost, so that an ordinary failover
- * changes no value.
+ * this owner's term, and counts only through a {@link TokenRange}.
+ *
+ * <p>A feed whose proof expires is logged as lost, and from then on the rows' counts decide their
+ * status. Until then the feed limits the owners' time, so that a reader which never receives those
+ * counts is stale within two staleness timeouts of the feed's proof.
+ *
+ * <p>A new owner does not know how old the proofs of its feeds are. It gives their rows no proof
+ * until each has confirmed again or is logged as lost. It waits long enough that an ordinary
+ * failover changes no value, but not until the proofs that readers retain have expired.
  */
 final class FeedMonitor {
+  // In percent of the staleness timeout.
+
+  /** How far the owners' time may be ahead of the proof of a feed that is not logged as lost. */
+  private static final int MAX_LEAD_PERCENT = 90;
+
+  /** A new owner waits for a confirmation until this long after its predecessor's last entry. */
+  private static final int FAILOVER_TIMEOUT_PERCENT = 60;
+
+  /** It waits at least this long after its own start, unless the views are already stale. */
+  private static final int MIN_FAILOVER_WAIT_PERCENT = 30;
+
   private static final class FeedProof {
+    /** {@link Proof#NO_TIME} for a feed that the partition had before this owner. */
     private final long firstSeenNs;
+
+    /** When the feed is lost unless it has confirmed. */
+    private final long firstDeadlineNs;
+
     private long confirmedNs = Proof.NO_TIME;
 
     /** Stays behind {@link #confirmedNs} until the rows show that the feed is restored. */
@@ -34,7 +55,8 @@ final class FeedMonitor {
 
     private long publicationNumber = -1;
 
-    FeedProof(long firstSeenNs) {
+    FeedProof(long firstSeenNs, long firstDeadlineNs) {
+      this.firstDeadlineNs = firstDeadlineNs;
       this.firstSeenNs = firstSeenNs;
     }
   }
@@ -66,12 +88,17 @@ final class FeedMonitor {
     firstTokenNs = log.getStartNs();
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
+    // After a long outage the first tick marks the feeds as lost, since their values are old.
+    long deadlineNs =
+        log.isExpired(outageStartNs)
+            ? outageStartNs
+            : Math.max(
+                outageStartNs + scaleTimeoutNs(FAILOVER_TIMEOUT_PERCENT),
+                log.getStartNs() + scaleTimeoutNs(MIN_FAILOVER_WAIT_PERCENT));
     for (int id = 0; id < feeds.getIdBound(); id++) {
       Feed feed = feeds.findFeed(id);
       if (feed != null) {
-        // After a long outage, sources become silent at once; they must count as unreachable.
-        long firstSeenNs = log.isExpired(outageStartNs) ? outageStartNs : log.getStartNs();
-        proofs.put(feed.getName(), new FeedProof(firstSeenNs));
+        proofs.put(feed.getName(), new FeedProof(Proof.NO_TIME, deadlineNs));
       }
     }
   }
@@ -83,7 +110,10 @@ final class FeedMonitor {
     formerRanges.addAll(predecessor.formerRanges);
     predecessor.proofs.forEach((name, proof) -> {
       if (feeds.findFeed(name) != null) {
-        getFeedProof(name).confirmedNs = proof.confirmedNs;
+        FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
+        continued.confirmedNs = proof.confirmedNs;
+        continued.provenNs = proof.provenNs;
+        proofs.put(name, continued);
       }
     });
   }
@@ -150,11 +180,17 @@ final class FeedMonitor {
     if (publishedNs != Proof.NO_TIME && (!feed.isLost() || log.isExpired(publishedNs))) {
       proof.provenNs = publishedNs;
     }
-    if (proof.provenNs != Proof.NO_TIME) {
-      return new Proof(proof.provenNs, 0, StaleReason.FEED_BEHIND);
-    }
-    long estimateMs = feed.isLost() ? feed.getProofWallClockMs() : estimateWallClockMs(proof);
-    return new Proof(Proof.NO_TIME, estimateMs, StaleReason.FEED_BEHIND);
+    long referenceNs = proof.provenNs == Proof.NO_TIME ? proof.firstSeenNs : proof.provenNs;
+    long limitNs =
+        referenceNs == Proof.NO_TIME
+            ? Proof.NO_TIME
+            : referenceNs + scaleTimeoutNs(MAX_LEAD_PERCENT);
+    return new Proof(
+        feed.isLost() ? Long.MAX_VALUE : limitNs,
+        proof.provenNs,
+        true,
+        feed.isLost() ? feed.getProofWallClockMs() : estimateWallClockMs(proof),
+        StaleReason.FEED_BEHIND);
   }
 
   /** Writes a tick record for each feed whose logged status is out of date. */
@@ -180,19 +216,25 @@ final class FeedMonitor {
   }
 
   private FeedProof getFeedProof(String name) {
-    return proofs.computeIfAbsent(name, unused -> new FeedProof(log.getNowNs()));
+    return proofs.computeIfAbsent(
+        name, unused -> new FeedProof(log.getNowNs(), log.getNowNs() + log.getStaleAfterNs()));
   }
 
   private boolean isExpired(FeedProof proof) {
-    return log.isExpired(
-        proof.confirmedNs == Proof.NO_TIME ? proof.firstSeenNs : proof.confirmedNs);
+    return proof.confirmedNs == Proof.NO_TIME
+        ? log.getNowNs() >= proof.firstDeadlineNs
+        : log.isExpired(proof.confirmedNs);
+  }
+
+  private long scaleTimeoutNs(int percent) {
+    return log.getStaleAfterNs() / 100 * percent;
   }
 
   private long estimateWallClockMs(FeedProof proof) {
     if (proof.confirmedNs != Proof.NO_TIME) {
       return log.convertToWallClockMs(proof.confirmedNs);
     }
-    return proof.firstSeenNs <= log.getStartNs()
+    return proof.firstSeenNs == Proof.NO_TIME
         ? inheritedProofWallClockMs
         : log.convertToWallClockMs(proof.firstSeenNs);
   }

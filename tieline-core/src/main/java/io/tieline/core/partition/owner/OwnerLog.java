@@ -41,6 +41,10 @@ final class OwnerLog {
     return loop.getNowNs();
   }
 
+  long getStaleAfterNs() {
+    return staleAfterNs;
+  }
+
   long getLastProposalNs() {
     return lastProposalNs;
   }

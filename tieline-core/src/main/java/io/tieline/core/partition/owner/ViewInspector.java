@@ -8,7 +8,10 @@ import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.core.partition.state.SourceTable;
 import io.tieline.core.partition.state.ViewNode;
 import io.tieline.core.partition.state.ViewTable;
+import io.tieline.protocol.link.DegradedReason;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +34,7 @@ final class ViewInspector {
   private final ProofGroups groups;
   private final FeedMonitor feeds;
   private final RemoteInputs inputs;
+  private final long[] row = new long[RowLayout.MAX_LENGTH];
 
   ViewInspector(
       int partitionId,
@@ -59,12 +63,12 @@ final class ViewInspector {
           partitionId,
           "partition " + partitionId + " does not have it");
     }
-    if (isStale(groups.getOwnerProof())) {
+    if (isExpired(groups.getOwnerProof().timeNs())) {
       return createFinding(
           Kind.OWNER,
           address.toString(),
-          groups.getOwnerProof(),
-          false,
+          ViewStatus.STALE,
+          getAgeMs(groups.getOwnerProof().timeNs()),
           "no majority of partition " + partitionId + " has confirmed its owner recently");
     }
     return graph.isSourceType(typeIndex) ? explainSource(address, handle) : explainView(handle, 0);
@@ -78,8 +82,10 @@ final class ViewInspector {
     }
     List<Explanation> causes = new ArrayList<>();
     addSourceCauses(address, List.of(handle), true, causes);
+    graph.readSourceRow(handle, row);
+    Freshness freshness = computeFreshness(proof);
     return createFinding(
-            Kind.VIEW, address.toString(), proof, sources.isSilent(handle), "at its owner")
+            Kind.VIEW, address.toString(), freshness.status(), freshness.ageMs(), "at its owner")
         .withCauses(causes);
   }
 
@@ -88,8 +94,11 @@ final class ViewInspector {
     boolean degraded = views.isDegraded(view);
     List<Integer> nonFreshInputs =
         node.inputs().stream()
-            .filter(input -> isStale(getProof(input)) || (degraded && views.isDegraded(input)))
-            .sorted(Comparator.comparingLong(input -> getProof(input).timeNs()))
+            .filter(input -> isBehind(input) || (degraded && views.isDegraded(input)))
+            .sorted(
+                Comparator.<Integer, Boolean>comparing(
+                        input -> !isExpired(getProof(input).timeNs()))
+                    .thenComparingLong(input -> getProof(input).feedTimeNs()))
             .toList();
     List<Explanation> causes = new ArrayList<>();
     addSourceCauses(node.address(), node.sources(), degraded, causes);
@@ -103,16 +112,11 @@ final class ViewInspector {
       message += ", with " + describeInputs(nonFreshInputs) + " of " + node.inputs().size();
     }
     if (views.hasMixedTopology(view)) {
-      return new Explanation(
-          Kind.VIEW,
-          node.address().toString(),
-          partitionId,
-          ViewStatus.STALE,
-          getAgeMs(getProof(view)),
-          message + "; a topology change has not yet reached all of its inputs",
-          causes);
+      message += "; a topology change has not yet reached all of its inputs";
     }
-    return createFinding(Kind.VIEW, node.address().toString(), getProof(view), degraded, message)
+    Freshness freshness = getFreshness(view);
+    return createFinding(
+            Kind.VIEW, node.address().toString(), freshness.status(), freshness.ageMs(), message)
         .withCauses(causes);
   }
 
@@ -131,21 +135,24 @@ final class ViewInspector {
     for (List<Integer> linked :
         inputsByPartition.values().stream().limit(MAX_LINK_COUNT).toList()) {
       ViewNode oldest = views.getNode(linked.getFirst());
-      Proof proof = getProof(linked.getFirst());
+      Freshness freshness = getFreshness(linked.getFirst());
       causes.add(
           new Explanation(
               Kind.LINK,
               oldest.address().toString(),
               oldest.remotePartitionId(),
-              getStatus(proof, true),
-              getAgeMs(proof),
+              freshness.status(),
+              freshness.ageMs(),
               describeInputs(linked) + " on the link from partition " + oldest.remotePartitionId(),
               List.of()));
     }
   }
 
   private String describeInputs(List<Integer> nonFreshInputs) {
-    long staleCount = nonFreshInputs.stream().filter(input -> isStale(getProof(input))).count();
+    long staleCount =
+        nonFreshInputs.stream()
+            .filter(input -> getFreshness(input).status() == ViewStatus.STALE)
+            .count();
     return staleCount + " stale and " + (nonFreshInputs.size() - staleCount) + " degraded inputs";
   }
 
@@ -160,15 +167,16 @@ final class ViewInspector {
       if (causes.size() >= MAX_LINK_COUNT) {
         return;
       }
-      if (feed != null && silent.size() < written.size() && isStale(feeds.getProof(feedId))) {
+      long feedTimeNs = feeds.getProof(feedId).feedTimeNs();
+      if (feed != null && (feed.isLost() || isExpired(feedTimeNs))) {
         causes.add(
             createFinding(
                 Kind.FEED,
                 feed.getName(),
-                feeds.getProof(feedId),
-                false,
+                ViewStatus.STALE,
+                getAgeMs(feedTimeNs),
                 "cut off or behind; it last wrote "
-                    + (written.size() - silent.size())
+                    + written.size()
                     + " of the "
                     + handles.size()
                     + " sources of "
@@ -188,8 +196,8 @@ final class ViewInspector {
             createFinding(
                 Kind.SILENCE,
                 address.toString(),
-                groups.getOwnerProof(),
-                true,
+                ViewStatus.DEGRADED,
+                getAgeMs(groups.getOwnerProof().timeNs()),
                 silent.size()
                     + " of "
                     + handles.size()
@@ -208,30 +216,33 @@ final class ViewInspector {
         : groups.getProof(groups.getViewGroup(view).getNumber());
   }
 
+  /** Returns whether the view is stale, or degraded by a feed. */
+  private boolean isBehind(int view) {
+    Freshness freshness = getFreshness(view);
+    return freshness.status() == ViewStatus.STALE
+        || freshness.degradedReason() == DegradedReason.FEED_BEHIND;
+  }
+
+  private Freshness getFreshness(int view) {
+    views.readPublishedRow(view, row);
+    return computeFreshness(getProof(view));
+  }
+
+  /** Returns the freshness of {@link #row}. Findings use no estimate, and so no wall clock. */
+  private Freshness computeFreshness(Proof proof) {
+    return Freshness.compute(row, proof, log.getNowNs(), 0, graph.getSettings().staleAfterMs());
+  }
+
   private Explanation createFinding(
-      Kind kind, String subject, Proof proof, boolean degraded, String message) {
-    return new Explanation(
-        kind,
-        subject,
-        partitionId,
-        getStatus(proof, degraded),
-        getAgeMs(proof),
-        message,
-        List.of());
+      Kind kind, String subject, ViewStatus status, long ageMs, String message) {
+    return new Explanation(kind, subject, partitionId, status, ageMs, message, List.of());
   }
 
-  private ViewStatus getStatus(Proof proof, boolean degraded) {
-    if (isStale(proof)) {
-      return ViewStatus.STALE;
-    }
-    return degraded ? ViewStatus.DEGRADED : ViewStatus.FRESH;
+  private boolean isExpired(long timeNs) {
+    return timeNs == Proof.NO_TIME || log.isExpired(timeNs);
   }
 
-  private boolean isStale(Proof proof) {
-    return !proof.hasTime() || log.isExpired(proof.timeNs());
-  }
-
-  private long getAgeMs(Proof proof) {
-    return proof.hasTime() ? Math.ceilDiv(log.getNowNs() - proof.timeNs(), OwnerLog.NS_PER_MS) : -1;
+  private long getAgeMs(long timeNs) {
+    return Freshness.computeAgeMs(timeNs, log.getNowNs());
   }
 }

@@ -104,6 +104,11 @@ public final class ReadChecker {
   /** The copy must include every reading that was acknowledged, or that a feed had, by then. */
   private void checkAge(Version current, long claimedNs, Freshness freshness) {
     long acknowledgedCount = 0;
+    long feedAgeMs = Math.max(freshness.ageMs(), freshness.feedAgeMs());
+    long feedClaimedNs =
+        freshness.estimatedAgeMs() == Freshness.UNKNOWN
+            ? claimedNs - (feedAgeMs - freshness.ageMs()) * NS_PER_MS
+            : Long.MIN_VALUE;
     for (int index = 0; index < current.numbers().length; index++) {
       MeterHistory meter = current.meters().get(index);
       int heldNumber = current.numbers()[index];
@@ -128,14 +133,14 @@ public final class ReadChecker {
       int unheldNumber = meter.findNextCurrentNumber(heldNumber);
       long arrivalNs = meter.getArrivalTimeNs(unheldNumber);
       if (meter.isInFeedProof(unheldNumber)
-          && arrivalNs < claimedNs
+          && arrivalNs < feedClaimedNs
           && !mayBeSilent(meter, requiredNumber, claimedNs + freshness.ageMs() * NS_PER_MS)) {
         throw createViolation(
             "feed",
             "version "
                 + ViewHistory.describe(current)
-                + " claims age "
-                + freshness.ageMs()
+                + " claims feed age "
+                + feedAgeMs
                 + " ms, but lacks a reading of "
                 + meter.getId()
                 + " that its feed had at "
