@@ -21,6 +21,13 @@
 #define SNAPSHOTS 0
 #endif
 
+/* The round rule only removes quorums, so the cases that are safe without it omit its state. */
+#if !defined(NO_ROUND_RULE) && MEMBERSHIP && MAX_RESTARTS > 1
+#define ROUND_RULE 1
+#else
+#define ROUND_RULE 0
+#endif
+
 #define BIT(number) (1 << (number))
 #define HAS(mask, number) (((mask) & BIT(number)) != 0)
 #define COUNT(mask) (((mask) & 1) + ((mask) >> 1 & 1) + ((mask) >> 2 & 1) + ((mask) >> 3 & 1))
@@ -43,7 +50,7 @@ typedef Entry {
   unsigned term : 3;
   unsigned ancestors : 9; /* includes the entry itself */
   unsigned voters : 4;
-  unsigned leaving : 4;   /* a voter that counts toward unanimous decisions only */
+  unsigned leaving : 4;   /* a voter that counts toward extended quorums only */
   unsigned members : 4;   /* voters and learners */
   unsigned named : 4      /* the nodes whose current incarnation the entry names */
 }
@@ -60,6 +67,8 @@ typedef Node {
   unsigned commit : 4;
   /* The responses to a candidate or leader, and the barrier states that they carried. */
   unsigned votes : 4;
+  unsigned known : 4;    /* the unjoined nodes whose incarnation was known at the round's start */
+  unsigned in_round : 4; /* the responses that count toward a quorum with unjoined voters */
   unsigned seen_joined : 4;
   unsigned seen_empty : 4
 }
@@ -88,13 +97,18 @@ hidden byte other, acknowledged, value;
 #define MEMBERS entries[SELF.last].members
 #define MATCH(member) match[self * NODE_COUNT + (member)]
 
-/* JoinBarrier.getAgreedValue, with the members that a unanimous decision needs. */
+/* JoinBarrier.getExtendedQuorumValue. Of at most four voters, the quorum is all of them. */
+#define IN_ROUND(mask) (ROUND_RULE -> (mask) & SELF.in_round : (mask))
+#define IS_EXTENDED_QUORUM(mask, everyone) \
+  ((IN_ROUND(mask) & (everyone)) == (everyone) \
+   && COUNT(VOTERS & ~SELF.seen_empty) > (COUNT(VOTERS) < 3 -> 0 : COUNT(VOTERS) / 2))
+
+/* JoinBarrier.getAgreedValue, with the members that an extended quorum needs. */
 #ifdef NO_BARRIER
 #define IS_QUORUM(mask, everyone) IS_MAJORITY(mask, VOTERS)
 #else
 #define IS_QUORUM(mask, everyone) \
-  (IS_MAJORITY((mask) & SELF.seen_joined, VOTERS & ~LEAVING) \
-   || (((mask) & (everyone)) == (everyone) && !IS_MAJORITY(SELF.seen_empty, VOTERS)))
+  (IS_MAJORITY((mask) & SELF.seen_joined, VOTERS & ~LEAVING) || IS_EXTENDED_QUORUM(mask, everyone))
 #endif
 
 /* JoinBarrier.getRequiredLearners. */
@@ -121,6 +135,8 @@ inline become_follower(node) {
   nodes[node].role = FOLLOWER;
   nodes[node].commit = (SNAPSHOTS -> nodes[node].commit : EMPTY_LOG);
   nodes[node].votes = 0;
+  nodes[node].known = 0;
+  nodes[node].in_round = 0;
   nodes[node].seen_joined = 0;
   nodes[node].seen_empty = 0;
   for (other : 0 .. NODE_COUNT - 1) { match[node * NODE_COUNT + other] = EMPTY_LOG }
@@ -135,11 +151,20 @@ inline adopt_term() {
 }
 
 inline record_response(member) {
+  SET_BIT(SELF.in_round, member, ROUND_RULE && HAS(joined | SELF.known, member));
   SET_BIT(SELF.seen_joined, member, HAS(joined, member));
   SET_BIT(SELF.seen_empty, member, HAS(started_empty, member))
 }
 
+/* QuorumRound. The requester has seen every running incarnation, which is the earliest possible. */
+inline begin_round() {
+  SELF.known = (ROUND_RULE -> (BIT(NODE_COUNT) - 1) & ~joined : 0);
+  SELF.in_round = 0;
+  record_response(self)
+}
+
 inline forget_incarnation(node) {
+  for (other : 0 .. NODE_COUNT - 1) { nodes[other].known = nodes[other].known & ~BIT(node) }
   for (other : 1 .. MAX_ENTRY) { entries[other].named = entries[other].named & ~BIT(node) }
 }
 
@@ -194,7 +219,7 @@ inline campaign() {
     SELF.term++;
     SELF.voted = 1;
     SELF.votes = BIT(self);
-    record_response(self)
+    begin_round()
   }
 }
 
@@ -366,6 +391,8 @@ active proctype group() {
       nodes[other].voted = 1
     }
     nodes[0].role = LEADER;
+    nodes[0].in_round = (ROUND_RULE -> BIT(0) : 0);
+    nodes[0].known = (ROUND_RULE -> started_empty : 0);
     nodes[0].commit = INITIAL_ENTRY;
     nodes[0].seen_joined = joined;
 #endif
@@ -386,6 +413,35 @@ active proctype group() {
 #endif
     skip
   }
+  /* Each prefix leads to a candidate that is paused. The search continues from there. */
+#ifdef LEAVING_CANDIDATE
+  atomic {
+    self = 0; peer = 2; change_membership();
+    entry = 2; replicate();
+    self = 2; campaign();
+    peer = 1; request_vote();
+    self = 1; restart_with_old_disk();
+    self = 0; peer = 0; entry = 0
+  }
+#endif
+#ifdef PROMOTED_CANDIDATE
+  atomic {
+    self = 0; peer = 3; change_membership();
+    entry = 2; peer = 1; replicate();
+    peer = 2; replicate();
+    advance_commit();
+    peer = 3; replicate();
+    change_membership();
+    entry = 3; replicate();
+    self = 3; campaign();
+    peer = 0; request_vote();
+    self = 1; campaign();
+    peer = 2; request_vote();
+    self = 2; entry = 2; restart_with_old_disk();
+    self = 1; win_election();
+    self = 0; peer = 0; entry = 0
+  }
+#endif
   do
   :: atomic {
       choose_up_to(self, NODE_COUNT - 1);
@@ -394,6 +450,7 @@ active proctype group() {
       :: win_election()
       :: append_command_or_join()
       :: save_snapshot()
+      :: d_step { ROUND_RULE && SELF.role == LEADER && restart_count > 0 -> begin_round() }
       :: SELF.role != FOLLOWER ->
         choose_up_to(peer, NODE_COUNT - 1);
         if

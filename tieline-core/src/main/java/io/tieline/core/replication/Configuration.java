@@ -20,7 +20,7 @@ record Configuration(LogPosition position, List<Member> members) {
   enum MemberRole {
     LEARNER,
     VOTER,
-    /** A voter that counts toward unanimous decisions only; see {@link MembershipChange}. */
+    /** A voter that counts toward extended quorums only; see {@link MembershipChange}. */
     LEAVING_VOTER
   }
 

@@ -168,19 +168,28 @@ final class Election {
     if (!logIsCurrent
         || (votedIncarnation != Configuration.NO_INCARNATION
             && votedIncarnation != header.incarnation())) {
-      group.send(peer, new VoteResponse(header.incarnation(), false, false));
+      group.respond(peer, header.round(), new VoteResponse(header.incarnation(), false, false));
       return;
     }
     phase = Phase.IDLE;
     group.saveMetadata(group.getMetadata().withVote(header.term(), header.incarnation()));
-    Header responseHeader = group.createHeader();
+    Header responseHeader = group.createHeader(header.round());
     syncVote(() -> peer.send(responseHeader, new VoteResponse(header.incarnation(), false, true)));
   }
 
   void onVoteResponse(PeerChannel peer, Header header, VoteResponse response) {
     Ballot ballot =
-        new Ballot(peer.getName(), header.incarnation(), header.barrierState(), response.granted());
+        new Ballot(
+            peer.getName(),
+            header.incarnation(),
+            header.barrierState(),
+            response.granted(),
+            header.round());
     latestAnswers.put(peer.getName(), new Answer(ballot, context.clock.getTimeNs()));
+    if (group.round.recordResponse(peer.getName(), header) && phase == Phase.VOTE) {
+      ballots.computeIfPresent(context.nodeName, (name, previous) -> createOwnBallot());
+      requestVotes();
+    }
     if (phase == (response.preVote() ? Phase.PRE_VOTE : Phase.VOTE)) {
       addBallot(ballot);
     }
@@ -190,7 +199,10 @@ final class Election {
       PeerChannel peer, Header header, VoteRequest request, boolean logIsCurrent) {
     boolean acceptable = logIsCurrent && !takesPrecedenceOver(header, request);
     boolean available = !group.isElected() && phase != Phase.VOTE && !hearsLeader(peer);
-    group.send(peer, new VoteResponse(header.incarnation(), true, available && acceptable));
+    group.respond(
+        peer,
+        header.round(),
+        new VoteResponse(header.incarnation(), true, available && acceptable));
     if (available && !acceptable && phase == Phase.IDLE && leader != null) {
       // The sender suspects the leader too but cannot win, so waiting would only cost time.
       startPreVote();
@@ -269,6 +281,10 @@ final class Election {
   private void startPhase(Phase newPhase) {
     phase = newPhase;
     ballots.clear();
+    requestVotes();
+  }
+
+  private void requestVotes() {
     for (String name : getElectors()) {
       if (!name.equals(context.nodeName)) {
         requestVote(context.network.getChannel(name));
@@ -298,12 +314,21 @@ final class Election {
   }
 
   private void addOwnBallot() {
-    addBallot(new Ballot(context.nodeName, group.incarnation, group.getBarrierState(), true));
+    addBallot(createOwnBallot());
+  }
+
+  Ballot createOwnBallot() {
+    return new Ballot(
+        context.nodeName,
+        group.incarnation,
+        group.getBarrierState(),
+        true,
+        group.round.getNumber());
   }
 
   private void addBallot(Ballot ballot) {
     ballots.put(ballot.name(), ballot);
-    if (!ballots.containsKey(context.nodeName) || !hasQuorum()) {
+    if (!ballots.containsKey(context.nodeName) || !(hasJoinedMajority() || hasExtendedQuorum())) {
       return;
     }
     if (phase == Phase.PRE_VOTE) {
@@ -321,13 +346,18 @@ final class Election {
     return JoinBarrier.getMajorityValue(getBallots(stayingVoters), Ballot::getVoteCount) == 1;
   }
 
-  private boolean hasQuorum() {
+  private boolean hasExtendedQuorum() {
     Configuration configuration = group.log.getConfiguration();
-    return hasJoinedMajority()
-        || (JoinBarrier.getUnanimousValue(
-                    getBallots(configuration.getVoters()), Ballot::getVoteCount)
-                == 1
-            && getBallots(getElectors()).stream().allMatch(Ballot::granted));
+    long round = phase == Phase.VOTE ? group.round.getNumber() : QuorumRound.NONE;
+    // A creation needs every voter, since the group may exist on any one of them.
+    List<String> requiredNames =
+        group.log.getLastIndex() == 0
+            ? configuration.getVoters()
+            : JoinBarrier.getRequiredLearners(configuration);
+    List<Ballot> voters = getBallots(configuration.getVoters());
+    return JoinBarrier.getExtendedQuorumValue(voters, round, Ballot::getVoteCount) == 1
+        && getBallots(requiredNames).stream()
+            .allMatch(ballot -> ballot.granted() && ballot.round() >= round);
   }
 
   private List<Ballot> getBallots(List<String> names) {

@@ -22,6 +22,7 @@ final class Follower {
   private @Nullable PeerChannel leader;
   private long leaderIncarnation;
   private long latestSendTimeNs;
+  private long latestRound;
 
   /** The log equals this term's leader's up to this index. */
   private long verifiedIndex;
@@ -81,6 +82,7 @@ final class Follower {
   void onNewTerm() {
     leader = null;
     latestSendTimeNs = JoinBarrier.NO_VALUE;
+    latestRound = QuorumRound.NONE;
     verifiedIndex = 0;
     acknowledgedIndex = 0;
     appendUnanswered = false;
@@ -90,6 +92,7 @@ final class Follower {
   void onAppend(PeerChannel peer, Header header, Append append) {
     recordLeader(peer, header);
     latestSendTimeNs = Math.max(latestSendTimeNs, append.sendTimeNs());
+    latestRound = Math.max(latestRound, header.round());
     lastAppendNs = group.context.loop.getNowNs();
     if (log.getCommitIndex() >= announcedIndex) {
       announcedIndex = append.commitIndex();
@@ -107,8 +110,9 @@ final class Follower {
       appendUnanswered = true;
     } else {
       long hintIndex = Math.max(log.findLastPossibleMatch(previous), log.getCommitIndex());
-      group.send(
+      group.respond(
           peer,
+          header.round(),
           new Message.AppendRejected(
               leaderIncarnation,
               append.sendTimeNs(),
@@ -135,8 +139,10 @@ final class Follower {
     if (leader != null
         && (matchIndex > acknowledgedIndex
             || (appendUnanswered && (matchIndex == verifiedIndex || answerOverdue)))) {
-      group.send(
-          leader, new Message.AppendAccepted(leaderIncarnation, latestSendTimeNs, matchIndex));
+      group.respond(
+          leader,
+          latestRound,
+          new Message.AppendAccepted(leaderIncarnation, latestSendTimeNs, matchIndex));
       acknowledgedIndex = matchIndex;
       appendUnanswered = false;
       answerOverdue = false;

@@ -15,9 +15,14 @@ import java.util.function.ToLongFunction;
  *
  * <ul>
  *   <li>a majority of the voters, counting only those that have joined;
- *   <li>all voters. One of those that made an earlier decision then still remembers it. That fails
- *       if a majority lost its disks, so a majority of empty replicas decides nothing.
+ *   <li>an <em>extended quorum</em>: one voter more than a majority, with a majority that is not
+ *       empty. It shares two voters with each earlier quorum, and one of them remembers the
+ *       decision. Of fewer than three voters it needs all, and one that is not empty.
  * </ul>
+ *
+ * <p>An extended quorum follows the <em>round rule</em>: it counts only responses of the current
+ * {@link QuorumRound}. Otherwise a paused requester could combine the responses of two voters that
+ * forgot the same decision at different times.
  */
 final class JoinBarrier {
   /** The result of {@link #getAgreedValue} when no quorum exists. */
@@ -34,17 +39,21 @@ final class JoinBarrier {
 
   interface Participant {
     State getBarrierState();
+
+    /** Returns the number of the latest {@link QuorumRound} in which the member responded. */
+    long getRound();
   }
 
   private JoinBarrier() {}
 
   /**
-   * Returns the highest value that a quorum has reached: a majority of {@code stayingVoters}, or
-   * all of {@code voters}, which also holds a leaving voter.
+   * Returns the highest value that a quorum has reached: a majority of {@code stayingVoters}, or an
+   * extended quorum of {@code voters}, which also holds a leaving voter, in {@code round}.
    */
   static <T extends Participant> long getAgreedValue(
-      List<T> stayingVoters, List<T> voters, ToLongFunction<T> getValue) {
-    return Math.max(getMajorityValue(stayingVoters, getValue), getUnanimousValue(voters, getValue));
+      List<T> stayingVoters, List<T> voters, long round, ToLongFunction<T> getValue) {
+    return Math.max(
+        getMajorityValue(stayingVoters, getValue), getExtendedQuorumValue(voters, round, getValue));
   }
 
   static <T extends Participant> long getMajorityValue(List<T> voters, ToLongFunction<T> getValue) {
@@ -59,16 +68,25 @@ final class JoinBarrier {
     return majorityValue;
   }
 
-  static <T extends Participant> long getUnanimousValue(
-      List<T> voters, ToLongFunction<T> getValue) {
-    long unanimousValue = Long.MAX_VALUE;
-    int emptyCount = 0;
+  static <T extends Participant> long getExtendedQuorumValue(
+      List<T> voters, long round, ToLongFunction<T> getValue) {
+    long quorumValue = NO_VALUE;
     for (int index = 0; index < voters.size(); index++) {
-      T voter = voters.get(index);
-      unanimousValue = Math.min(unanimousValue, getValue.applyAsLong(voter));
-      emptyCount += voter.getBarrierState() == State.EMPTY ? 1 : 0;
+      long value = getValue.applyAsLong(voters.get(index));
+      if (value > quorumValue && hasExtendedQuorum(voters, round, getValue, value)) {
+        quorumValue = value;
+      }
     }
-    return isMajority(emptyCount, voters.size()) ? NO_VALUE : unanimousValue;
+    return quorumValue;
+  }
+
+  static int getExtendedQuorumSize(int voterCount) {
+    return Math.min(voterCount, voterCount / 2 + 2);
+  }
+
+  /** Returns how many voters of an extended quorum must not be empty. */
+  static int getRequiredNonEmptyCount(int voterCount) {
+    return voterCount < 3 ? 1 : voterCount / 2 + 1;
   }
 
   static boolean isMajority(long count, int voterCount) {
@@ -76,8 +94,9 @@ final class JoinBarrier {
   }
 
   /**
-   * Returns the learners that a unanimous election needs as well. With fewer than three voters, a
-   * learner and a single voter can commit the learner's promotion, and that voter may forget it.
+   * Returns the learners that an election by an extended quorum needs as well. With fewer than
+   * three voters, a learner and a single voter can commit the learner's promotion, and that voter
+   * may forget it.
    */
   static List<String> getRequiredLearners(Configuration configuration) {
     if (configuration.getVoters().size() >= 3) {
@@ -87,6 +106,21 @@ final class JoinBarrier {
         .filter(member -> !member.isVoter() && member.incarnation() != Configuration.NO_INCARNATION)
         .map(Member::name)
         .toList();
+  }
+
+  private static <T extends Participant> boolean hasExtendedQuorum(
+      List<T> voters, long round, ToLongFunction<T> getValue, long minimumValue) {
+    int count = 0;
+    int nonEmptyCount = 0;
+    for (int index = 0; index < voters.size(); index++) {
+      T voter = voters.get(index);
+      if (voter.getRound() >= round && getValue.applyAsLong(voter) >= minimumValue) {
+        count++;
+        nonEmptyCount += voter.getBarrierState() == State.EMPTY ? 0 : 1;
+      }
+    }
+    return count >= getExtendedQuorumSize(voters.size())
+        && nonEmptyCount >= getRequiredNonEmptyCount(voters.size());
   }
 
   private static <T extends Participant> int countJoined(

@@ -159,6 +159,9 @@ final class Leader {
   void onResponse(PeerChannel peer, Header header, Message response) {
     Replicator replicator = findReplicator(peer.getName());
     if (replicator != null) {
+      if (group.round.recordResponse(replicator.name, header)) {
+        replicators.forEach(Replicator::requestHeartbeat);
+      }
       replicator.onResponse(header, response);
       membership.nameIncarnation(replicator);
       group.requestCycle();
@@ -180,7 +183,8 @@ final class Leader {
       replicator.onTick();
       allowanceNs = Math.max(allowanceNs, replicator.peer.getAllowanceNs());
     }
-    if (JoinBarrier.getAgreedValue(stayingVoters, voters, voter -> voter.lastResponseNs)
+    if (JoinBarrier.getAgreedValue(
+            stayingVoters, voters, QuorumRound.NONE, voter -> voter.lastResponseNs)
         < context.clock.getTimeNs() - QUORUM_TIMEOUT_NS - allowanceNs) {
       replicators.forEach(replicator -> group.send(replicator.peer, new Message.Resignation()));
       group.stepDown("no quorum has responded");
@@ -196,7 +200,9 @@ final class Leader {
   /** Advances the commit index, and sends entries and due heartbeats. */
   void replicate() {
     updateOwnProgress();
-    long agreedIndex = JoinBarrier.getAgreedValue(stayingVoters, voters, voter -> voter.matchIndex);
+    long agreedIndex =
+        JoinBarrier.getAgreedValue(
+            stayingVoters, voters, group.round.getNumber(), voter -> voter.matchIndex);
     // An entry of an earlier term is committed only together with one of this term.
     if (agreedIndex >= firstIndex && agreedIndex > log.getCommitIndex()) {
       long configurationIndex = log.getConfiguration().position().index();
@@ -252,7 +258,8 @@ final class Leader {
     if (appliedIndex >= pendingProofIndex) {
       proofNs = Math.max(proofNs, pendingProofNs);
       pendingProofNs =
-          JoinBarrier.getAgreedValue(stayingVoters, voters, voter -> voter.confirmedNs);
+          JoinBarrier.getAgreedValue(
+              stayingVoters, voters, group.round.getNumber(), voter -> voter.confirmedNs);
       pendingProofIndex = log.getCommitIndex();
       if (appliedIndex >= pendingProofIndex) {
         proofNs = Math.max(proofNs, pendingProofNs);
@@ -262,6 +269,7 @@ final class Leader {
 
   private void updateOwnProgress() {
     self.barrierState = group.getBarrierState();
+    self.round = group.round.getNumber();
     self.matchIndex = log.getDurableIndex();
     self.confirmedNs = context.loop.getNowNs();
     self.lastResponseNs = context.clock.getTimeNs();

@@ -13,12 +13,19 @@ class MemberProgress implements JoinBarrier.Participant {
   /** The send time, on the loop's clock, of the latest message that the member answered. */
   long confirmedNs = JoinBarrier.NO_VALUE;
 
+  long round = QuorumRound.NONE;
+
   /** When the member last answered, on the {@link TimeoutClock}. */
   long lastResponseNs;
 
   MemberProgress(String name, long nowNs) {
     this.name = name;
     lastResponseNs = nowNs;
+  }
+
+  @Override
+  public long getRound() {
+    return round;
   }
 
   @Override

@@ -9,13 +9,15 @@ sealed interface Message {
    * What every message states about its sender.
    *
    * @param configuration the position of the sender's latest configuration
+   * @param round in a request, the sender's {@link QuorumRound}; in a response, the request's
    */
   record Header(
       int groupId,
       long term,
       long incarnation,
       JoinBarrier.State barrierState,
-      LogPosition configuration) {}
+      LogPosition configuration,
+      long round) {}
 
   /** A message that only the incarnation which sent the request may use. */
   sealed interface Response extends Message {

@@ -43,6 +43,7 @@ final class MessageCodec {
         .writeLong(header.incarnation())
         .writeByte(header.barrierState().ordinal());
     header.configuration().write(output);
+    output.writeVarLong(header.round());
     switch (message) {
       case VoteRequest request -> {
         request.lastEntry().write(output.writeByte(VOTE_REQUEST).writeBoolean(request.preVote()));
@@ -85,7 +86,8 @@ final class MessageCodec {
         input.readVarLong(),
         input.readLong(),
         input.readEnum(BARRIER_STATES),
-        LogPosition.read(input));
+        LogPosition.read(input),
+        input.readVarLong());
   }
 
   static Message readMessage(WireReader input) {

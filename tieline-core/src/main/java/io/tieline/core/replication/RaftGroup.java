@@ -29,6 +29,7 @@ final class RaftGroup implements Replica {
   final LogApplier applier;
   final Election election;
   final Follower follower;
+  final QuorumRound round = new QuorumRound();
 
   private final int groupId;
   private final Runnable syncListener = this::requestCycle;
@@ -101,7 +102,8 @@ final class RaftGroup implements Replica {
     if (header.term() < getTerm()) {
       if (!(message instanceof Message.Response)) {
         // Any response tells the sender the current term.
-        send(peer, new Message.VoteResponse(header.incarnation(), true, false));
+        respond(
+            peer, QuorumRound.NONE, new Message.VoteResponse(header.incarnation(), true, false));
       }
       return;
     }
@@ -251,13 +253,22 @@ final class RaftGroup implements Replica {
         : null;
   }
 
-  Header createHeader() {
+  Header createHeader(long roundNumber) {
     return new Header(
-        groupId, getTerm(), incarnation, barrierState, log.getConfiguration().position());
+        groupId,
+        getTerm(),
+        incarnation,
+        barrierState,
+        log.getConfiguration().position(),
+        roundNumber);
   }
 
-  void send(PeerChannel peer, Message message) {
-    peer.send(createHeader(), message);
+  void send(PeerChannel peer, Message request) {
+    peer.send(createHeader(round.getNumber()), request);
+  }
+
+  void respond(PeerChannel peer, long requestRound, Message.Response response) {
+    peer.send(createHeader(requestRound), response);
   }
 
   void logInfo(String message) {

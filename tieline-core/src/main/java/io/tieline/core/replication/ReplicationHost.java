@@ -270,7 +270,8 @@ public final class ReplicationHost {
               request.term(),
               Configuration.NO_INCARNATION,
               JoinBarrier.State.EMPTY,
-              LogPosition.START),
+              LogPosition.START,
+              QuorumRound.NONE),
           response);
     }
   }

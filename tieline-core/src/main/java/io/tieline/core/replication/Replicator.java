@@ -84,12 +84,14 @@ final class Replicator extends MemberProgress {
     if (restarted) {
       incarnation = header.incarnation();
       matchIndex = 0;
+      round = QuorumRound.NONE;
       confirmedNs = JoinBarrier.NO_VALUE;
       stopSnapshotTransfer();
     }
     if (restarted || barrierState != JoinBarrier.State.JOINED) {
       barrierState = header.barrierState();
     }
+    round = Math.max(round, header.round());
     lastResponseNs = context.clock.getTimeNs();
     switch (response) {
       case Message.AppendAccepted accepted -> onAccepted(accepted);

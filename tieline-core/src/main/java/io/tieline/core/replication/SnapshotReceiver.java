@@ -45,7 +45,10 @@ final class SnapshotReceiver {
       System.arraycopy(chunk.bytes(), 0, buffer, receivedBytes, chunk.bytes().length);
       receivedBytes += chunk.bytes().length;
     }
-    group.send(leader, new Message.SnapshotProgress(header.incarnation(), attempt, receivedBytes));
+    group.respond(
+        leader,
+        header.round(),
+        new Message.SnapshotProgress(header.incarnation(), attempt, receivedBytes));
     if (receivedBytes == buffer.length) {
       data = null;
       group.applier.installSnapshot(

@@ -44,7 +44,7 @@ final class WaitReasons {
     for (String name : group.election.getElectors()) {
       Ballot ballot =
           name.equals(nodeName)
-              ? new Ballot(name, group.incarnation, group.getBarrierState(), true)
+              ? group.election.createOwnBallot()
               : group.election.findRecentBallot(name);
       if (ballot == null) {
         silentNames.add(name);
@@ -55,7 +55,7 @@ final class WaitReasons {
         }
       }
     }
-    if (JoinBarrier.isMajority(emptyNames.size(), voters.size())) {
+    if (voters.size() - emptyNames.size() < JoinBarrier.getRequiredNonEmptyCount(voters.size())) {
       return emptyNames
           + " lost their data, so acknowledged writes may be missing; restore their disks or run"
           + " 'tieline cluster force-recover'";
@@ -65,10 +65,14 @@ final class WaitReasons {
         || silentNames.isEmpty()) {
       return "an election is in progress";
     }
+    int quorumSize = JoinBarrier.getExtendedQuorumSize(voters.size());
     return "no response from "
         + silentNames
         + (restartedNames.isEmpty()
             ? ", and an election needs a majority of " + voters
-            : "; " + restartedNames + " restarted, and count only in an election by all members");
+            : "; "
+                + restartedNames
+                + " restarted, and count only in an election by "
+                + (quorumSize == voters.size() ? "all members" : quorumSize + " voters"));
   }
 }
