@@ -12,6 +12,7 @@ import io.tieline.client.TielineClient;
 import io.tieline.client.View;
 import io.tieline.client.WriterOptions;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.local.LocalCluster;
 import io.tieline.testkit.local.LocalClusterOptions;
@@ -38,6 +39,15 @@ class ParkingClusterTest {
             TielineClient.connect(
                 ClientOptions.forUrls(List.of(cluster.getNode("south-1").httpUrl())));
         EventWriter writer = client.openWriter(WriterOptions.forType("gate"))) {
+      // Both gates are silent, which is not out of date for a gate.
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .ignoreException(IOException.class)
+          .untilAsserted(() -> {
+            long[] garage = client.get(ActorAddress.parse("garage/station")).snapshot().copyRow();
+            assertThat(garage[RowLayout.SOURCE_COUNT]).isEqualTo(2);
+            assertThat(garage[RowLayout.HELD_COUNT]).isZero();
+          });
       assertThat(sendPassage(writer, "station-in", 2, 30)).isEqualTo(EventResult.SAVED);
       assertThat(sendPassage(writer, "station-in", 2, 30)).isEqualTo(EventResult.DUPLICATE);
       assertThat(sendPassage(writer, "station-in", 1, 12)).isEqualTo(EventResult.SAVED);

@@ -1,0 +1,174 @@
+package io.tieline.testkit.partition;
+
+import static io.tieline.protocol.ingest.EventResult.OVERLOADED;
+import static io.tieline.protocol.ingest.EventResult.SAVED;
+import static io.tieline.protocol.link.ViewStatus.FRESH;
+import static io.tieline.protocol.link.ViewStatus.STALE;
+import static io.tieline.testkit.partition.ScriptedCluster.NULL;
+import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
+import static io.tieline.testkit.partition.ScriptedCluster.createView;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.core.partition.state.ActorGraph;
+import io.tieline.core.partition.state.EntryType;
+import io.tieline.core.partition.state.FeedStatus;
+import io.tieline.core.partition.state.FeedTable;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.wire.WireWriter;
+import io.tieline.testkit.partition.ScriptedCluster.Reading;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What feeds do to the replicated state of their sources, and to the engine's counts. */
+class HeldSourceTest {
+  private static final int METER_COUNT = 8_200;
+
+  private record Counts(long sourceCount, long unreachableCount, long heldCount) {}
+
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(
+          List.of(
+              List.of(
+                  createTransformer("small", 0, "A", "B"),
+                  createTransformer(
+                      "large",
+                      0,
+                      IntStream.range(0, METER_COUNT)
+                          .mapToObj(index -> "M" + index)
+                          .toArray(String[]::new))),
+              List.of(
+                  createView("substation/S", "transformer/small"),
+                  createView("region/R", "substation/S", "transformer/large"))));
+  private final ScriptedPartition partition = cluster.getPartition(0);
+  private long sequence;
+
+  @AfterEach
+  void checkReplicasAgree() {
+    assertThat(partition.writeFollowerSnapshot()).isEqualTo(partition.writeLeaderSnapshot());
+  }
+
+  @Test
+  void silentMetersStayBehindTheirLostFeedUntilCurrentWritesTakeThem() {
+    saveReading("lost", "A", 700);
+    saveReading("lost", "B", -700);
+    runFeed("lost", 200);
+    cluster.runForMs(10_000);
+    assertThat(cluster.read("transformer/small").status()).isEqualTo(STALE);
+    assertThat(readCounts("region/R")).isEqualTo(new Counts(METER_COUNT + 2, 2, METER_COUNT + 2));
+    assertThat(cluster.read("region/R").value())
+        .containsEntry("held_power_w", 0L)
+        .containsEntry("held_positive_power_w", 700L)
+        .containsEntry("held_negative_power_w", -700L);
+
+    for (String feed : List.of("lost", "other", "")) {
+      cluster.submit(
+          0,
+          feed,
+          true,
+          List.of(
+              cluster.createCurrentReading("A", ++sequence, 1),
+              cluster.createCurrentReading("B", sequence, 1)));
+      partition.commitProposals();
+      assertThat(cluster.read("transformer/small").status())
+          .as("after backfill of '%s'", feed)
+          .isEqualTo(STALE);
+      assertThat(readCounts("transformer/small")).isEqualTo(new Counts(2, 2, 2));
+    }
+
+    saveReading("", "A", 5);
+    assertThat(readCounts("transformer/small")).isEqualTo(new Counts(2, 1, 1));
+    saveReading("", "B", 5);
+    assertThat(cluster.read("transformer/small").status()).isEqualTo(FRESH);
+    assertThat(cluster.getTarget(0).hasFeed("lost")).isFalse();
+  }
+
+  @Test
+  void lastGaspIsKnownZeroOnlyBehindConfirmedFeed() {
+    List<Long> lastGasp = List.of(0L, 0L, NULL);
+    cluster.save(
+        "gateway", List.of(new Reading("A", 0, 1, cluster.loop.getWallClockMs(), lastGasp)));
+    cluster.save("", List.of(new Reading("B", 0, 1, cluster.loop.getWallClockMs(), lastGasp)));
+    runFeed("gateway", 7_000);
+    assertThat(readCounts("meter/A")).isEqualTo(new Counts(1, 0, 0));
+    assertThat(readCounts("substation/S")).isEqualTo(new Counts(2, 0, 1));
+    cluster.runForMs(2_000);
+    assertThat(readCounts("substation/S")).isEqualTo(new Counts(2, 1, 2));
+    partition.restartFollowerFromSnapshot();
+    partition.failOver();
+    runFeed("gateway", 500);
+    assertThat(readCounts("substation/S")).isEqualTo(new Counts(2, 0, 1));
+  }
+
+  @Test
+  void retiredFeedLeavesSilentMetersAndClosedFeedLeavesLiveOnes() {
+    saveReading("retired", "A", 1);
+    saveReading("closed", "B", 2);
+    logFeedStatus("retired", FeedStatus.RETIRED);
+    logFeedStatus("closed", FeedStatus.CLOSED);
+    cluster.runForMs(3_000);
+    assertThat(readCounts("substation/S")).isEqualTo(new Counts(2, 0, 1));
+    assertThat(cluster.read("substation/S").value()).containsEntry("silent_power_w", 1L);
+  }
+
+  @Test
+  void fullTableEvictsLostFeedsAndKeepsTheirMetersUnreachable() {
+    for (int index = 0; index < FeedTable.MAX_FEED_COUNT; index++) {
+      cluster.submit(
+          0, "feed-" + index, false, List.of(cluster.createCurrentReading("M" + index, 1, 1)));
+    }
+    assertThat(saveReading("excess", "A", 1)).isEqualTo(OVERLOADED);
+    cluster.runForMs(1_500);
+    for (int index = FeedTable.MAX_FEED_COUNT; index < METER_COUNT; index++) {
+      assertThat(saveReading("feed-" + index, "M" + index, 1)).isEqualTo(SAVED);
+      partition.restartFollowerFromSnapshot();
+    }
+    assertThat(readCounts("transformer/large"))
+        .isEqualTo(new Counts(METER_COUNT, FeedTable.MAX_FEED_COUNT, FeedTable.MAX_FEED_COUNT));
+    assertThat(cluster.getTarget(0).hasFeed("feed-0")).isFalse();
+    assertThat(cluster.read("meter/M0").status()).isEqualTo(STALE);
+    assertThat(saveReading("feed-0", "M0", 1)).isEqualTo(SAVED);
+    runFeed("feed-0", 100);
+    assertThat(cluster.read("meter/M0").status()).isEqualTo(FRESH);
+  }
+
+  private EventResult saveReading(String feed, String meterId, long powerW) {
+    return cluster
+        .save(feed, List.of(cluster.createCurrentReading(meterId, ++sequence, powerW)))
+        .getFirst();
+  }
+
+  private void runFeed(String feed, long durationMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      cluster.confirmFeed(0, feed);
+      cluster.runForMs(100);
+    }
+  }
+
+  /** Commits a tick with an empty checkpoint, which does not advance the owner time. */
+  private void logFeedStatus(String feed, FeedStatus status) {
+    WireWriter entry = new WireWriter().writeByte(EntryType.TICK.ordinal());
+    entry.writeVarLong(0).writeVarLong(0).writeBytes(new byte[0]);
+    entry.writeVarLong(0).writeVarLong(cluster.loop.getWallClockMs());
+    ActorGraph.writeFeedStatus(entry, feed, status, 0);
+    partition.getReplica().propose(entry.toByteArray());
+    partition.commitProposals();
+  }
+
+  private Counts readCounts(String actor) {
+    ActorAddress address = ActorAddress.parse(actor);
+    int id = cluster.getPartitionId(address);
+    RowTable table = requireNonNull(cluster.getPartition(id).getHost().findOwnedTable(id));
+    int slot = table.acquire(address);
+    long[] row = new long[RowLayout.MAX_LENGTH];
+    table.readRow(slot, row);
+    table.release(slot);
+    return new Counts(
+        row[RowLayout.SOURCE_COUNT], row[RowLayout.UNREACHABLE_COUNT], row[RowLayout.HELD_COUNT]);
+  }
+}
