@@ -139,6 +139,22 @@ paths:
                   inputs: {type: array, items: {type: string}}
                   input_count: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/rules:
+    get:
+      operationId: listRules
+      summary: List the load-shedding rules and their states, which docs/rules.md describes. Needs the role viewer.
+      responses:
+        "200":
+          description: The rules by name, without their webhooks. Those of unreachable sites are missing.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules, unreachable_sites]
+                properties:
+                  rules: {type: array, items: {type: object}}
+                  unreachable_sites: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/decisions:
     get:
       operationId: listDecisions

@@ -18,11 +18,15 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Installs rules and lists their decisions. */
+/** Installs rules and lists their states and decisions. */
 @Command(
     name = "rules",
-    description = "Install load-shedding rules and list their decisions.",
-    subcommands = {RulesCommand.Apply.class, RulesCommand.Decisions.class})
+    description = "Install load-shedding rules, and list their states and decisions.",
+    subcommands = {
+      RulesCommand.Apply.class,
+      RulesCommand.ListRules.class,
+      RulesCommand.Decisions.class
+    })
 public final class RulesCommand {
   @Command(
       name = "apply",
@@ -49,6 +53,20 @@ public final class RulesCommand {
       output.printResult(
           new Result(rules.size(), armedCount),
           armedCount + " armed and " + (rules.size() - armedCount) + " shadow rules are in force");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List the rules, and whether each is shed, holding or blocked.")
+  static final class ListRules implements Callable<Integer> {
+    @Mixin private ConnectionOptions connection;
+    @Mixin private OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      output.printResult(JsonClient.fetchJson(connection, "/v1/rules"));
       return 0;
     }
   }

@@ -13,6 +13,10 @@ import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
 import io.tieline.client.transport.Credentials;
+import io.tieline.testkit.security.CertificateAuthority;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.io.File;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -25,6 +29,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -32,6 +37,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Roles on every interface of a cluster with TLS. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -210,6 +216,71 @@ class SecureClusterTest {
     Process process = command.redirectErrorStream(true).start();
     String output = process.inputReader().readAllAsString();
     assertThat(process.waitFor()).as("%s", output).isZero();
+  }
+
+  @Test
+  void aRuleTrustsItsPrivateAuthorityAndIsListedWithoutItsWebhook(@TempDir Path directory)
+      throws Exception {
+    Path certificateFile = directory.resolve("webhook.pem");
+    Path keyFile = directory.resolve("webhook.key");
+    CertificateAuthority.open(directory)
+        .issueCertificate(
+            "webhook", List.of("127.0.0.1"), Duration.ofDays(3), certificateFile, keyFile);
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setSsl(true)
+            .setKeyCertOptions(
+                new PemKeyCertOptions()
+                    .setCertPath(certificateFile.toString())
+                    .setKeyPath(keyFile.toString()));
+    List<String> paths = new CopyOnWriteArrayList<>();
+    Vertx vertx = Vertx.vertx();
+    try {
+      int port =
+          vertx
+              .createHttpServer(options)
+              .requestHandler(request -> {
+                paths.add(request.path());
+                request.response().end();
+              })
+              .listen(0, "127.0.0.1")
+              .await()
+              .actualPort();
+      String common =
+          "view: region/R1, field: meter_count, shed_above: 2, restore_below: 1, hold_ms: 200,"
+              + " max_held_percent: 100, mode: armed, webhook: 'https://127.0.0.1:"
+              + port;
+      Path file =
+          Files.writeString(
+              directory.resolve("rules.yaml"),
+              String.join(
+                  "\n",
+                  "rules:",
+                  "- {name: trusted, webhook_ca_file: ca.pem, " + common + "/secret'}",
+                  "- {name: untrusted, expiry_ms: 1000, " + common + "/other'}"));
+      TestCluster.CommandResult result =
+          runCommand(
+              "rules",
+              "apply",
+              file.toString(),
+              "--url=" + nodes.url,
+              "--ca-file=" + caFile,
+              "--token=" + nodes.cluster.getCredentials().getToken());
+      assertThat(result.exitCode()).as(result.errors()).isZero();
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(nodes.get("/v1/decisions").response().body())
+                  .contains("acknowledged", "expired"));
+      assertThat(paths).containsOnly("/secret");
+    } finally {
+      vertx.close().await();
+    }
+    JsonNode rules = nodes.get("/v1/rules").parseJson().get("rules");
+    assertThat(rules.get(0).get("state").asString()).isEqualTo("shed");
+    assertThat(rules.toString()).doesNotContain("secret", "CERTIFICATE");
+    assertThat(List.of(getStatus(ingestToken, "/v1/rules"), getStatus(viewerToken, "/v1/rules")))
+        .containsExactly(403, 200);
   }
 
   @Test

@@ -11,10 +11,13 @@ import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.ReplicationHost;
 import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.core.replication.StateMachine;
+import io.tieline.core.rule.ScanService;
 import io.tieline.core.storage.Disk;
 import io.tieline.core.storage.LogStore;
 import io.tieline.core.storage.WriteAheadLog;
+import io.tieline.core.topology.PartitionClient;
 import io.tieline.core.topology.TopologyService;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -55,6 +58,12 @@ public final class Node {
     directory.addMapListener(this::startReplication);
     partitionHost = new PartitionHost(loop, application);
     partitionHost.registerControlMethods(controlServer);
+    PartitionClient partitionClient =
+        new PartitionClient(
+            new AdminClient(loop, controlClient, 0),
+            () -> Objects.requireNonNull(directory.getMap()));
+    partitionHost.setScanService(
+        new ScanService(loop, controlServer, partitionClient, partitionHost::findOwner));
     partitionHost.setFeedTokenExchange(
         new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
     partitionHost.setTopologyVersionSupplier(this::getNewestTopologyVersion);

@@ -9,6 +9,7 @@ import io.tieline.core.replication.Discontinuity;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.StateMachine;
 import io.tieline.core.rule.RuleBook;
+import io.tieline.core.rule.RuleContext;
 import io.tieline.core.rule.RuleEvaluator;
 import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.link.HeldVersion;
@@ -50,8 +51,10 @@ final class Partition implements StateMachine {
   /** Whether this leader closed its owner for an activation, and so knows the owner time. */
   private boolean resuming;
 
-  /** That owner, until its successor exists. */
+  /** That owner and its rules, until their successors exist. */
   private @Nullable PartitionOwner closedOwner;
+
+  private @Nullable RuleEvaluator closedRules;
 
   /** When this process first and last applied an entry of an owner. */
   private long firstApplyNs = Replica.NO_TIME;
@@ -67,6 +70,10 @@ final class Partition implements StateMachine {
 
   RuleBook getRules() {
     return state.getRules();
+  }
+
+  @Nullable RuleEvaluator findRuleEvaluator() {
+    return rules;
   }
 
   Replica getReplica() {
@@ -134,6 +141,7 @@ final class Partition implements StateMachine {
       activationIndex = index;
       resuming = true;
       closedOwner = owner;
+      closedRules = rules;
       closeOwner();
     }
   }
@@ -176,6 +184,9 @@ final class Partition implements StateMachine {
     }
     if (command[0] == EntryType.HELD_VERSION.ordinal()) {
       heldVersionPending = false;
+      return;
+    }
+    if (command[0] == EntryType.RULE_HOLDS.ordinal()) {
       return;
     }
     if (command[0] == EntryType.CHANGE_STEP.ordinal() && leading) {
@@ -281,7 +292,10 @@ final class Partition implements StateMachine {
       serving = true;
       rules =
           new RuleEvaluator(
-              loop, replica, graph, owner.getTable(), state.getRules(), host::getWebhookSender);
+              new RuleContext(loop, replica, owner, host::getScanService, host::getWebhookSender),
+              state.getRules(),
+              closedRules);
+      closedRules = null;
       host.notifyOwnershipListeners(replica.getGroupId());
     }
   }
@@ -337,6 +351,7 @@ final class Partition implements StateMachine {
     resuming = false;
     heldVersionPending = false;
     closedOwner = null;
+    closedRules = null;
     closeOwner();
     List<ControlCallback> callbacks = List.copyOf(pendingCommands.values());
     pendingCommands.clear();

@@ -11,6 +11,8 @@ import io.tieline.core.partition.state.PartitionState;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.StateMachine;
 import io.tieline.core.rule.RuleAdministration;
+import io.tieline.core.rule.RuleEvaluator;
+import io.tieline.core.rule.ScanService;
 import io.tieline.core.rule.WebhookSender;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.control.ControlCallback;
@@ -48,9 +50,10 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final List<IntConsumer> ownershipListeners = new ArrayList<>();
   private @Nullable RowTables rowTables;
+  private @Nullable ScanService scanService;
   private Runnable changeListener = () -> {};
   private WebhookSender webhookSender =
-      (url, command, callback) -> {
+      (rule, command, callback) -> {
         throw new IllegalStateException("setWebhookSender must be called before a rule is armed");
       };
 
@@ -71,6 +74,15 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
 
   public void setFeedTokenExchange(FeedTokenExchange tokenExchange) {
     this.tokenExchange = tokenExchange;
+  }
+
+  /** Sets how rules confirm their holds. Call it before replication starts. */
+  public void setScanService(ScanService scanService) {
+    this.scanService = scanService;
+  }
+
+  ScanService getScanService() {
+    return Objects.requireNonNull(scanService, "setScanService must be called before a rule holds");
   }
 
   /** Sets how armed rules send their commands. Call it before replication starts. */
@@ -118,6 +130,18 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
           } else {
             reply.onSuccess(
                 partition.getRules().writeAudit(new WireWriter(), request.readVarInt()));
+          }
+        });
+    server.register(
+        RuleAdministration.LIST_METHOD,
+        Role.VIEWER,
+        (request, reply) -> {
+          Partition partition = partitions.get(request.readVarInt());
+          RuleEvaluator evaluator = partition == null ? null : partition.findRuleEvaluator();
+          if (evaluator == null) {
+            reply.onFailure("not the owner");
+          } else {
+            reply.onSuccess(evaluator.writeStatuses(new WireWriter()));
           }
         });
     server.register(
@@ -241,7 +265,8 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     ownershipListeners.add(listener);
   }
 
-  private @Nullable PartitionOwner findOwner(int partitionId) {
+  /** Returns the serving owner of a partition, if this node has it. */
+  public @Nullable PartitionOwner findOwner(int partitionId) {
     Partition partition = partitions.get(partitionId);
     return partition == null ? null : partition.findOwner();
   }

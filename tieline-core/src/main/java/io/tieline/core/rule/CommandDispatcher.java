@@ -3,7 +3,6 @@ package io.tieline.core.rule;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.rule.Decision.Outcome;
-import io.tieline.core.rule.RuleBook.RuleState;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
 import java.util.HashMap;
@@ -25,9 +24,18 @@ final class CommandDispatcher {
   /** A decision carries the last logged owner time, and an idle owner logs it once a second. */
   private static final long MAX_OWNER_TIME_LAG_MS = 1_100;
 
+  /** A receiver cannot suspend a rule for longer than this with one response. */
+  private static final long MAX_RETRY_AFTER_MS = 60_000;
+
   private static final class Delivery {
     long sequence;
-    long nextAttemptNs;
+    long nextAttemptNs = Long.MIN_VALUE;
+
+    /** The end of the delay that the receiver asked for, which also applies to the next command. */
+    long retryAfterNs = Long.MIN_VALUE;
+
+    String retryAfterUrl = "";
+    boolean warned;
     boolean inFlight;
     boolean acknowledged;
     boolean outcomeProposed;
@@ -39,20 +47,15 @@ final class CommandDispatcher {
   private final RuleBook book;
   private final Supplier<WebhookSender> sender;
   private final Timer timer;
-  private final Map<String, Delivery> deliveries = new HashMap<>();
+  private Map<String, Delivery> deliveries = new HashMap<>();
   private boolean closed;
 
-  CommandDispatcher(
-      EventLoop loop,
-      Replica replica,
-      ActorGraph graph,
-      RuleBook book,
-      Supplier<WebhookSender> sender) {
-    this.loop = loop;
-    this.replica = replica;
-    this.graph = graph;
+  CommandDispatcher(RuleContext context, RuleBook book) {
     this.book = book;
-    this.sender = sender;
+    loop = context.loop();
+    replica = context.replica();
+    graph = context.owner().getGraph();
+    sender = context.sender();
     timer = loop.createTimer(this::dispatchCommands);
   }
 
@@ -68,54 +71,67 @@ final class CommandDispatcher {
   }
 
   private void dispatchCommands() {
-    deliveries.values().removeIf(delivery -> !delivery.inFlight && !isPending(delivery.sequence));
+    Map<String, Delivery> previous = deliveries;
+    deliveries = new HashMap<>();
     for (RuleState state : book.getRules()) {
-      if (state.rule().armed()) {
-        sender.get().prepare();
+      if (!state.rule.armed()) {
+        continue;
       }
-      Decision command = book.findDecision(state.pendingSequence());
+      sender.get().prepareWebhook(state.rule);
+      Delivery delivery = previous.computeIfAbsent(state.rule.name(), name -> new Delivery());
+      deliveries.put(state.rule.name(), delivery);
+      Decision command = book.findPendingCommand(state);
       if (command != null) {
-        dispatchCommand(
-            state.rule(),
-            command,
-            deliveries.computeIfAbsent(state.rule().name(), name -> new Delivery()));
+        dispatchCommand(state.rule, command, delivery);
         timer.scheduleBy(loop.getNowNs() + RETRY_INTERVAL_NS / 4);
       }
     }
   }
 
-  private boolean isPending(long sequence) {
-    Decision command = book.findDecision(sequence);
-    return command != null && command.outcome() == Outcome.PENDING;
-  }
-
   private void dispatchCommand(Rule rule, Decision command, Delivery delivery) {
+    if (!delivery.inFlight && delivery.sequence != command.sequence()) {
+      delivery.sequence = command.sequence();
+      delivery.nextAttemptNs = Long.MIN_VALUE;
+      delivery.acknowledged = false;
+      delivery.outcomeProposed = false;
+      delivery.warned = false;
+    }
     if (delivery.inFlight || delivery.outcomeProposed) {
       return;
     }
-    delivery.sequence = command.sequence();
-    // Owner time still advances if this node's wall clock is behind that of the node that decided.
+    // Owner time still advances if the wall clocks step back.
     boolean expired =
-        loop.getWallClockMs() >= command.getExpiresUnixMs()
+        replica.getMedianWallClockMs() >= command.getExpiresUnixMs()
             || graph.getTimeMs() - command.ownerTimeMs()
                 >= command.expiryMs() + MAX_OWNER_TIME_LAG_MS;
     if (delivery.acknowledged || expired) {
       delivery.outcomeProposed =
           replica.propose(
-                  RuleBook.encodeDelivery(
+                  RuleEntries.encodeDelivery(
                       command, delivery.acknowledged ? Outcome.ACKNOWLEDGED : Outcome.EXPIRED))
               >= 0;
     } else if (loop.getNowNs() >= delivery.nextAttemptNs
+        && (loop.getNowNs() >= delivery.retryAfterNs
+            || !delivery.retryAfterUrl.equals(rule.webhookUrl()))
         && replica.getProofNs() > loop.getNowNs() - MAX_PROOF_AGE_NS) {
       delivery.inFlight = true;
       sender
           .get()
-          .send(rule.webhookUrl(), command, failure -> completeAttempt(command, delivery, failure));
+          .send(
+              rule,
+              command,
+              (failure, retryAfterMs) -> {
+                delivery.retryAfterUrl = rule.webhookUrl();
+                delivery.retryAfterNs =
+                    loop.getNowNs() + Math.clamp(retryAfterMs, 0, MAX_RETRY_AFTER_MS) * 1_000_000;
+                completeAttempt(command, delivery, failure);
+              });
     }
   }
 
   private void completeAttempt(Decision command, Delivery delivery, String failure) {
-    if (!failure.isEmpty() && delivery.nextAttemptNs == 0) {
+    if (!failure.isEmpty() && !delivery.warned) {
+      delivery.warned = true;
       loop.getLog()
           .logWarning(
               "rule "

@@ -10,7 +10,7 @@ import io.tieline.protocol.wire.WireWriter;
  * One record of the audit log.
  *
  * @param id unique, and the same in every retry of the command
- * @param sequence the log index of the decision, which orders one rule's decisions
+ * @param sequence increases with each decision of a rule, across moves and lost histories
  * @param ownerTimeMs when it was decided, in owner time
  */
 public record Decision(
@@ -65,6 +65,11 @@ public record Decision(
   Decision withOutcome(Outcome newOutcome) {
     return new Decision(
         id, sequence, rule, action, evidence, decidedUnixMs, ownerTimeMs, expiryMs, newOutcome);
+  }
+
+  Decision withOwnerTime(long timeMs) {
+    return new Decision(
+        id, sequence, rule, action, evidence, decidedUnixMs, timeMs, expiryMs, outcome);
   }
 
   void write(WireWriter output) {

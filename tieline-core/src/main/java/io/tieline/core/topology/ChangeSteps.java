@@ -9,7 +9,6 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -75,14 +74,24 @@ final class ChangeSteps {
                         TopologyService.EXPORT_METHOD,
                         request,
                         reply ->
-                            Map.entry(
-                                reply.readVarInt() - 1,
-                                ChangeCommands.encodeImport(frozen, reply.readBytes())))
-                    .thenCompose(chunk ->
-                        partitions
-                            .submitCommandOnce(transfer.destinationId(), chunk.getValue())
-                            .thenApply(ignored -> chunk.getKey())))
+                            new ExportChunk(
+                                reply.readVarInt() - 1, reply.readBytes(), reply.readBytes()))
+                    .thenCompose(chunk -> importChunk(transfer.destinationId(), frozen, chunk)))
         .thenCompose(next ->
             next < 0 ? CompletableFuture.completedFuture(true) : transferChunks(transfer, next));
+  }
+
+  private record ExportChunk(int nextPosition, byte[] states, byte[] rules) {}
+
+  private CompletableFuture<Integer> importChunk(
+      int partitionId, ChangeStatus frozen, ExportChunk chunk) {
+    return partitions
+        .submitCommandOnce(partitionId, ChangeCommands.encodeImport(frozen, chunk.states()))
+        .thenCompose(imported ->
+            chunk.rules().length == 0
+                ? CompletableFuture.completedFuture(true)
+                : partitions.submitCommandOnce(
+                    partitionId, ChangeCommands.encodeRuleImport(frozen, chunk.rules())))
+        .thenApply(imported -> chunk.nextPosition());
   }
 }

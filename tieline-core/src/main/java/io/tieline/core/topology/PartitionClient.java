@@ -21,20 +21,20 @@ import java.util.function.Supplier;
 /**
  * Calls the owners of partitions, with retries. A refusal by the partition's log is not retried.
  */
-final class PartitionClient {
+public final class PartitionClient {
   private final AdminClient admin;
   private final Supplier<ClusterMap> maps;
 
   /** Concurrent calls share one search. A failed call removes its entry. */
   private final Map<Integer, CompletableFuture<NodeInfo>> owners = new HashMap<>();
 
-  PartitionClient(AdminClient admin, Supplier<ClusterMap> maps) {
+  public PartitionClient(AdminClient admin, Supplier<ClusterMap> maps) {
     this.admin = admin;
     this.maps = maps;
   }
 
   /** Fails with {@link IllegalArgumentException} if the partition refuses the command. */
-  CompletableFuture<Boolean> submitCommand(int partitionId, byte[] command) {
+  public CompletableFuture<Boolean> submitCommand(int partitionId, byte[] command) {
     return admin.retryStep(
         describeStep(partitionId), attempt -> submitCommandOnce(partitionId, command));
   }
@@ -70,14 +70,14 @@ final class PartitionClient {
   }
 
   /** Sends the partition id and {@code arguments}. {@code decoder} may throw to ask for a retry. */
-  <T> CompletableFuture<T> callOwner(
+  public <T> CompletableFuture<T> callOwner(
       int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
     return admin.retryStep(
         describeStep(partitionId),
         attempt -> callOwnerOnce(partitionId, method, arguments, decoder));
   }
 
-  <T> CompletableFuture<T> callOwnerOnce(
+  public <T> CompletableFuture<T> callOwnerOnce(
       int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
     WireWriter body =
         new WireWriter(arguments.getLength() + 16)

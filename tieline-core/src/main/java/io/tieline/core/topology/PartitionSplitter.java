@@ -11,7 +11,6 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,8 +23,7 @@ import java.util.function.Function;
 
 /**
  * Splits partitions: it creates empty ones, then moves views into them in one topology change.
- * Empty partitions that an interrupted run left are used first. A view stays where it is if a rule
- * watches it or one of its sources.
+ * Empty partitions that an interrupted run left are used first.
  */
 public final class PartitionSplitter {
   private static final int MAX_PART_COUNT = 256;
@@ -144,24 +142,8 @@ public final class PartitionSplitter {
         }
         part.forEach(address -> destinations.put(address, destination));
       }
-      Collection<ActorAddress> watched =
-          Objects.requireNonNull(topology.partitions().get(partitionId))
-              .topology()
-              .rules()
-              .values();
-      views.stream()
-          .filter(view -> isWatched(view, watched))
-          .forEach(view -> destinations.remove(view.address()));
     });
     return destinations;
-  }
-
-  private static boolean isWatched(ViewDefinition view, Collection<ActorAddress> watched) {
-    return watched.stream()
-        .anyMatch(actor ->
-            actor.equals(view.address())
-                || (actor.type().equals(view.sourceType())
-                    && view.sourceIds().contains(actor.id())));
   }
 
   private static List<Integer> listEmptyPartitions(ClusterTopology topology, int siteIndex) {

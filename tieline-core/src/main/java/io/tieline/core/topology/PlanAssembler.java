@@ -116,9 +116,9 @@ final class PlanAssembler {
                       ? ChangeSchedule.EMPTY
                       : new ChangeSchedule(
                           editedIds, List.copyOf(transfers), listPinnedViews(siteIndex), summary));
-      RuleBook.checkDepartures(
+      RuleBook.checkRemovals(
           Objects.requireNonNull(current.partitions().get(partitionId)).topology().rules(),
-          edit.listDepartingActors());
+          edit.listRemovedActors());
       edits.put(partitionId, edit);
     }
     return edits;

@@ -184,16 +184,22 @@ public final class TopologyService {
 
   private static void writeExport(PartitionState state, WireReader request, WireWriter reply) {
     WireWriter states = new WireWriter();
+    WireWriter rules = new WireWriter();
     int nextPosition =
         state
             .getChange()
             .exportStates(
                 ChangeStatus.read(request),
                 Objects.requireNonNull(state.getGraph()),
+                state.getRules(),
                 request.readVarInt(),
                 request.readVarInt(),
-                states);
-    reply.writeVarLong(nextPosition + 1).writeBytes(states.toByteArray());
+                states,
+                rules);
+    reply
+        .writeVarLong(nextPosition + 1)
+        .writeBytes(states.toByteArray())
+        .writeBytes(rules.toByteArray());
   }
 
   private void checkPartitions() {

@@ -49,8 +49,8 @@ final class Routes {
             new Explainer(bridge.getLoop(), node.getDirectory(), node.getControlClient()),
             node.getLinkService(),
             views);
-    DecisionHandler decisions =
-        new DecisionHandler(bridge, new AdminClient(bridge.getLoop(), node.getControlClient(), 0));
+    RuleHandler rules =
+        new RuleHandler(bridge, new AdminClient(bridge.getLoop(), node.getControlClient(), 0));
     SiteLinkProbe probe =
         new SiteLinkProbe(
             bridge.getLoop(), self.site(), node.getDirectory(), node.getControlClient());
@@ -61,7 +61,8 @@ final class Routes {
         createGet("/v1/views/{type}", Access.VIEWER, views::listViews),
         createGet("/v1/explain/{type}/{id}", Access.VIEWER, explain::explainView),
         createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
-        createGet("/v1/decisions", Access.VIEWER, decisions::listDecisions),
+        createGet("/v1/rules", Access.VIEWER, rules::listRules),
+        createGet("/v1/decisions", Access.VIEWER, rules::listDecisions),
         createGet("/v1/sites", Access.VIEWER, new SiteHandler(bridge, probe)::listSites),
         createGet("/v1/links", Access.VIEWER, links::openSocket),
         createGet("/v1/cluster", Access.ANY_TOKEN, this::getCluster),

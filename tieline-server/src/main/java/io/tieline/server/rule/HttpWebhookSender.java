@@ -1,73 +1,112 @@
 package io.tieline.server.rule;
 
+import io.netty.handler.codec.DateFormatter;
 import io.tieline.core.rule.Decision;
+import io.tieline.core.rule.Rule;
 import io.tieline.core.rule.WebhookSender;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Posts commands as JSON. Any 2xx status acknowledges; redirects are not followed. */
 public final class HttpWebhookSender implements WebhookSender {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /** {@link DateFormatter} throws on longer text. */
+  private static final int MAX_DATE_LENGTH = 64;
+
   private final Executor loop;
-  private @Nullable CompletableFuture<HttpClient> client;
+
+  /** By {@link Rule#webhookCa}. */
+  private final Map<String, CompletableFuture<HttpClient>> clients = new HashMap<>();
 
   public HttpWebhookSender(Executor loop) {
     this.loop = loop;
   }
 
   @Override
-  public void prepare() {
-    getClient();
+  public void prepareWebhook(Rule rule) {
+    getClient(rule);
   }
 
   /** Creating a client reads the trust store, which takes too long for the loop. */
-  private CompletableFuture<HttpClient> getClient() {
-    if (client == null) {
-      client =
-          CompletableFuture.supplyAsync(() ->
-              HttpClient.newBuilder()
-                  .version(HttpClient.Version.HTTP_1_1)
-                  .connectTimeout(TIMEOUT)
-                  .build());
+  private CompletableFuture<HttpClient> getClient(Rule rule) {
+    return clients.computeIfAbsent(
+        rule.webhookCa(), pem -> CompletableFuture.supplyAsync(() -> createClient(pem)));
+  }
+
+  private static HttpClient createClient(String pem) {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+    if (!pem.isEmpty()) {
+      builder.sslContext(WebhookTrust.createContext(pem));
     }
-    return client;
+    return builder.build();
   }
 
   @Override
-  public void send(String url, Decision command, Consumer<String> callback) {
-    getClient()
+  public void send(Rule rule, Decision command, Callback callback) {
+    getClient(rule)
         .thenComposeAsync(http ->
-            http.sendAsync(createRequest(url, command), HttpResponse.BodyHandlers.ofInputStream()))
-        .thenApply(HttpWebhookSender::readStatus)
+            http.sendAsync(
+                createRequest(rule.webhookUrl(), command),
+                HttpResponse.BodyHandlers.ofInputStream()))
+        .thenApply(HttpWebhookSender::closeBody)
         .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .handle((status, failure) ->
-            failure != null ? failure.toString() : status / 100 == 2 ? "" : "status " + status)
-        .thenAcceptAsync(callback, loop);
+        .whenCompleteAsync(
+            (response, failure) -> {
+              if (failure != null) {
+                callback.accept(failure.toString());
+              } else if (response.statusCode() / 100 == 2) {
+                callback.accept("");
+              } else {
+                callback.completeAttempt(
+                    "status " + response.statusCode(), parseRetryAfterMs(response.headers()));
+              }
+            },
+            loop);
+  }
+
+  /** A date counts from the response's own {@code Date}, if any. An invalid header gives 0. */
+  private static long parseRetryAfterMs(HttpHeaders headers) {
+    String text = headers.firstValue("Retry-After").orElse("0");
+    if (text.matches("[0-9]{1,12}")) {
+      return Long.parseLong(text) * 1_000;
+    }
+    Date retryDate = DateFormatter.parseHttpDate(text, 0, Math.min(text.length(), MAX_DATE_LENGTH));
+    long nowMs =
+        headers
+            .firstValue("Date")
+            .filter(date -> date.length() <= MAX_DATE_LENGTH)
+            .map(DateFormatter::parseHttpDate)
+            .map(Date::getTime)
+            .orElseGet(System::currentTimeMillis);
+    return retryDate == null ? 0 : Math.max(0, retryDate.getTime() - nowMs);
   }
 
   /**
    * A request's timeout ends with the response's head, so a stalled body would hold its connection
    * without limit. Closing the body releases the connection.
    */
-  private static int readStatus(HttpResponse<InputStream> response) {
+  private static HttpResponse<InputStream> closeBody(HttpResponse<InputStream> response) {
     try {
       response.body().close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return response.statusCode();
+    return response;
   }
 
   private static HttpRequest createRequest(String url, Decision command) {

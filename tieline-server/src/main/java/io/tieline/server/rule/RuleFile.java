@@ -46,7 +46,17 @@ public final class RuleFile {
     String shedKey = shedsAbove ? "shed_above" : "shed_below";
     String restoreKey = shedsAbove ? "restore_below" : "restore_above";
     section.checkKeys(
-        "name", "view", "field", shedKey, restoreKey, "hold_ms", "mode", "webhook", "expiry_ms");
+        "name",
+        "view",
+        "field",
+        shedKey,
+        restoreKey,
+        "hold_ms",
+        "mode",
+        "webhook",
+        "webhook_ca_file",
+        "expiry_ms",
+        "max_held_percent");
     long threshold = section.getValue(shedKey, RuleFile::parseInteger);
     long restoreThreshold = section.getValue(restoreKey, RuleFile::parseInteger);
     if (shedsAbove ? restoreThreshold >= threshold : restoreThreshold <= threshold) {
@@ -65,7 +75,25 @@ public final class RuleFile {
         armed || section.hasValue("webhook")
             ? section.getValue("webhook", RuleFile::parseWebhook)
             : "",
-        section.getValue("expiry_ms", text -> parseDuration(text, 1_000), DEFAULT_EXPIRY_MS));
+        section.getValue("expiry_ms", text -> parseDuration(text, 1_000), DEFAULT_EXPIRY_MS),
+        section.getValue("max_held_percent", RuleFile::parsePercent, Rule.DEFAULT_MAX_HELD_PERCENT),
+        section.hasValue("webhook_ca_file") ? readWebhookCa(section) : "");
+  }
+
+  private static String readWebhookCa(YamlSection section) {
+    if (!section.getValue("webhook", text -> text.startsWith("https://"), false)) {
+      throw section.createError("webhook_ca_file", "requires a webhook with an https URL");
+    }
+    Path file = section.getPath("webhook_ca_file");
+    return section.getValue("webhook_ca_file", text -> WebhookTrust.readCertificates(file));
+  }
+
+  private static int parsePercent(String text) {
+    if (!text.matches("100|[0-9]{1,2}")) {
+      throw new IllegalArgumentException(
+          "expected an integer from 0 to 100, got " + CsvException.quoteText(text));
+    }
+    return Integer.parseInt(text);
   }
 
   private static String parseName(String text) {

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.core.rule.Action;
 import io.tieline.core.rule.Decision;
+import io.tieline.core.rule.Rule;
 import io.tieline.protocol.link.ViewStatus;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpWebhookSenderTest {
   private static final Decision COMMAND =
@@ -28,21 +31,50 @@ class HttpWebhookSenderTest {
           5_000,
           Decision.Outcome.PENDING);
 
-  @Test
-  void aSuccessStatusAcknowledgesAndReleasesAStalledBody() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "200|5|''|0",
+        "429|3|status 429|3000",
+        "503|Fri, 08 Jan 2027 12:00:07 GMT|status 503|7000",
+        "503|soon|status 503|0"
+      })
+  void reportsTheStatusAndRetryAfterAndReleasesAStalledBody(
+      int status, String retryAfter, String expectedFailure, long expectedDelayMs)
+      throws Exception {
     try (ServerSocket webhook = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       webhook.setSoTimeout(10_000);
-      CompletableFuture<String> failure = new CompletableFuture<>();
+      Rule rule =
+          new Rule(
+              "rule",
+              COMMAND.evidence().view(),
+              "power_w",
+              1,
+              0,
+              0,
+              true,
+              "http://127.0.0.1:" + webhook.getLocalPort(),
+              5_000);
+      CompletableFuture<Map.Entry<String, Long>> result = new CompletableFuture<>();
       new HttpWebhookSender(Runnable::run)
-          .send("http://127.0.0.1:" + webhook.getLocalPort(), COMMAND, failure::complete);
+          .send(rule, COMMAND, (failure, delayMs) -> result.complete(Map.entry(failure, delayMs)));
       try (Socket socket = webhook.accept()) {
         socket.setSoTimeout(10_000);
-        socket
-            .getOutputStream()
-            .write("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n".getBytes(UTF_8));
+        String head =
+            String.join(
+                "\r\n",
+                "HTTP/1.1 " + status + " Status",
+                "Date: Fri, 08 Jan 2027 12:00:00 GMT",
+                "Retry-After: " + retryAfter,
+                "Content-Length: 9",
+                "",
+                "");
+        socket.getOutputStream().write(head.getBytes(UTF_8));
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
             .contains("Idempotency-Key: id");
-        assertThat(failure.get(10, TimeUnit.SECONDS)).isEmpty();
+        assertThat(result.get(10, TimeUnit.SECONDS))
+            .isEqualTo(Map.entry(expectedFailure, expectedDelayMs));
       }
     }
   }

@@ -45,6 +45,21 @@ class RuleFileTest {
         .hasMessageContaining(message);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "https|max_held_percent: 101|rules[0].max_held_percent: expected an integer from 0 to 100",
+        "http|webhook_ca_file: ca.pem|rules[0].webhook_ca_file: requires a webhook with an https URL",
+        "https|webhook_ca_file: ca.pem|ca.pem is not a readable file",
+        "https|webhook_ca_file: rules.yaml|rules.yaml is not a PEM certificate"
+      })
+  void validatesOptionalKeys(String scheme, String line, String message) {
+    assertThatThrownBy(
+            () -> readRules(VALID + "    webhook: " + scheme + "://host/\n    " + line + "\n"))
+        .hasMessageContaining(message);
+  }
+
   @Test
   void omitsAnInvalidWebhookUrlFromTheMessage() {
     assertThatThrownBy(() -> readRules(VALID + "    webhook: http://host/secret key\n"))

@@ -10,6 +10,9 @@ import io.tieline.core.rule.Decision;
 import io.tieline.core.rule.Decision.Outcome;
 import io.tieline.core.rule.Rule;
 import io.tieline.core.rule.RuleAdministration;
+import io.tieline.core.rule.RuleStatus;
+import io.tieline.core.rule.RuleStatus.Phase;
+import io.tieline.core.rule.RuleStatus.Reason;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
@@ -47,6 +50,7 @@ class RuleTest {
   private final List<Attempt> attempts = new ArrayList<>();
   private final RuleAdministration administration;
   private String webhookFailure = "";
+  private long retryAfterMs;
   private long sequence;
 
   RuleTest() {
@@ -55,10 +59,10 @@ class RuleTest {
         .forEach(node ->
             node.getNode()
                 .getPartitionHost()
-                .setWebhookSender((url, command, callback) -> {
+                .setWebhookSender((rule, command, callback) -> {
                   attempts.add(new Attempt(node.getName(), command));
                   node.getLoop()
-                      .createTimer(() -> callback.accept(webhookFailure))
+                      .createTimer(() -> callback.completeAttempt(webhookFailure, retryAfterMs))
                       .scheduleBy(node.getLoop().getNowNs() + 5 * MS);
                 }));
     administration =
@@ -116,7 +120,7 @@ class RuleTest {
   }
 
   @Test
-  void aDegradedViewBlocksTheRule() {
+  void tooManyHeldSourcesBlockTheRule() {
     applyRule(8_000, true);
     runAtPower(1_200, 500);
     cluster.getWorld().runFor(12_000 * MS);
@@ -181,6 +185,48 @@ class RuleTest {
     webhookFailure = "";
     runAtPower(1_200, 1_000);
     assertThat(listOutcomes()).containsExactly(Outcome.EXPIRED, Outcome.ACKNOWLEDGED);
+  }
+
+  @Test
+  void retryAfterDelaysRetriesAndTheNextCommand() {
+    applyRule(0, true);
+    webhookFailure = "status 429";
+    retryAfterMs = 7_000;
+    runAtPower(1_200, 6_900);
+    assertThat(attempts).hasSize(1);
+    webhookFailure = "";
+    runAtPower(1_200, 1_000);
+    assertThat(listOutcomes()).containsExactly(Outcome.EXPIRED, Outcome.ACKNOWLEDGED);
+  }
+
+  @Test
+  void listsThePhaseAndTheShedState() {
+    applyRule(2_000, true);
+    assertThat(getStatus().phase()).isEqualTo(Phase.IDLE);
+    assertThat(getStatus().rule().webhookUrl()).isEmpty();
+    long startMs = farGateway.getLoop().getWallClockMs();
+    runAtPower(1_200, 1_000);
+    assertThat(getStatus().phase()).isEqualTo(Phase.HOLDING);
+    assertThat(getStatus().sinceUnixMs()).isBetween(startMs, startMs + 300);
+    cluster.getWorld().runFor(2_000 * MS);
+    assertThat(getStatus().phase()).isEqualTo(Phase.CONFIRMING);
+    cluster.getWorld().runFor(5_000 * MS);
+    assertThat(getStatus())
+        .extracting(RuleStatus::phase, RuleStatus::reason, RuleStatus::heldSourceCount)
+        .containsExactly(Phase.BLOCKED, Reason.TOO_MANY_HELD, 3L);
+    sendReading(nearGateway, "A1", 0);
+    sendReading(nearGateway, "A2", 0);
+    cluster.getWorld().runFor(500 * MS);
+    assertThat(getStatus().reason()).isEqualTo(Reason.DEPENDS_ON_HELD);
+    runAtPower(1_200, 3_000);
+    cluster.getNetwork().isolate("site-b");
+    runAtPower(1_200, 2_000);
+    assertThat(getStatus())
+        .extracting(RuleStatus::lastAction, RuleStatus::lastActionUnixMs, RuleStatus::reason)
+        .containsExactly(
+            Action.SHED, attempts.getFirst().command().decidedUnixMs(), Reason.VIEW_STALE);
+    assertThat(cluster.waitForResult(administration.listRules()).unreachableSites())
+        .containsExactly("site-b");
   }
 
   @Test
@@ -251,6 +297,10 @@ class RuleTest {
     gateway
         .getIngestRouter()
         .submit(new IngestRequest(0, events, "", false, null, 1_000 * MS), reply -> {});
+  }
+
+  private RuleStatus getStatus() {
+    return cluster.waitForResult(administration.listRules()).rules().getFirst();
   }
 
   private SimulatedNode findOwner() {

@@ -213,9 +213,9 @@ final class TopologyChangeTest {
   }
 
   @Test
-  void refusesToTakeAwayTheViewOfARule() {
+  void refusesToRemoveTheViewOfARule() {
     TopologyEditor editor = fixture.createEditor("a");
-    draft.sites[0] = "b";
+    draft.removeTransformer(0);
     TopologyPlan earlierPlan = fixture.planDraft(editor);
     Rule rule =
         new Rule(
@@ -236,7 +236,7 @@ final class TopologyChangeTest {
         .hasMessageContaining("rule shed-t0 watches transformer/T0");
     assertThatThrownBy(() -> cluster.waitForResult(editor.applyPlan(earlierPlan)))
         .hasMessageContaining("rule shed-t0 watches transformer/T0");
-    draft.sites[0] = "a";
+    draft.copyFrom(new GridDraft());
     draft.transformers[0] = 4;
     fixture.applyDraft();
     fixture.checkConvergence();

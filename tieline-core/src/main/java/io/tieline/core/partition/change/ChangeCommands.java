@@ -25,7 +25,10 @@ public final class ChangeCommands {
     LOCK,
     STAGE,
     IMPORT,
-    ADVANCE
+    ADVANCE,
+    /** Like an advance to {@link Phase#PREPARED}, which in release 0.1.0 refused to move a rule. */
+    PREPARE,
+    IMPORT_RULES
   }
 
   private ChangeCommands() {}
@@ -47,13 +50,20 @@ public final class ChangeCommands {
                   encoded.getArray(), offset, Math.min(CHUNK_BYTES, encoded.getLength() - offset))
               .toByteArray());
     }
-    commands.add(encodeAdvance(change, Phase.PREPARED));
+    commands.add(startCommand(Operation.PREPARE, change.withPhase(Phase.PREPARED)).toByteArray());
     return commands;
   }
 
   /** Stages actor states that their present owner has exported. */
   public static byte[] encodeImport(ChangeStatus change, byte[] states) {
     return startCommand(Operation.IMPORT, change).writeRaw(states, 0, states.length).toByteArray();
+  }
+
+  /** Stages the rules of arriving actors, which their present owner has exported. */
+  public static byte[] encodeRuleImport(ChangeStatus change, byte[] rules) {
+    return startCommand(Operation.IMPORT_RULES, change)
+        .writeRaw(rules, 0, rules.length)
+        .toByteArray();
   }
 
   /** Enters {@code phase}, which is not {@link Phase#ACTIVATED}: only the owner proposes that. */

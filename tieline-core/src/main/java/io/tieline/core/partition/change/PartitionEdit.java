@@ -54,6 +54,17 @@ public record PartitionEdit(
     return departures.stream().map(Move::address).collect(Collectors.toSet());
   }
 
+  public Set<ActorAddress> listRemovedActors() {
+    return departures.stream()
+        .filter(move -> move.peerId() == Move.REMOVED)
+        .map(Move::address)
+        .collect(Collectors.toSet());
+  }
+
+  public Set<ActorAddress> listArrivingActors() {
+    return arrivals.stream().map(Move::address).collect(Collectors.toSet());
+  }
+
   /** Returns the actors of {@code moves} that change their site, or else only their partition. */
   public List<ActorAddress> selectActors(List<Move> moves, boolean crossesSites) {
     int siteIndex = PartitionInfo.getSiteIndex(partitionId);

@@ -45,6 +45,11 @@ final class OwnerLog {
     return staleAfterNs;
   }
 
+  /** Returns the current owner time. */
+  long getTimeMs() {
+    return startTimeMs + (loop.getNowNs() - startNs) / NS_PER_MS;
+  }
+
   long getLastProposalNs() {
     return lastProposalNs;
   }
@@ -64,8 +69,7 @@ final class OwnerLog {
 
   /** Returns a buffer with the header of an entry, valid until the next call. */
   WireWriter startEntry(EntryType type) {
-    long timeMs = startTimeMs + (loop.getNowNs() - startNs) / NS_PER_MS;
-    return entries.writeHeader(header.reset(), type, timeMs, replica.getMedianWallClockMs());
+    return entries.writeHeader(header.reset(), type, getTimeMs(), replica.getMedianWallClockMs());
   }
 
   /**

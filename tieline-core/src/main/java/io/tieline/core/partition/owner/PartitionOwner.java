@@ -6,6 +6,7 @@ import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.ChangeState;
 import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.EventApplier;
+import io.tieline.core.partition.state.FeedTable;
 import io.tieline.core.partition.state.GraphObserver;
 import io.tieline.core.replication.Replica;
 import io.tieline.protocol.ingest.EventBatchReader;
@@ -139,6 +140,32 @@ public final class PartitionOwner implements IngestTarget {
       checkExpiry();
     }
     return tickIndex > 0;
+  }
+
+  public ActorGraph getGraph() {
+    return graph;
+  }
+
+  /** Returns the current owner time, which is ahead of the logged one. */
+  public long getTimeMs() {
+    return log.getTimeMs();
+  }
+
+  /**
+   * Returns the age of a feed's proof; for a lost feed, that of the proof with which it was lost.
+   * Without a proof of this owner it is an estimate from wall clocks.
+   */
+  public long getFeedAgeMs(int feedId) {
+    FeedTable.Feed feed = graph.getFeeds().findFeed(feedId);
+    Proof proof = feeds.getProof(feedId);
+    long wallClockMs =
+        proof.hasFeedTime()
+            ? log.convertToWallClockMs(proof.feedTimeNs())
+            : proof.estimatedWallClockMs();
+    return Math.max(
+        0,
+        replica.getMedianWallClockMs()
+            - (feed != null && feed.isLost() ? feed.getProofWallClockMs() : wallClockMs));
   }
 
   public RowTable getTable() {

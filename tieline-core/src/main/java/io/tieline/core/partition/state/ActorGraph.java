@@ -1,6 +1,7 @@
 package io.tieline.core.partition.state;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorType;
 import io.tieline.api.Application;
 import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.protocol.cluster.ClusterSettings;
@@ -185,6 +186,12 @@ public final class ActorGraph {
 
   public void setObserver(GraphObserver observer) {
     this.observer = observer;
+  }
+
+  public ActorType getType(int typeIndex) {
+    return isSourceType(typeIndex)
+        ? types.getSourceType(typeIndex)
+        : types.getLayout(typeIndex).type();
   }
 
   public boolean isSourceType(int typeIndex) {

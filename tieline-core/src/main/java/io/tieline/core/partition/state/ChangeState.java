@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +59,30 @@ public final class ChangeState {
     return getEdit().schedule();
   }
 
-  /** Returns the actors that a staged edit will take away, and that must therefore have no rule. */
+  /** Returns the actors that a staged edit will remove or move away. */
   Set<ActorAddress> listDepartingActors() {
     return edit == null || !status.phase().isBefore(Phase.ACTIVATED)
         ? Set.of()
         : edit.listDepartingActors();
+  }
+
+  Set<ActorAddress> listRemovedActors() {
+    return edit == null || !status.phase().isBefore(Phase.ACTIVATED)
+        ? Set.of()
+        : edit.listRemovedActors();
+  }
+
+  /** Returns the actors that are frozen for their export, until the activation. */
+  Set<ActorAddress> listFrozenActors() {
+    Phase phase = status.phase();
+    Set<ActorAddress> actors = new HashSet<>();
+    if (edit != null && !phase.isBefore(Phase.FROZEN) && phase.isBefore(Phase.ACTIVATED)) {
+      actors.addAll(edit.selectActors(edit.departures(), true));
+      if (phase != Phase.FROZEN) {
+        actors.addAll(edit.selectActors(edit.departures(), false));
+      }
+    }
+    return actors;
   }
 
   /** Returns whether another partition may have imported an actor that this one still publishes. */
@@ -88,10 +108,27 @@ public final class ChangeState {
     } else if (operation == ChangeCommands.Operation.IMPORT
         && status.phase().isBefore(Phase.SEALED)) {
       stageImports(input, graph);
+    } else if (operation == ChangeCommands.Operation.IMPORT_RULES
+        && status.phase().isBefore(Phase.SEALED)) {
+      requirePhase(Phase.FROZEN, Phase.DELEGATED);
+      rules.importRules(input, getEdit().listArrivingActors(), graph.getTimeMs());
+    } else if (operation == ChangeCommands.Operation.PREPARE && status.phase() == Phase.LOCKED) {
+      prepareEdit(graph, rules, PartitionEdit::listRemovedActors);
     } else if (operation == ChangeCommands.Operation.ADVANCE
         && status.phase().isBefore(change.phase())) {
       enterPhase(change.phase(), graph, rules);
+      rules.freezeRules(listFrozenActors());
     }
+  }
+
+  /** Validates the staged edit. The actors that {@code actorLister} returns must have no rule. */
+  private void prepareEdit(
+      ActorGraph graph, RuleBook rules, Function<PartitionEdit, Set<ActorAddress>> actorLister) {
+    PartitionEdit staged = PartitionEdit.read(new WireReader(editBytes));
+    new GraphEditor(graph, staged).validateEdit();
+    RuleBook.checkRemovals(rules.listRuleActors(), actorLister.apply(staged));
+    edit = staged;
+    status = status.withPhase(Phase.PREPARED);
   }
 
   private void lockPartition(ChangeStatus change, ChangeStatus expected) {
@@ -120,8 +157,7 @@ public final class ChangeState {
 
   private void stageImports(WireReader input, ActorGraph graph) {
     requirePhase(Phase.FROZEN, Phase.DELEGATED);
-    Set<ActorAddress> arrivals =
-        getEdit().arrivals().stream().map(Move::address).collect(Collectors.toSet());
+    Set<ActorAddress> arrivals = getEdit().listArrivingActors();
     List<ActorState> states = new ArrayList<>();
     while (input.hasRemaining()) {
       ActorState state = ActorState.read(input, graph.getTimeMs());
@@ -146,12 +182,7 @@ public final class ChangeState {
 
   private void enterPhase(Phase phase, ActorGraph graph, RuleBook rules) {
     switch (phase) {
-      case PREPARED -> {
-        PartitionEdit staged = PartitionEdit.read(new WireReader(editBytes));
-        new GraphEditor(graph, staged).validateEdit();
-        RuleBook.checkDepartures(rules.listRuleActors(), staged.listDepartingActors());
-        edit = staged;
-      }
+      case PREPARED -> prepareEdit(graph, rules, PartitionEdit::listDepartingActors);
       case COMMITTED -> requirePhase(Phase.PREPARED, Phase.PREPARED);
       case FROZEN -> {
         requirePhase(Phase.PREPARED, Phase.COMMITTED);
@@ -210,13 +241,14 @@ public final class ChangeState {
   }
 
   /** Applies {@link EntryType#CHANGE_ACTIVATION}, and returns the graph after it. */
-  ActorGraph activateEdit(ActorGraph graph, long index) {
+  ActorGraph activateEdit(ActorGraph graph, RuleBook rules, long index) {
     if (status.phase() != Phase.SEALED) {
       return graph;
     }
     ActorGraph edited = new GraphEditor(graph, getEdit()).applyEdit(imports, index);
     imports.clear();
     importedFeeds.clear();
+    rules.completeMoves(index);
     siteLinks = getEdit().siteLinks();
     status = status.withPhase(Phase.ACTIVATED);
     return edited;
@@ -224,13 +256,20 @@ public final class ChangeState {
 
   /**
    * Writes one chunk of the states that move to {@code destinationId}, from the departure at {@code
-   * position} on. Returns the next position, or -1 if nothing remains to be imported.
+   * position} on. The positions after the departures are their rules, which go to {@code
+   * ruleOutput}. Returns the next position, or -1 if nothing remains to be imported.
    *
    * @throws IllegalArgumentException if this replica has not yet reached the phase of {@code
    *     change}
    */
   public int exportStates(
-      ChangeStatus change, ActorGraph graph, int destinationId, int position, WireWriter output) {
+      ChangeStatus change,
+      ActorGraph graph,
+      RuleBook rules,
+      int destinationId,
+      int position,
+      WireWriter output,
+      WireWriter ruleOutput) {
     if (status.version() > change.version()
         || (status.isSameChange(change) && !status.phase().isBefore(Phase.SEALED))) {
       return -1;
@@ -247,6 +286,19 @@ public final class ChangeState {
       if (departures.get(next).peerId() == destinationId) {
         ActorState.export(graph, departures.get(next).address()).write(output, graph.getTimeMs());
       }
+    }
+    List<byte[]> ruleExports =
+        rules.exportRules(
+            departures.stream()
+                .filter(move -> move.peerId() == destinationId)
+                .map(Move::address)
+                .collect(Collectors.toSet()),
+            graph.getTimeMs());
+    for (int next = Math.max(0, position - departures.size()); next < ruleExports.size(); next++) {
+      if (ruleOutput.getLength() >= ChangeCommands.CHUNK_BYTES) {
+        return departures.size() + next;
+      }
+      ruleOutput.writeRaw(ruleExports.get(next), 0, ruleExports.get(next).length);
     }
     return -1;
   }

@@ -15,12 +15,12 @@ public enum EntryType {
   EVENTS_V1,
   /** {@link #INPUTS} as release 0.1.0 wrote it, with rows that lack the engine's counts. */
   INPUTS_V1,
-  /** Replaces the partition's rules. */
-  RULES,
-  /** A rule's decision. */
-  RULE_DECISION,
-  /** The end of a command's delivery. */
-  RULE_DELIVERY,
+  /** Replaces the partition's rules, in the format of release 0.1.0. */
+  RULES_V1,
+  /** {@link #RULE_DECISION} as release 0.1.0 wrote it, with the log index as its sequence. */
+  RULE_DECISION_V1,
+  /** {@link #RULE_DELIVERY} as release 0.1.0 wrote it, without the rule's name. */
+  RULE_DELIVERY_V1,
   /** One of the commands of a topology change. */
   CHANGE_STEP,
   /** Applies the sealed edit of a topology change. No earlier owner's entry may follow it. */
@@ -32,7 +32,15 @@ public enum EntryType {
   /** A node holds a version of another history: records a loss, starts a history, or both. */
   HELD_VERSION,
   /** An operator has acknowledged the recorded loss. */
-  LOSS_ACKNOWLEDGEMENT;
+  LOSS_ACKNOWLEDGEMENT,
+  /** Adds, replaces and removes rules. */
+  RULE_EDIT,
+  /** A rule's decision. */
+  RULE_DECISION,
+  /** The end of a command's delivery. */
+  RULE_DELIVERY,
+  /** The progress of the rules' holds. */
+  RULE_HOLDS;
 
   static final EntryType[] VALUES = values();
 

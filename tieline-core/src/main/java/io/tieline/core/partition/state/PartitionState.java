@@ -8,6 +8,7 @@ import io.tieline.protocol.wire.MalformedDataException;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -72,14 +73,17 @@ public final class PartitionState {
   public static boolean isAdministrativeCommand(byte[] command) {
     return isTopologyCommand(command)
         || (command.length > 0
-            && (command[0] == EntryType.RULES.ordinal()
+            && (command[0] == EntryType.RULE_EDIT.ordinal()
                 || command[0] == EntryType.LOSS_ACKNOWLEDGEMENT.ordinal()
                 || command[0] == EntryType.CHANGE_STEP.ordinal()));
   }
 
   public static boolean isRuleEntry(byte[] command) {
-    return command[0] >= EntryType.RULES.ordinal()
-        && command[0] <= EntryType.RULE_DELIVERY.ordinal();
+    return switch (EntryType.VALUES[command[0]]) {
+      case RULES_V1, RULE_DECISION_V1, RULE_DELIVERY_V1, RULE_EDIT, RULE_DECISION, RULE_DELIVERY ->
+          true;
+      default -> false;
+    };
   }
 
   private static boolean isTopologyCommand(byte[] command) {
@@ -98,10 +102,15 @@ public final class PartitionState {
       graph.getEntries().addEntry(type, index, input);
       return "";
     }
+    if (type == EntryType.RULE_HOLDS) {
+      // It does not read the graph, so a follower keeps deferring its events.
+      rules.applyHolds(input);
+      return "";
+    }
     if (graph != null) {
       graph.getEntries().catchUp();
     }
-    if (isAdministrativeCommand(command)) {
+    if (isAdministrativeCommand(command) || type == EntryType.RULES_V1) {
       try {
         if (isTopologyCommand(command)) {
           applyTopologyCommand(type, index, input);
@@ -109,23 +118,28 @@ public final class PartitionState {
           return REFUSAL_PREFIX + "the partition has no topology yet";
         } else if (type == EntryType.LOSS_ACKNOWLEDGEMENT) {
           graph.getHistory().acknowledgeLoss();
-        } else if (type == EntryType.RULES) {
-          rules.replaceRules(index, input, graph, change.listDepartingActors());
+        } else if (type == EntryType.RULES_V1) {
+          rules.editRules(index, input, 1, graph, change.listDepartingActors(), Set.of());
+        } else if (type == EntryType.RULE_EDIT) {
+          rules.editRules(
+              index, input, 2, graph, change.listRemovedActors(), change.listFrozenActors());
         } else {
           change.applyCommand(input, graph, rules);
         }
       } catch (MalformedDataException | IllegalArgumentException exception) {
         return REFUSAL_PREFIX + exception.getMessage();
       }
-    } else if (graph != null && type == EntryType.RULE_DECISION) {
-      rules.applyDecision(index, input, graph);
+    } else if (graph != null
+        && (type == EntryType.RULE_DECISION || type == EntryType.RULE_DECISION_V1)) {
+      rules.applyDecision(
+          index, graph.getVersion(index), input, type == EntryType.RULE_DECISION ? 2 : 1, graph);
     } else if (graph != null && type == EntryType.HELD_VERSION) {
       new HistoryEntries(graph, change).applyHeldVersion(index, input);
     } else if (graph != null && type == EntryType.CHANGE_ACTIVATION) {
       new HistoryEntries(graph, change).prepareActivation(index, input);
-      graph = change.activateEdit(graph, index);
-    } else if (type == EntryType.RULE_DELIVERY) {
-      rules.applyDelivery(index, input);
+      graph = change.activateEdit(graph, rules, index);
+    } else if (type == EntryType.RULE_DELIVERY || type == EntryType.RULE_DELIVERY_V1) {
+      rules.applyDelivery(index, input, type == EntryType.RULE_DELIVERY ? 2 : 1);
     }
     return "";
   }

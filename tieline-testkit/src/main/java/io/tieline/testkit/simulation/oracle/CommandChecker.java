@@ -50,7 +50,7 @@ public final class CommandChecker {
         view.getMeters().stream()
             .mapToLong(meter -> meter.countAcknowledgedBefore(claimedNs))
             .sum();
-    if (evidence.status() != ViewStatus.FRESH
+    if (evidence.status() == ViewStatus.STALE
         || evidence.ageMs() > MAX_AGE_MS
         || evidence.value() < acknowledgedCount
         || disruptions.mustBeStale(view, site, decidedNs)) {

@@ -1,0 +1,136 @@
+#!/usr/bin/env python3
+"""Compares hold policies for one shed_above rule, without network delay or failover.
+
+Usage: model/hold.py [SEED_COUNT]. See journal/rule-confirmation.md.
+
+Each source reports a constant value every 2 s from a random start until a random cut. A command is
+false unless, for hold_ms before some time up to the command, the total exceeded the threshold
+without the positive values of the sources that were already cut. A command is missing if there is
+none although the total exceeds the threshold without any positive value.
+"""
+import random
+import sys
+from dataclasses import dataclass
+
+STEP_MS = 100
+END_MS = 45_000
+PERIOD_MS = 2_000
+FEED_TIMEOUT_MS = 1_000
+SILENCE_TIMEOUT_MS = 6_200
+THRESHOLD_W = 100
+TIMES_MS = range(0, END_MS, STEP_MS)
+
+
+@dataclass
+class Source:
+    power_w: int
+    start_ms: int
+    cut_ms: int
+    has_feed: bool
+
+    def get_last_reading_ms(self, now_ms):
+        time_ms = min(now_ms, self.cut_ms)
+        return time_ms - (time_ms - self.start_ms) % PERIOD_MS
+
+    def get_held_ms(self):
+        if self.has_feed:
+            return self.cut_ms + FEED_TIMEOUT_MS
+        return self.get_last_reading_ms(END_MS) + SILENCE_TIMEOUT_MS
+
+
+class Scenario:
+    def __init__(self, seed, source_count, has_feed):
+        generator = random.Random(seed)
+        self.hold_ms = generator.choice([2_000, 5_000, 10_000])
+        self.base_w = generator.randint(60, 110)
+        self.sources = []
+        for _ in range(source_count):
+            start_ms = generator.randrange(0, 8_000, STEP_MS)
+            cut_ms = start_ms + generator.randrange(0, 16_000, STEP_MS)
+            self.sources.append(Source(generator.randint(-40, 60), start_ms, cut_ms, has_feed))
+
+    def exceeds_threshold(self, time_ms, is_excluded):
+        return THRESHOLD_W < self.base_w + sum(
+            source.power_w for source in self.sources
+            if source.start_ms <= time_ms and (source.power_w < 0 or not is_excluded(source)))
+
+    def list_failures(self, start_ms, end_ms, now_ms, held_only):
+        """Lists the times that fail without the sources that have had no reading since."""
+        return [
+            time_ms for time_ms in range(start_ms, end_ms + 1, STEP_MS)
+            if not self.exceeds_threshold(
+                time_ms,
+                lambda source: source.get_last_reading_ms(now_ms) < time_ms
+                and (not held_only or source.get_held_ms() <= now_ms))]
+
+    def is_confirmed(self, confirmation, start_ms, now_ms):
+        end_ms = start_ms + self.hold_ms
+        if confirmation == "timeout":
+            return now_ms >= end_ms + SILENCE_TIMEOUT_MS
+        if confirmation == "present":
+            return self.exceeds_threshold(
+                now_ms, lambda source: source.get_last_reading_ms(now_ms) < end_ms)
+        if confirmation == "sliding":
+            for failure_ms in self.list_failures(start_ms, now_ms, now_ms, False):
+                if failure_ms <= end_ms:
+                    end_ms = failure_ms + STEP_MS + self.hold_ms
+            return now_ms >= end_ms
+        return confirmation == "none" or not self.list_failures(start_ms, end_ms, now_ms, False)
+
+    def find_command_ms(self, confirmation, restart):
+        held_times_ms = {source.get_held_ms() for source in self.sources}
+        start_ms = None
+        for now_ms in TIMES_MS:
+            if not self.exceeds_threshold(now_ms, lambda source: source.get_held_ms() <= now_ms):
+                start_ms = None
+                continue
+            if start_ms is None or (restart == "always" and now_ms in held_times_ms):
+                start_ms = now_ms
+            elif restart != "never" and now_ms in held_times_ms:
+                failures = self.list_failures(start_ms, now_ms, now_ms, True)
+                if failures:
+                    start_ms = now_ms if restart == "now" else failures[-1] + STEP_MS
+            if now_ms >= start_ms + self.hold_ms and self.is_confirmed(confirmation, start_ms, now_ms):
+                return now_ms
+        return None
+
+    def find_justified_ms(self):
+        start_ms = 0
+        for time_ms in TIMES_MS:
+            if not self.exceeds_threshold(time_ms, lambda source: source.cut_ms < time_ms):
+                start_ms = time_ms + STEP_MS
+            elif time_ms >= start_ms + self.hold_ms:
+                return time_ms
+        return END_MS
+
+
+def print_policy(scenarios, confirmation, restart):
+    false_count = missing_count = 0
+    delays_ms = []
+    for scenario, justified_ms in scenarios:
+        command_ms = scenario.find_command_ms(confirmation, restart)
+        if command_ms is None:
+            missing_count += scenario.exceeds_threshold(END_MS, lambda source: True)
+        elif command_ms < justified_ms:
+            false_count += 1
+        else:
+            delays_ms.append(command_ms - justified_ms)
+    print(f"  confirmation={confirmation:8} restart={restart:8} false={false_count:<5}"
+          f" justified={len(delays_ms):<6} missing={missing_count}"
+          f" mean_delay_ms={sum(delays_ms) // len(delays_ms):<5} max_delay_ms={max(delays_ms)}")
+
+
+def main():
+    seed_count = int(sys.argv[1]) if len(sys.argv) > 1 else 20_000
+    for source_count, has_feed in [(2, False), (2, True), (4, False)]:
+        print(f"source_count={source_count} has_feed={has_feed}")
+        scenarios = [Scenario(seed, source_count, has_feed) for seed in range(seed_count)]
+        scenarios = [(scenario, scenario.find_justified_ms()) for scenario in scenarios]
+        for policy in [("none", "never"), ("timeout", "never"), ("present", "now"),
+                       ("history", "always"), ("history", "now"), ("history", "failure"),
+                       ("sliding", "failure")]:
+            print_policy(scenarios, *policy)
+
+
+if __name__ == "__main__":
+    main()

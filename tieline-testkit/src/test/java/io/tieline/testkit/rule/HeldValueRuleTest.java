@@ -1,0 +1,217 @@
+package io.tieline.testkit.rule;
+
+import static io.tieline.testkit.rule.RuleFixture.REGION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.core.rule.Action;
+import io.tieline.testkit.rule.RuleFixture.Gateway;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No command rests on a held or frozen value, and such values block no justified command. */
+class HeldValueRuleTest {
+  private final RuleFixture fixture = new RuleFixture();
+
+  @Test
+  void heldValuesDoNotCompleteAnOverload() {
+    Gateway live = fixture.startGateway(0, 37, 20, "");
+    fixture.startGateway(37, 40, 50, "").stopAfterReading(50);
+    fixture.applyPowerRule(REGION, 2_000);
+    fixture.runFor(6_000);
+    live.powerW = 26;
+    fixture.runFor(15_000);
+    assertThat(fixture.commands).isEmpty();
+    live.powerW = 28;
+    assertThat(fixture.waitForCommand()).isBetween(2_000L, 3_200L);
+  }
+
+  @Test
+  void heldValuesOfOppositeSignsDoNotCancel() {
+    Gateway live = fixture.startGateway(0, 38, 10, "");
+    fixture.startGateway(38, 39, 300, "").stopAfterReading(300);
+    fixture.startGateway(39, 40, -300, "").stopAfterReading(-300);
+    fixture.applyPowerRule(REGION, 0);
+    fixture.runFor(6_000);
+    live.powerW = 30;
+    fixture.runFor(5_000);
+    assertThat(fixture.commands).isEmpty();
+    live.powerW = 40;
+    fixture.waitForCommand();
+    live.powerW = 15;
+    fixture.runFor(5_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+    live.powerW = 10;
+    assertThat(fixture.waitForCommand()).isLessThan(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {REGION, "substation/S-b", "transformer/T3", "meter/M39"})
+  void aFrozenSpikeCausesNoCommand(String view) {
+    fixture.startGateway(0, 39, 10, "");
+    Gateway spike = fixture.startGateway(39, 40, 10, "");
+    fixture.applyPowerRule(view, 4_000);
+    spike.stopAfterReading(2_000);
+    fixture.runFor(15_000);
+    assertThat(fixture.commands).isEmpty();
+    spike.running = true;
+    assertThat(fixture.waitForCommand()).isBetween(4_000L, 5_200L);
+  }
+
+  @Test
+  void theReadingThatConfirmsAHoldCanEndIt() {
+    fixture.startGateway(0, 39, 10, "");
+    Gateway spike = fixture.startGateway(39, 40, 10, "");
+    fixture.applyPowerRule(REGION, 1_000);
+    for (int delayMs = 2_000; delayMs < 2_400; delayMs += 20) {
+      spike.stopAfterReading(2_000);
+      fixture.runFor(delayMs);
+      spike.stopAfterReading(10);
+      fixture.runFor(1_000);
+    }
+    assertThat(fixture.commands).isEmpty();
+  }
+
+  /** The second spike alone exceeds the threshold, but it lasts for less than the hold. */
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 10_000, 20_000})
+  void aFrozenSpikeDoesNotExtendALaterOne(int holdMs) {
+    fixture.startGateway(1, 39, 10, "");
+    Gateway first = fixture.startGateway(39, 40, 10, "");
+    Gateway second = fixture.startGateway(0, 1, 10, "");
+    fixture.applyPowerRule(REGION, holdMs);
+    first.stopAfterReading(2_000);
+    fixture.runFor(3_000);
+    second.powerW = 2_000;
+    fixture.runFor(holdMs - 1_000);
+    second.stopAfterReading(2_000);
+    fixture.runFor(15_000);
+    assertThat(fixture.commands).isEmpty();
+  }
+
+  @Test
+  void aFrozenSpikeThatBackfillReplacesDoesNotExtendALaterOne() {
+    fixture.startGateway(1, 39, 10, "");
+    Gateway first = fixture.startGateway(39, 40, 10, "");
+    Gateway second = fixture.startGateway(0, 1, 10, "");
+    fixture.applyPowerRule(REGION, 6_000);
+    first.stopAfterReading(2_000);
+    fixture.runFor(3_000);
+    second.powerW = 2_000;
+    fixture.runFor(1_000);
+    first.backfill = true;
+    first.stopAfterReading(0);
+    assertThat(fixture.waitForCommand()).isBetween(5_000L, 7_300L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "feed"})
+  void aGatewayThatStopsDoesNotDelayAnOverloadWithoutIt(String feed) {
+    Gateway live = fixture.startGateway(0, 37, 10, "");
+    Gateway stopping = fixture.startGateway(37, 40, 100, feed);
+    fixture.applyPowerRule(REGION, 8_000);
+    live.powerW = 28;
+    fixture.runFor(1_000);
+    stopping.running = false;
+    assertThat(fixture.waitForCommand()).isBetween(7_000L, 8_200L);
+  }
+
+  @Test
+  void confirmedSourcesSufficeBeforeTheOthersAreSilent() {
+    Gateway live = fixture.startGateway(0, 37, 10, "");
+    Gateway stopping = fixture.startGateway(37, 40, 100, "");
+    fixture.applyPowerRule(REGION, 2_000);
+    live.powerW = 28;
+    stopping.running = false;
+    assertThat(fixture.waitForCommand()).isBetween(2_000L, 3_200L);
+  }
+
+  @Test
+  void aSmallFeedThatPostsSeldomDoesNotBlockAShed() {
+    Gateway live = fixture.startGateway(0, 39, 10, "");
+    fixture.startGateway(39, 40, 100, "slow").periodMs = 2_000;
+    fixture.applyPowerRule(REGION, 10_000);
+    live.powerW = 27;
+    assertThat(fixture.waitForCommand()).isBetween(10_000L, 11_200L);
+  }
+
+  @Test
+  void silentMetersDoNotBlockAnOverloadWithoutThem() {
+    Gateway live = fixture.startGateway(0, 35, 10, "");
+    fixture.startGateway(35, 40, 10, "").stopAfterReading(10);
+    fixture.applyPowerRule(REGION, 2_000);
+    fixture.runFor(6_000);
+    live.powerW = 30;
+    assertThat(fixture.waitForCommand()).isBetween(2_000L, 3_200L);
+  }
+
+  @Test
+  void lastGaspsAfterAShedDoNotBlockTheRestore() {
+    fixture.startGateway(0, 35, 10, "");
+    Gateway shedLoad = fixture.startGateway(35, 40, 200, "");
+    fixture.applyPowerRule(REGION, 10_000);
+    fixture.waitForCommand();
+    shedLoad.voltageMv = 0;
+    shedLoad.stopAfterReading(0);
+    assertThat(fixture.waitForCommand()).isBetween(10_000L, 11_200L);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED, Action.RESTORE);
+  }
+
+  @Test
+  void lastGaspsBehindAConfirmedFeedDoNotCountAsHeld() {
+    Gateway gateway = fixture.startGateway(30, 40, 200, "feed");
+    fixture.applyPowerRule("transformer/T3", 10_000);
+    fixture.waitForCommand();
+    gateway.voltageMv = 0;
+    gateway.powerW = 0;
+    fixture.runFor(200);
+    gateway.heartbeatsOnly = true;
+    assertThat(fixture.waitForCommand()).isBetween(9_800L, 11_200L);
+  }
+
+  /** Positive values do not favor a restore, so only the limit on held sources prevents it. */
+  @Test
+  void aViewThatFreezesEntirelyIsNotRestored() {
+    Gateway gateway = fixture.startGateway(0, 40, 30, "");
+    fixture.applyPowerRule(REGION, 3_000);
+    fixture.waitForCommand();
+    gateway.stopAfterReading(10);
+    fixture.runFor(15_000);
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+  }
+
+  @Test
+  void aFrozenExtremeDoesNotExtendALaterOne() {
+    Gateway live = fixture.startGateway(0, 39, 10, "");
+    Gateway frozen = fixture.startGateway(39, 40, 10, "");
+    fixture.applyRule(REGION, "min_voltage_mv", 200_000, 210_000, 4_000);
+    frozen.voltageMv = 190_000;
+    frozen.stopAfterReading(10);
+    fixture.runFor(3_000);
+    live.voltageMv = 190_000;
+    assertThat(fixture.waitForCommand()).isBetween(4_000L, 6_700L);
+  }
+
+  @Test
+  void anExtremeSurvivesTheLossOfOneOfItsSources() {
+    Gateway live = fixture.startGateway(0, 39, 10, "");
+    Gateway frozen = fixture.startGateway(39, 40, 10, "");
+    fixture.applyRule(REGION, "min_voltage_mv", 200_000, 210_000, 10_000);
+    live.voltageMv = 190_000;
+    frozen.voltageMv = 180_000;
+    fixture.runFor(2_000);
+    frozen.running = false;
+    assertThat(fixture.waitForCommand()).isBetween(8_000L, 9_200L);
+  }
+
+  @Test
+  void oneHeldSourceBlocksAFieldThatIncludesHeldValues() {
+    Gateway live = fixture.startGateway(0, 39, 0, "");
+    fixture.applyRule(REGION, "deenergized_meter_count", 5, 1, 0);
+    live.voltageMv = 0;
+    fixture.runFor(3_000);
+    assertThat(fixture.commands).isEmpty();
+    fixture.startGateway(39, 40, 10, "");
+    assertThat(fixture.waitForCommand()).isLessThan(1_000);
+  }
+}

@@ -1,0 +1,193 @@
+package io.tieline.testkit.rule;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.api.Graph;
+import io.tieline.core.rule.Action;
+import io.tieline.core.rule.Decision;
+import io.tieline.core.rule.Rule;
+import io.tieline.core.rule.RuleAdministration;
+import io.tieline.core.topology.TopologyEditor;
+import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region that site a owns, with the meters M0 to M39, ten under each of T0 to T3. T0 to T2 are in
+ * site a, and T3 is in site b.
+ */
+final class RuleFixture {
+  static final long MS = 1_000_000;
+  static final String REGION = "region/R1";
+
+  final String[] sites = {"a", "a", "a", "b"};
+  final List<Decision> commands = new ArrayList<>();
+  final SimulatedCluster cluster;
+  int addedMeterCount;
+  String webhookFailure = "";
+
+  /** Reports the same values for a range of meters periodically, while {@link #running}. */
+  final class Gateway {
+    long powerW;
+    long voltageMv = 230_000;
+    long periodMs = 200;
+    boolean running = true;
+    boolean backfill;
+    boolean heartbeatsOnly;
+    private final SimulatedClient client;
+    private final int firstMeter;
+    private final int endMeter;
+    private final String feed;
+    private long sequence;
+    private @Nullable FeedToken token;
+
+    private Gateway(int firstMeter, int endMeter, String feed) {
+      this.firstMeter = firstMeter;
+      this.endMeter = endMeter;
+      this.feed = feed;
+      client = cluster.addClient(sites[firstMeter / 10]);
+      cluster.waitUntil("the map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
+    }
+
+    /** Sends one reading per meter with {@code lastPowerW}, and stops. */
+    void stopAfterReading(long lastPowerW) {
+      powerW = lastPowerW;
+      running = false;
+      sendReadings();
+    }
+
+    private void runPeriod() {
+      if (running) {
+        sendReadings();
+      }
+      client
+          .getLoop()
+          .createTimer(this::runPeriod)
+          .scheduleBy(client.getLoop().getNowNs() + periodMs * MS);
+    }
+
+    private void sendReadings() {
+      EventBuffer events = new EventBuffer(3);
+      sequence++;
+      for (int meter = firstMeter; meter < endMeter && !heartbeatsOnly; meter++) {
+        events.addEvent(
+            "M" + meter,
+            0,
+            sequence,
+            client.getLoop().getWallClockMs(),
+            new long[] {powerW, voltageMv, ActorSchema.NULL},
+            0);
+      }
+      client
+          .getIngestRouter()
+          .submit(
+              new IngestRequest(0, events, feed, backfill, token, 1_000 * MS),
+              reply -> token = reply.feedToken());
+    }
+  }
+
+  RuleFixture() {
+    cluster = SimulatedCluster.start(Long.getLong("rule.seed", 1), buildGraph());
+    cluster.addNodeStartListener(node ->
+        node.getNode()
+            .getPartitionHost()
+            .setWebhookSender((rule, command, callback) -> {
+              commands.add(command);
+              node.getLoop()
+                  .createTimer(() -> callback.accept(webhookFailure))
+                  .scheduleBy(node.getLoop().getNowNs() + 5 * MS);
+            }));
+  }
+
+  private Graph buildGraph() {
+    List<Transformer> transformers = new ArrayList<>();
+    for (int index = 0; index < sites.length; index++) {
+      List<String> meterIds =
+          IntStream.concat(
+                  IntStream.range(10 * index, 10 * index + 10),
+                  IntStream.range(40, index == 0 ? 40 + addedMeterCount : 40))
+              .mapToObj(meter -> "M" + meter)
+              .toList();
+      transformers.add(
+          new Transformer("T" + index, "S-" + sites[index], "R1", sites[index], 0, meterIds));
+    }
+    return GridGraph.build(new Topology(transformers));
+  }
+
+  /** {@code powerW} is that of each meter. {@code feed} is empty for none. */
+  Gateway startGateway(int firstMeter, int endMeter, long powerW, String feed) {
+    Gateway gateway = new Gateway(firstMeter, endMeter, feed);
+    gateway.powerW = powerW;
+    gateway.runPeriod();
+    return gateway;
+  }
+
+  CompletableFuture<Boolean> startTopologyChange() {
+    TopologyEditor editor =
+        new TopologyEditor(cluster.createAdminClient("a"), cluster.getNewestMap("a"));
+    Graph graph = buildGraph();
+    return editor
+        .readTopology()
+        .thenCompose(topology -> editor.applyPlan(TopologyPlanner.planChange(topology, graph)));
+  }
+
+  RuleAdministration createAdministration() {
+    return new RuleAdministration(cluster.createAdminClient("a"), cluster.getNewestMap("a"));
+  }
+
+  /** Applies an armed rule that sheds above 1,000 W and restores below 800 W. */
+  void applyPowerRule(String view, long holdMs) {
+    applyRule(view, "power_w", 1_000, 800, holdMs);
+  }
+
+  /** Applies an armed rule, once the gateways have reported. */
+  void applyRule(String view, String field, long threshold, long restoreThreshold, long holdMs) {
+    runFor(2_000);
+    Rule rule =
+        new Rule(
+            "rule",
+            ActorAddress.parse(view),
+            field,
+            threshold,
+            restoreThreshold,
+            holdMs,
+            true,
+            "http://receiver",
+            5_000);
+    cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
+  }
+
+  SimulatedNode findOwner(String view) {
+    return Objects.requireNonNull(
+        cluster.findOwner(cluster.locatePartition(ActorAddress.parse(view))));
+  }
+
+  void runFor(long durationMs) {
+    cluster.getWorld().runFor(durationMs * MS);
+  }
+
+  /** Returns the time until the next delivery of a command, in milliseconds. */
+  long waitForCommand() {
+    long startNs = cluster.getWorld().getTimeNs();
+    int commandCount = commands.size();
+    cluster.waitUntil("a command", 60_000 * MS, () -> commands.size() > commandCount);
+    return (cluster.getWorld().getTimeNs() - startNs) / MS;
+  }
+
+  List<Action> listActions() {
+    return commands.stream().map(Decision::action).toList();
+  }
+}
