@@ -93,7 +93,9 @@ public final class NodeDirectory extends AbstractDirectory {
     return node == null ? null : node.endpoint();
   }
 
-  @Override
+  @Override protected List<NodeInfo> listFallbackContacts() { return List.of(self); }
+
+@Override
   protected void onMapOutdated() {
     // Every change is pushed to this node, so asking again would not make it arrive sooner.
   }

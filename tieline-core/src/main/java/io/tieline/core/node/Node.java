@@ -1,5 +1,6 @@
 package io.tieline.core.node;
 
+import io.tieline.core.relay.FallbackService;
 import io.tieline.api.Application;
 import io.tieline.core.catalog.CatalogService;
 import io.tieline.core.catalog.NodeDirectory;
@@ -85,7 +86,8 @@ public final class Node {
             topologyService::splitPartition);
     linkService = new LinkService(loop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
-    linkService.start();
+    linkService.setFallbackSource(new FallbackService(loop, directory, controlServer, partitionHost));
+linkService.start();
     ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
   }

@@ -1,5 +1,6 @@
 package io.tieline.protocol.cluster;
 
+import io.tieline.api.ActorAddress;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,12 @@ public interface Directory {
   void locate(int typeIndex, List<String> ids, LocationListener listener);
 
   /**
+ * Finds the partitions that had {@code views} a few seconds ago, without asking their sites. {@code
+ * listener} is called only for matches, possibly more than once, and their handles are 0.
+ */
+default void locateFallbackRows(List<ActorAddress> views, LocationListener listener) {}
+
+/**
    * Lists up to {@code limit} ids of one type above {@code afterId}, in order; null if a site did
    * not answer or its topology is changing. A page has at most {@link LookupCodec#MAX_ID_COUNT}
    * ids.

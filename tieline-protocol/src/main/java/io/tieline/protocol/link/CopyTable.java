@@ -120,7 +120,9 @@ final class CopyTable extends ObservableRowTable {
     return slot < slotLimit ? copies[slot] : null;
   }
 
-  /** Returns every copy, starting at {@link #resumeSlot}. */
+  @Nullable Copy findCopy(ActorAddress address) { return copiesByAddress.get(address); }
+
+/** Returns every copy, starting at {@link #resumeSlot}. */
   List<Copy> listCopies() {
     List<Copy> result = new ArrayList<>(copiesByAddress.size());
     for (int index = 0; index < slotLimit; index++) {

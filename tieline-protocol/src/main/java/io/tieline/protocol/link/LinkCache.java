@@ -36,6 +36,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
   final String nodeName;
   final long silenceTimeoutNs;
   final ActorTrackers trackers;
+final FallbackReader fallbackReader;
   final RowDecoder rowDecoder = new RowDecoder();
 
   /** Null on a node. */
@@ -66,6 +67,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
     silenceTimeoutNs = nodeName.isEmpty() ? CLIENT_SILENCE_TIMEOUT_NS : NODE_SILENCE_TIMEOUT_NS;
     sleepDetector = nodeName.isEmpty() ? loop.getSleepDetector() : null;
     trackers = new ActorTrackers(this);
+fallbackReader = new FallbackReader(this);
     reads = new CachedReads(loop, trackers);
     tickTimer = loop.createTimer(this::runTick);
     ownedTables.addOwnershipListener(partitionId -> {
@@ -106,7 +108,9 @@ public abstract class LinkCache implements RowTables, ViewSource {
     return openTable(partitionId).acquireCopy(address, true);
   }
 
-  public void unpinCopy(Copy copy) {
+  public void setFallbackSource(FallbackSource source) { fallbackReader.source = source; }
+
+public void unpinCopy(Copy copy) {
     copy.table.releaseCopy(copy, true);
   }
 

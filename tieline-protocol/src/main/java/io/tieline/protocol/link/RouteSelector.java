@@ -247,6 +247,9 @@ final class RouteSelector {
     for (SubscriberChannel probe : probes.values()) {
       best = probe.getPinnedCopyCount() > best.getPinnedCopyCount() ? probe : best;
     }
+if (!current.isResponsive() && cache.fallbackReader.needsRelay(table)) {
+ return best != current ? best : probes.values().stream().filter(SubscriberChannel::isResponsive).findFirst().orElse(current);
+}
     if (best != current) {
       for (ActorAddress address : cache.listPinnedViews(table.partitionId)) {
         if (table.findState(address) == RowTable.State.PENDING) {
@@ -275,7 +278,7 @@ final class RouteSelector {
           }
           return obsolete;
         });
-    if (rank == UNUSABLE && nowNs - unusableSinceNs < PROBE_DELAY_NS && !hasFailed(current)) {
+    if (rank == UNUSABLE && nowNs - unusableSinceNs < PROBE_DELAY_NS && !hasFailed(current) && !cache.fallbackReader.needsRelay(table)) {
       return;
     }
     for (Route route : routes.values()) {

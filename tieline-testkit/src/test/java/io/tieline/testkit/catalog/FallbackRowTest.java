@@ -1,0 +1,90 @@
+package io.tieline.testkit.catalog;
+
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.link.LinkClient;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.ViewSource;
+import io.tieline.protocol.link.ViewSnapshot;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.api.ActorSchema;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.api.ViewDefinition;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static io.tieline.testkit.catalog.GridFixture.SECOND;
+import static io.tieline.testkit.catalog.GridFixture.MS;
+import static io.tieline.testkit.catalog.GridFixture.HOME;
+import static org.assertj.core.api.Assertions.assertThat;
+/** New readers of the transformers of site-b, which is cut off. */
+final class FallbackRowTest {
+  private final GridFixture fixture = new GridFixture(1, 2, 3, 12_000).initialize();
+  private final List<ViewDefinition> transformers = fixture.graph.views().stream().filter(view -> view.site().equals("site-b") && !view.sourceIds().isEmpty()).toList();
+  private final List<SimulatedNode> nodes = fixture.cluster.listNodes(HOME);
+  private final SimulatedClient client = fixture.cluster.addClient(HOME);
+
+  /** Gives the first meter of each transformer the power {@code sequence}. */
+  private void postReadings(long sequence) {
+    EventBuffer events = new EventBuffer(3);
+    long[] fields = {sequence, ActorSchema.NULL, ActorSchema.NULL};
+    long timestampMs = client.getLoop().getWallClockMs();
+    transformers.forEach(view -> events.addEvent(view.sourceIds().getFirst(), 0, sequence, timestampMs, fields, 0));
+    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
+    fixture.cluster.listNodes("site-b").getFirst().getNode().getIngestRouter().submit(new IngestRequest(0, events, "", false, null, 5 * SECOND), reply::complete);
+    fixture.cluster.waitForResult(reply);
+  }
+
+  private ViewSnapshot readView(ViewSource source, int transformerIndex) {
+    CompletableFuture<ViewSource.ReadResult> result = new CompletableFuture<>();
+    source.read(transformers.get(transformerIndex).address(), 0, result::complete);
+    return Objects.requireNonNull(fixture.cluster.waitForResult(result).snapshot(), "no copy");
+  }
+
+  private Freshness getFreshness(ViewSnapshot snapshot) {
+    return snapshot.getFreshness(client.getLoop().getNowNs(), client.getLoop().getWallClockMs());
+  }
+
+  @Test
+  void aFirstReadIsCurrentWhileConnectedAndAtMostFiveSecondsOlderThanACut() {
+    postReadings(1);
+    fixture.world.runFor(5 * SECOND);
+    assertThat(getFreshness(readView(client.getLinkClient(), 0)).ageMs()).isLessThan(1_000);
+
+    fixture.cluster.getNetwork().isolate("site-b");
+    long cutNs = fixture.world.getTimeNs();
+    postReadings(2);
+    fixture.world.runFor(10 * SECOND);
+    LinkClient withoutSite = new LinkClient(client.getLoop(), client.getDirectory(), "");
+    for (ViewSource source : List.of(client.getLinkClient(), withoutSite)) {
+      ViewSnapshot snapshot = readView(source, source == withoutSite ? transformers.size() - 1 : 1);
+      long cutMs = (fixture.world.getTimeNs() - cutNs) / MS;
+      assertThat(snapshot.getField("power_w")).isEqualTo(1);
+      assertThat(getFreshness(snapshot).reason()).isEqualTo(StaleReason.OWNER_UNREACHABLE);
+      assertThat(getFreshness(snapshot).ageMs()).isBetween(cutMs, cutMs + 5_000);
+    }
+
+    fixture.cluster.getNetwork().heal();
+    fixture.world.runFor(3 * SECOND);
+    assertThat(readView(client.getLinkClient(), 1).getField("power_w")).isEqualTo(2);
+  }
+
+  @Test
+  void everyNodeAnswersAfterARollingRestartDuringTheCut() {
+    postReadings(1);
+    fixture.world.runFor(5 * SECOND);
+    fixture.cluster.getNetwork().isolate("site-b");
+    for (SimulatedNode node : nodes) {
+      node.kill();
+      node.start();
+      fixture.world.runFor(3 * SECOND);
+    }
+    for (int index = 0; index < 12; index++) {
+      ViewSource source = nodes.get(index % nodes.size()).getNode().getLinkService();
+      assertThat(readView(source, index * transformers.size() / 12).getField("power_w")).isEqualTo(1);
+    }
+  }
+}
