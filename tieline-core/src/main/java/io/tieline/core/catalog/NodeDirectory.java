@@ -93,9 +93,12 @@ public final class NodeDirectory extends AbstractDirectory {
     return node == null ? null : node.endpoint();
   }
 
-  @Override protected List<NodeInfo> listFallbackContacts() { return List.of(self); }
+  @Override
+  protected List<NodeInfo> listFallbackContacts() {
+    return List.of(self);
+  }
 
-@Override
+  @Override
   protected void onMapOutdated() {
     // Every change is pushed to this node, so asking again would not make it arrive sooner.
   }

@@ -1,12 +1,12 @@
 package io.tieline.core.node;
 
-import io.tieline.core.relay.FallbackService;
 import io.tieline.api.Application;
 import io.tieline.core.catalog.CatalogService;
 import io.tieline.core.catalog.NodeDirectory;
 import io.tieline.core.ingest.IngestService;
 import io.tieline.core.partition.FeedTokenExchange;
 import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.relay.FallbackService;
 import io.tieline.core.relay.LinkService;
 import io.tieline.core.replication.Replica;
 import io.tieline.core.replication.ReplicationHost;
@@ -86,8 +86,9 @@ public final class Node {
             topologyService::splitPartition);
     linkService = new LinkService(loop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
-    linkService.setFallbackSource(new FallbackService(loop, directory, controlServer, partitionHost));
-linkService.start();
+    linkService.setFallbackSource(
+        new FallbackService(loop, directory, controlServer, partitionHost));
+    linkService.start();
     ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
   }

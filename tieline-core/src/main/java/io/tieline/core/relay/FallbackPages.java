@@ -1,27 +1,28 @@
 package io.tieline.core.relay;
 
-import io.tieline.protocol.runtime.Endpoint;
-import io.tieline.protocol.wire.WireWriter;
-import io.tieline.protocol.runtime.Timer;
-import io.tieline.protocol.link.FallbackRows;
-import io.tieline.protocol.link.RelayLayout;
+import io.tieline.api.ActorAddress;
+import io.tieline.core.catalog.NodeDirectory;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.core.catalog.NodeDirectory;
 import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.link.FallbackRows;
+import io.tieline.protocol.link.RelayLayout;
+import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.api.ActorAddress;
-import java.util.Objects;
-import java.util.List;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The {@link FallbackRows} that this node keeps of one partition in another site, in pages that are
- * renewed independently. The site's other holder is asked before the owner. The first holder's pages
- * fall due earlier, so a page crosses between the sites once, and a restarted holder recovers its
- * pages during a cut.
+ * renewed independently. The site's other holder is asked before the owner. The first holder's
+ * pages fall due earlier, so a page crosses between the sites once, and a restarted holder recovers
+ * its pages during a cut.
  */
 final class FallbackPages {
   /** Request: partition id, page index, the highest useful age. Reply: page count, rows. */
@@ -53,27 +54,46 @@ final class FallbackPages {
     ClusterMap map = directory.getMap();
     SiteMap site = directory.getOwnSite();
     PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
-    if (map == null || site == null || partition == null || PartitionInfo.getSiteIndex(partitionId) == site.getIndex()) { return List.of(); }
-    return RelayLayout.listRelays(map, partition, site).stream().limit(RelayLayout.HOLDER_COUNT).toList();
+    if (map == null
+        || site == null
+        || partition == null
+        || PartitionInfo.getSiteIndex(partitionId) == site.getIndex()) {
+      return List.of();
+    }
+    return RelayLayout.listRelays(map, partition, site).stream()
+        .limit(RelayLayout.HOLDER_COUNT)
+        .toList();
   }
 
-  @Nullable FallbackRows findPage(int pageIndex) { return pageIndex < pages.size() ? pages.get(pageIndex).rows : null; }
+  @Nullable FallbackRows findPage(int pageIndex) {
+    return pageIndex < pages.size() ? pages.get(pageIndex).rows : null;
+  }
 
-  int getPageCount() { return pages.size(); }
+  int getPageCount() {
+    return pages.size();
+  }
 
   @Nullable FallbackRows findRow(ActorAddress view) {
     for (Page page : pages) {
       FallbackRows row = page.rows == null ? null : page.rows.findRow(view);
-      if (row != null) { return row; }
+      if (row != null) {
+        return row;
+      }
     }
     return null;
   }
 
-  void close() { setPageCount(0); }
+  void close() {
+    setPageCount(0);
+  }
 
   private void setPageCount(int pageCount) {
-    while (pages.size() > pageCount) { pages.removeLast().close(); }
-    while (pages.size() < pageCount) { pages.add(new Page(pages.size())); }
+    while (pages.size() > pageCount) {
+      pages.removeLast().close();
+    }
+    while (pages.size() < pageCount) {
+      pages.add(new Page(pages.size()));
+    }
   }
 
   private final class Page {
@@ -84,15 +104,21 @@ final class FallbackPages {
 
     /** Increases with each step of a renewal, so that the failures of earlier steps are ignored. */
     private int stepNumber;
+
     private boolean closed;
 
     Page(int pageIndex) {
       this.pageIndex = pageIndex;
       // The offsets keep the pages of a node from falling due together.
-      renewalTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS * ((partitionId + pageIndex) % 17) / 17);
+      renewalTimer.scheduleBy(
+          loop.getNowNs() + RETRY_DELAY_NS * ((partitionId + pageIndex) % 17) / 17);
     }
 
-    void close() { closed = true; renewalTimer.cancel(); ownerTimer.cancel(); }
+    void close() {
+      closed = true;
+      renewalTimer.cancel();
+      ownerTimer.cancel();
+    }
 
     private void askOtherHolder() {
       List<String> others = new ArrayList<>(listHolders(directory, partitionId));
@@ -103,9 +129,12 @@ final class FallbackPages {
 
     /** Only the owner replies with rows. */
     private void askReplicas() {
-      PartitionInfo partition = Objects.requireNonNull(directory.getMap()).findPartition(partitionId);
+      PartitionInfo partition =
+          Objects.requireNonNull(directory.getMap()).findPartition(partitionId);
       renewalTimer.scheduleBy(loop.getNowNs() + CALL_TIMEOUT_NS);
-      requestPage(partition == null ? List.of() : partition.replicas(), () -> renewalTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS));
+      requestPage(
+          partition == null ? List.of() : partition.replicas(),
+          () -> renewalTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS));
     }
 
     /** {@code failureHandler} runs once every node has failed. */
@@ -113,25 +142,40 @@ final class FallbackPages {
       long requestTimeNs = loop.getNowNs();
       int requestStep = ++stepNumber;
       int[] failureCount = {0};
-      WireWriter body = new WireWriter().writeVarLong(partitionId).writeVarLong(pageIndex).writeVarLong(rows == null ? Long.MAX_VALUE : rows.getAgeNs(requestTimeNs) - MIN_AGE_GAIN_NS);
-      ControlCallback callback = ControlCallback.of(
-          reply -> acceptPage(reply.readVarInt(), FallbackRows.read(reply, requestTimeNs)),
-          message -> { if (++failureCount[0] == nodeNames.size() && requestStep == stepNumber && !closed) { failureHandler.run(); } });
+      WireWriter body =
+          new WireWriter()
+              .writeVarLong(partitionId)
+              .writeVarLong(pageIndex)
+              .writeVarLong(
+                  rows == null ? Long.MAX_VALUE : rows.getAgeNs(requestTimeNs) - MIN_AGE_GAIN_NS);
+      ControlCallback callback =
+          ControlCallback.of(
+              reply -> acceptPage(reply.readVarInt(), FallbackRows.read(reply, requestTimeNs)),
+              message -> {
+                if (++failureCount[0] == nodeNames.size() && requestStep == stepNumber && !closed) {
+                  failureHandler.run();
+                }
+              });
       for (String nodeName : nodeNames) {
         Endpoint endpoint = directory.findEndpoint(nodeName);
-        if (endpoint != null) { control.call(endpoint, PAGE_METHOD, body, CALL_TIMEOUT_NS, callback); }
+        if (endpoint != null) {
+          control.call(endpoint, PAGE_METHOD, body, CALL_TIMEOUT_NS, callback);
+        }
       }
     }
 
     private void acceptPage(int pageCount, FallbackRows received) {
       long nowNs = loop.getNowNs();
-      if (closed || (rows != null && rows.getAgeNs(nowNs) <= received.getAgeNs(nowNs))) { return; }
+      if (closed || (rows != null && rows.getAgeNs(nowNs) <= received.getAgeNs(nowNs))) {
+        return;
+      }
       rows = received;
       stepNumber++;
       ownerTimer.cancel();
       renewalTimer.cancel();
       boolean first = listHolders(directory, partitionId).indexOf(directory.getSelf().name()) == 0;
-      long remainingNs = (first ? FIRST_HOLDER_AGE_NS : SECOND_HOLDER_AGE_NS) - received.getAgeNs(nowNs);
+      long remainingNs =
+          (first ? FIRST_HOLDER_AGE_NS : SECOND_HOLDER_AGE_NS) - received.getAgeNs(nowNs);
       renewalTimer.scheduleBy(nowNs + Math.max(HOLDER_TIMEOUT_NS, remainingNs));
       setPageCount(pageCount);
     }

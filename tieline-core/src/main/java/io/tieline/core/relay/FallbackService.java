@@ -1,37 +1,38 @@
 package io.tieline.core.relay;
 
-import io.tieline.protocol.runtime.Role;
-import io.tieline.protocol.runtime.Endpoint;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
-import io.tieline.protocol.runtime.Timer;
-import io.tieline.protocol.link.FallbackSource;
-import io.tieline.protocol.link.FallbackRows;
-import io.tieline.protocol.link.RowTable;
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.core.catalog.NodeDirectory;
+import io.tieline.core.partition.ActorIndex;
+import io.tieline.core.partition.PartitionHost;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.protocol.cluster.MapCodec;
-import io.tieline.protocol.cluster.LookupCodec;
-import io.tieline.protocol.cluster.Directory;
-import io.tieline.core.catalog.NodeDirectory;
 import io.tieline.protocol.control.ControlCallback;
-import io.tieline.protocol.control.ControlServer;
 import io.tieline.protocol.control.ControlClient;
+import io.tieline.protocol.control.ControlServer;
+import io.tieline.protocol.link.FallbackRows;
+import io.tieline.protocol.link.FallbackSource;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.core.partition.PartitionHost;
-import io.tieline.core.partition.ActorIndex;
-import io.tieline.api.ActorSchema;
-import io.tieline.api.ActorAddress;
-import java.util.function.Consumer;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.util.Collection;
-import java.util.Arrays;
+import io.tieline.protocol.runtime.Role;
+import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireReader;
+import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
 /**
  * Keeps, in every site, a row at most 5 s old of each view that another site owns and that is not
  * pinned. The rows are polled in pages and stay encoded, so a view that nobody reads costs no link
@@ -40,6 +41,7 @@ import java.util.ArrayList;
 public final class FallbackService implements FallbackSource {
   /** Request: addresses. Reply: (position, partition id, row) for each that this node keeps. */
   private static final String FIND_METHOD = "fallback.find";
+
   private static final long CALL_TIMEOUT_NS = 2_000_000_000L;
 
   /** How long a search of the site waits for a silent holder. */
@@ -53,10 +55,12 @@ public final class FallbackService implements FallbackSource {
 
   /** Has connections of its own, so that pages delay no other control request. */
   private final ControlClient control;
+
   private final Map<Integer, FallbackPages> pagesByPartition = new TreeMap<>();
   private final Set<String> siteHolders = new TreeSet<>();
 
-  public FallbackService(EventLoop loop, NodeDirectory directory, ControlServer server, PartitionHost partitions) {
+  public FallbackService(
+      EventLoop loop, NodeDirectory directory, ControlServer server, PartitionHost partitions) {
     this.loop = loop;
     this.directory = directory;
     this.partitions = partitions;
@@ -68,8 +72,17 @@ public final class FallbackService implements FallbackSource {
   }
 
   @Override
-  public void fetchRows(int partitionId, List<ActorAddress> views, Consumer<List<FallbackRows>> callback) {
-    findRows(FallbackPages.listHolders(directory, partitionId), views, matches -> callback.accept(matches.stream().filter(match -> match.partitionId() == partitionId).map(Match::row).toList()));
+  public void fetchRows(
+      int partitionId, List<ActorAddress> views, Consumer<List<FallbackRows>> callback) {
+    findRows(
+        FallbackPages.listHolders(directory, partitionId),
+        views,
+        matches ->
+            callback.accept(
+                matches.stream()
+                    .filter(match -> match.partitionId() == partitionId)
+                    .map(Match::row)
+                    .toList()));
   }
 
   private void updateHolders() {
@@ -80,7 +93,8 @@ public final class FallbackService implements FallbackSource {
         List<String> holders = FallbackPages.listHolders(directory, partition.id());
         siteHolders.addAll(holders);
         if (holders.contains(directory.getSelf().name()) && !obsoleteIds.remove(partition.id())) {
-          pagesByPartition.put(partition.id(), new FallbackPages(loop, control, directory, partition.id()));
+          pagesByPartition.put(
+              partition.id(), new FallbackPages(loop, control, directory, partition.id()));
         }
       }
     }
@@ -98,9 +112,15 @@ public final class FallbackService implements FallbackSource {
     FallbackRows page = pages == null ? null : pages.findPage(pageIndex);
     if (table != null && index != null) {
       List<ActorAddress> views = listViews(index);
-      List<ActorAddress> pageViews = views.stream().skip((long) pageIndex * FallbackRows.MAX_ROW_COUNT).limit(FallbackRows.MAX_ROW_COUNT).toList();
+      List<ActorAddress> pageViews =
+          views.stream()
+              .skip((long) pageIndex * FallbackRows.MAX_ROW_COUNT)
+              .limit(FallbackRows.MAX_ROW_COUNT)
+              .toList();
       int pageCount = Math.max(1, Math.ceilDiv(views.size(), FallbackRows.MAX_ROW_COUNT));
-      reply.onSuccess(FallbackRows.encodeRows(table, pageViews, nowNs).write(new WireWriter().writeVarLong(pageCount), nowNs));
+      reply.onSuccess(
+          FallbackRows.encodeRows(table, pageViews, nowNs)
+              .write(new WireWriter().writeVarLong(pageCount), nowNs));
     } else if (pages != null && page != null && page.getAgeNs(nowNs) <= maxAgeNs) {
       reply.onSuccess(page.write(new WireWriter().writeVarLong(pages.getPageCount()), nowNs));
     } else {
@@ -113,7 +133,9 @@ public final class FallbackService implements FallbackSource {
     List<ActorAddress> views = new ArrayList<>();
     for (int typeIndex = 0; typeIndex < schemas.size(); typeIndex++) {
       ActorSchema schema = schemas.get(typeIndex);
-      if (FallbackRows.coversType(schema)) { index.forEachId(typeIndex, id -> views.add(new ActorAddress(schema.name(), id))); }
+      if (FallbackRows.coversType(schema)) {
+        index.forEachId(typeIndex, id -> views.add(new ActorAddress(schema.name(), id)));
+      }
     }
     return views;
   }
@@ -124,7 +146,9 @@ public final class FallbackService implements FallbackSource {
     pagesByPartition.forEach((partitionId, pages) -> {
       for (int position = 0; position < views.size(); position++) {
         FallbackRows row = pages.findRow(views.get(position));
-        if (row != null) { row.write(output.writeVarLong(position).writeVarLong(partitionId), loop.getNowNs()); }
+        if (row != null) {
+          row.write(output.writeVarLong(position).writeVarLong(partitionId), loop.getNowNs());
+        }
       }
     });
     reply.onSuccess(output);
@@ -135,27 +159,52 @@ public final class FallbackService implements FallbackSource {
     long[] locations = new long[views.size()];
     Arrays.fill(locations, Directory.UNKNOWN);
     boolean[] replied = {false};
-    Timer replyTimer = loop.createTimer(() -> { replied[0] = true; reply.onSuccess(LookupCodec.writeMatches(new WireWriter(), locations)); });
+    Timer replyTimer =
+        loop.createTimer(() -> {
+          replied[0] = true;
+          reply.onSuccess(LookupCodec.writeMatches(new WireWriter(), locations));
+        });
     replyTimer.scheduleBy(loop.getNowNs() + SEARCH_TIMEOUT_NS);
-    findRows(siteHolders, views, matches -> {
-      matches.forEach(match -> locations[match.position()] = Directory.createLocation(match.partitionId(), 0));
-      if (!replied[0] && Arrays.stream(locations).allMatch(location -> location >= 0)) { replyTimer.scheduleBy(loop.getNowNs()); }
-    });
+    findRows(
+        siteHolders,
+        views,
+        matches -> {
+          matches.forEach(match ->
+              locations[match.position()] = Directory.createLocation(match.partitionId(), 0));
+          if (!replied[0] && Arrays.stream(locations).allMatch(location -> location >= 0)) {
+            replyTimer.scheduleBy(loop.getNowNs());
+          }
+        });
   }
 
   /** Calls {@code callback} for each of {@code holders} that answers. */
-  private void findRows(Collection<String> holders, List<ActorAddress> views, Consumer<List<Match>> callback) {
+  private void findRows(
+      Collection<String> holders, List<ActorAddress> views, Consumer<List<Match>> callback) {
     long requestTimeNs = loop.getNowNs();
     int viewCount = views.size();
     WireWriter body = new WireWriter().writeList(views, MapCodec::writeAddress);
-    Consumer<WireReader> replyHandler = reply -> {
-      List<Match> matches = new ArrayList<>();
-      while (reply.hasRemaining()) { matches.add(new Match(reply.readIndex(viewCount), reply.readVarInt(), FallbackRows.read(reply, requestTimeNs))); }
-      callback.accept(matches);
-    };
+    Consumer<WireReader> replyHandler =
+        reply -> {
+          List<Match> matches = new ArrayList<>();
+          while (reply.hasRemaining()) {
+            matches.add(
+                new Match(
+                    reply.readIndex(viewCount),
+                    reply.readVarInt(),
+                    FallbackRows.read(reply, requestTimeNs)));
+          }
+          callback.accept(matches);
+        };
     for (String holder : holders) {
       Endpoint endpoint = directory.findEndpoint(holder);
-      if (endpoint != null) { control.call(endpoint, FIND_METHOD, body, CALL_TIMEOUT_NS, ControlCallback.of(replyHandler, message -> {})); }
+      if (endpoint != null) {
+        control.call(
+            endpoint,
+            FIND_METHOD,
+            body,
+            CALL_TIMEOUT_NS,
+            ControlCallback.of(replyHandler, message -> {}));
+      }
     }
   }
 

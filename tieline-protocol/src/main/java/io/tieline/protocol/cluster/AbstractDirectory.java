@@ -1,11 +1,11 @@
 package io.tieline.protocol.cluster;
 
-import io.tieline.protocol.control.ControlCallback;
-import io.tieline.protocol.wire.WireWriter;
 import io.tieline.api.ActorAddress;
+import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
+import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class AbstractDirectory implements Directory {
   private static final long FIRST_MAP_TIMEOUT_NS = 900_000_000;
-private static final long FALLBACK_TIMEOUT_NS = 5_000_000_000L;
+  private static final long FALLBACK_TIMEOUT_NS = 5_000_000_000L;
 
   private final EventLoop loop;
   private final ControlClient control;
@@ -105,18 +105,27 @@ private static final long FALLBACK_TIMEOUT_NS = 5_000_000_000L;
   }
 
   @Override
-public final void locateFallbackRows(List<ActorAddress> views, LocationListener listener) {
- WireWriter body = new WireWriter().writeList(views, (output, view) -> LookupCodec.writeId(output.writeString(view.type()), view.id()));
- ControlCallback callback = ControlCallback.of(reply -> LookupCodec.readMatches(reply, views.size(), listener), message -> {});
- for (NodeInfo node : listFallbackContacts()) {
-  control.call(node.endpoint(), LookupCodec.LOCATE_FALLBACK_METHOD, body, FALLBACK_TIMEOUT_NS, callback);
- }
-}
+  public final void locateFallbackRows(List<ActorAddress> views, LocationListener listener) {
+    WireWriter body =
+        new WireWriter()
+            .writeList(
+                views,
+                (output, view) -> LookupCodec.writeId(output.writeString(view.type()), view.id()));
+    ControlCallback callback =
+        ControlCallback.of(
+            reply -> LookupCodec.readMatches(reply, views.size(), listener), message -> {});
+    for (NodeInfo node : listFallbackContacts()) {
+      control.call(
+          node.endpoint(), LookupCodec.LOCATE_FALLBACK_METHOD, body, FALLBACK_TIMEOUT_NS, callback);
+    }
+  }
 
-/** Returns the nodes that {@link #locateFallbackRows} asks: by default, one of each site. */
-protected List<NodeInfo> listFallbackContacts() { return siteChannels.stream().map(SiteChannel::getContact).toList(); }
+  /** Returns the nodes that {@link #locateFallbackRows} asks: by default, one of each site. */
+  protected List<NodeInfo> listFallbackContacts() {
+    return siteChannels.stream().map(SiteChannel::getContact).toList();
+  }
 
-/** Returns the node through which this directory reaches a site. Requires a map. */
+  /** Returns the node through which this directory reaches a site. Requires a map. */
   public final NodeInfo getContact(int siteIndex) {
     return siteChannels.get(siteIndex).getContact();
   }

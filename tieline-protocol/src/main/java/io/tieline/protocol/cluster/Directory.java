@@ -42,12 +42,12 @@ public interface Directory {
   void locate(int typeIndex, List<String> ids, LocationListener listener);
 
   /**
- * Finds the partitions that had {@code views} a few seconds ago, without asking their sites. {@code
- * listener} is called only for matches, possibly more than once, and their handles are 0.
- */
-default void locateFallbackRows(List<ActorAddress> views, LocationListener listener) {}
+   * Finds the partitions that had {@code views} a few seconds ago, without asking their sites.
+   * {@code listener} is called only for matches, possibly more than once, and their handles are 0.
+   */
+  default void locateFallbackRows(List<ActorAddress> views, LocationListener listener) {}
 
-/**
+  /**
    * Lists up to {@code limit} ids of one type above {@code afterId}, in order; null if a site did
    * not answer or its topology is changing. A page has at most {@link LookupCodec#MAX_ID_COUNT}
    * ids.

@@ -25,8 +25,8 @@ public final class LookupCodec {
    */
   public static final String LIST_METHOD = "site.list";
 
-/** Request: a list of addresses. Reply: the matches among the site's fallback rows. */
-public static final String LOCATE_FALLBACK_METHOD = "site.locate_fallback";
+  /** Request: a list of addresses. Reply: the matches among the site's fallback rows. */
+  public static final String LOCATE_FALLBACK_METHOD = "site.locate_fallback";
 
   /** The limit on the ids in one request or reply, which keeps a node's work near 2 ms. */
   public static final int MAX_ID_COUNT = 4096;

@@ -162,7 +162,7 @@ final class ActorTrackers {
         tracker.moveToTable(cache.openTable(pinnedView.partitionId()));
       } else {
         trackersInLookup.add(tracker);
-cache.fallbackReader.addTracker(tracker);
+        cache.fallbackReader.addTracker(tracker);
         batches.computeIfAbsent(typeIndex, key -> new ArrayList<>()).add(tracker);
       }
     }

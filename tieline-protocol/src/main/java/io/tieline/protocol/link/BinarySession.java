@@ -188,10 +188,13 @@ final class BinarySession implements ConnectionListener {
           return;
         }
       }
-      PublishedLink link = channel.openLink(address, kind, linkId, request.serial(), request.heldVersion());
+      PublishedLink link =
+          channel.openLink(address, kind, linkId, request.serial(), request.heldVersion());
       links[linkId] = link;
-if (!fromNode) { cache.fallbackReader.addCopy(link.copy, schema); }
-if (previous != null) {
+      if (!fromNode) {
+        cache.fallbackReader.addCopy(link.copy, schema);
+      }
+      if (previous != null) {
         // The subscription only changes the pace, so the new link takes over the reservation.
         previous.close();
       }

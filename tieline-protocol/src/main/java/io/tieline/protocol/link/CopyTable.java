@@ -120,9 +120,11 @@ final class CopyTable extends ObservableRowTable {
     return slot < slotLimit ? copies[slot] : null;
   }
 
-  @Nullable Copy findCopy(ActorAddress address) { return copiesByAddress.get(address); }
+  @Nullable Copy findCopy(ActorAddress address) {
+    return copiesByAddress.get(address);
+  }
 
-/** Returns every copy, starting at {@link #resumeSlot}. */
+  /** Returns every copy, starting at {@link #resumeSlot}. */
   List<Copy> listCopies() {
     List<Copy> result = new ArrayList<>(copiesByAddress.size());
     for (int index = 0; index < slotLimit; index++) {

@@ -1,8 +1,9 @@
 package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
+
 /** Fetches {@link FallbackRows} from the nodes that keep them for this node's site. */
 @FunctionalInterface
 public interface FallbackSource {

@@ -20,7 +20,7 @@ final class LinkBudget {
 
   private static final int BINARY_LINK_BYTES = 64;
   private static final int ADDRESS_LINK_BYTES = 250;
-  private static final int COPY_BYTES = 600;
+  private static final int COPY_BYTES = 850;
   private static final int TRACKER_BYTES = 350;
   private static final int SMALL_CONNECTION_BYTES = 128 << 10;
 

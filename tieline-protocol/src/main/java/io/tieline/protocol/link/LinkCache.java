@@ -36,7 +36,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
   final String nodeName;
   final long silenceTimeoutNs;
   final ActorTrackers trackers;
-final FallbackReader fallbackReader;
+  final FallbackReader fallbackReader;
   final RowDecoder rowDecoder = new RowDecoder();
 
   /** Null on a node. */
@@ -67,7 +67,7 @@ final FallbackReader fallbackReader;
     silenceTimeoutNs = nodeName.isEmpty() ? CLIENT_SILENCE_TIMEOUT_NS : NODE_SILENCE_TIMEOUT_NS;
     sleepDetector = nodeName.isEmpty() ? loop.getSleepDetector() : null;
     trackers = new ActorTrackers(this);
-fallbackReader = new FallbackReader(this);
+    fallbackReader = new FallbackReader(this);
     reads = new CachedReads(loop, trackers);
     tickTimer = loop.createTimer(this::runTick);
     ownedTables.addOwnershipListener(partitionId -> {
@@ -108,9 +108,11 @@ fallbackReader = new FallbackReader(this);
     return openTable(partitionId).acquireCopy(address, true);
   }
 
-  public void setFallbackSource(FallbackSource source) { fallbackReader.source = source; }
+  public void setFallbackSource(FallbackSource source) {
+    fallbackReader.source = source;
+  }
 
-public void unpinCopy(Copy copy) {
+  public void unpinCopy(Copy copy) {
     copy.table.releaseCopy(copy, true);
   }
 

@@ -247,9 +247,14 @@ final class RouteSelector {
     for (SubscriberChannel probe : probes.values()) {
       best = probe.getPinnedCopyCount() > best.getPinnedCopyCount() ? probe : best;
     }
-if (!current.isResponsive() && cache.fallbackReader.needsRelay(table)) {
- return best != current ? best : probes.values().stream().filter(SubscriberChannel::isResponsive).findFirst().orElse(current);
-}
+    if (!current.isResponsive() && cache.fallbackReader.needsRelay(table)) {
+      return best != current
+          ? best
+          : probes.values().stream()
+              .filter(SubscriberChannel::isResponsive)
+              .findFirst()
+              .orElse(current);
+    }
     if (best != current) {
       for (ActorAddress address : cache.listPinnedViews(table.partitionId)) {
         if (table.findState(address) == RowTable.State.PENDING) {
@@ -278,7 +283,10 @@ if (!current.isResponsive() && cache.fallbackReader.needsRelay(table)) {
           }
           return obsolete;
         });
-    if (rank == UNUSABLE && nowNs - unusableSinceNs < PROBE_DELAY_NS && !hasFailed(current) && !cache.fallbackReader.needsRelay(table)) {
+    if (rank == UNUSABLE
+        && nowNs - unusableSinceNs < PROBE_DELAY_NS
+        && !hasFailed(current)
+        && !cache.fallbackReader.needsRelay(table)) {
       return;
     }
     for (Route route : routes.values()) {

@@ -1,29 +1,34 @@
 package io.tieline.testkit.catalog;
 
-import io.tieline.protocol.link.StaleReason;
-import io.tieline.protocol.link.LinkClient;
-import io.tieline.protocol.link.Freshness;
-import io.tieline.protocol.link.ViewSource;
-import io.tieline.protocol.link.ViewSnapshot;
-import io.tieline.protocol.ingest.IngestRequest;
-import io.tieline.protocol.ingest.IngestReply;
+import static io.tieline.testkit.catalog.GridFixture.HOME;
+import static io.tieline.testkit.catalog.GridFixture.MS;
+import static io.tieline.testkit.catalog.GridFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tieline.api.ActorSchema;
+import io.tieline.api.ViewDefinition;
 import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.LinkClient;
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.link.ViewSnapshot;
+import io.tieline.protocol.link.ViewSource;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
-import io.tieline.api.ViewDefinition;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static io.tieline.testkit.catalog.GridFixture.SECOND;
-import static io.tieline.testkit.catalog.GridFixture.MS;
-import static io.tieline.testkit.catalog.GridFixture.HOME;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** New readers of the transformers of site-b, which is cut off. */
 final class FallbackRowTest {
   private final GridFixture fixture = new GridFixture(1, 2, 3, 12_000).initialize();
-  private final List<ViewDefinition> transformers = fixture.graph.views().stream().filter(view -> view.site().equals("site-b") && !view.sourceIds().isEmpty()).toList();
+  private final List<ViewDefinition> transformers =
+      fixture.graph.views().stream()
+          .filter(view -> view.site().equals("site-b") && !view.sourceIds().isEmpty())
+          .toList();
   private final List<SimulatedNode> nodes = fixture.cluster.listNodes(HOME);
   private final SimulatedClient client = fixture.cluster.addClient(HOME);
 
@@ -32,9 +37,16 @@ final class FallbackRowTest {
     EventBuffer events = new EventBuffer(3);
     long[] fields = {sequence, ActorSchema.NULL, ActorSchema.NULL};
     long timestampMs = client.getLoop().getWallClockMs();
-    transformers.forEach(view -> events.addEvent(view.sourceIds().getFirst(), 0, sequence, timestampMs, fields, 0));
+    transformers.forEach(
+        view -> events.addEvent(view.sourceIds().getFirst(), 0, sequence, timestampMs, fields, 0));
     CompletableFuture<IngestReply> reply = new CompletableFuture<>();
-    fixture.cluster.listNodes("site-b").getFirst().getNode().getIngestRouter().submit(new IngestRequest(0, events, "", false, null, 5 * SECOND), reply::complete);
+    fixture
+        .cluster
+        .listNodes("site-b")
+        .getFirst()
+        .getNode()
+        .getIngestRouter()
+        .submit(new IngestRequest(0, events, "", false, null, 5 * SECOND), reply::complete);
     fixture.cluster.waitForResult(reply);
   }
 
@@ -84,7 +96,8 @@ final class FallbackRowTest {
     }
     for (int index = 0; index < 12; index++) {
       ViewSource source = nodes.get(index % nodes.size()).getNode().getLinkService();
-      assertThat(readView(source, index * transformers.size() / 12).getField("power_w")).isEqualTo(1);
+      assertThat(readView(source, index * transformers.size() / 12).getField("power_w"))
+          .isEqualTo(1);
     }
   }
 }
