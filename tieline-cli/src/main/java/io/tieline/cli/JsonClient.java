@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** GET requests to the first node that can answer. */
+/** Idempotent requests to the first node that can answer. */
 public final class JsonClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -28,7 +29,7 @@ public final class JsonClient {
     return encodeSegment(address.type()) + "/" + encodeSegment(address.id());
   }
 
-  private static String encodeSegment(String text) {
+  public static String encodeSegment(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20").replace(".", "%2E");
   }
 
@@ -57,6 +58,12 @@ public final class JsonClient {
   /** Returns the body of a 200 response; otherwise the exception has each node's cause. */
   public static JsonNode fetchJson(ConnectionOptions connection, String path)
       throws IOException, InterruptedException {
+    return sendRequest(connection, "GET", path);
+  }
+
+  /** Like {@link #fetchJson}, with any idempotent {@code method} that takes no body. */
+  public static JsonNode sendRequest(ConnectionOptions connection, String method, String path)
+      throws IOException, InterruptedException {
     Credentials credentials = connection.getCredentials();
     List<String> failures = new ArrayList<>();
     try (HttpClient http = credentials.createHttpClient()) {
@@ -64,7 +71,11 @@ public final class JsonClient {
         try {
           HttpResponse<String> response =
               http.send(
-                  credentials.createRequest(URI.create(url + path)).timeout(TIMEOUT).build(),
+                  credentials
+                      .createRequest(URI.create(url + path))
+                      .method(method, HttpRequest.BodyPublishers.noBody())
+                      .timeout(TIMEOUT)
+                      .build(),
                   HttpResponse.BodyHandlers.ofString());
           JsonNode body = JsonMapper.shared().readTree(response.body());
           if (response.statusCode() == 200) {

@@ -3,6 +3,7 @@ package io.tieline.cli;
 import io.tieline.cli.bench.BenchCommand;
 import io.tieline.cli.bench.LoadCommand;
 import io.tieline.cli.cluster.ClusterCommand;
+import io.tieline.cli.feed.FeedsCommand;
 import io.tieline.cli.ingest.IngestCommand;
 import io.tieline.cli.local.DemoCommand;
 import io.tieline.cli.local.LocalCommand;
@@ -44,6 +45,7 @@ public final class Main {
           GetCommand.class,
           WatchCommand.class,
           ExplainCommand.class,
+          FeedsCommand.class,
           SourceCommand.class,
           RulesCommand.class,
           ServerCommand.class,

@@ -93,8 +93,12 @@ final class ClientLoop {
     }
   }
 
-  void close() {
+  void runStopTasks() {
     stopTasks.forEach(this::runStopTask);
+  }
+
+  void close() {
+    runStopTasks();
     running = false;
     loop.close();
   }

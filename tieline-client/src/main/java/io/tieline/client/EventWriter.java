@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class EventWriter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(EventWriter.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration FEED_CLOSE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(30);
   private static final int REGISTER_STEP_COUNT = 65_536;
   private static final String CLOSED_REASON = "the writer is closed";
@@ -44,6 +45,7 @@ public final class EventWriter implements AutoCloseable {
   private final ClientLoop loop;
   private final List<String> fieldNames;
   private final WriterOptions options;
+  private final IngestRouter router;
   private final IngestStream stream;
   private final StagingBuffer staging;
   private final Map<Long, CompletableFuture<EventResult>> futures = new ConcurrentHashMap<>();
@@ -63,6 +65,7 @@ public final class EventWriter implements AutoCloseable {
       EventSchema schema,
       WriterOptions options) {
     this.loop = loop;
+    this.router = router;
     this.options = options;
     fieldNames = schema.fields().stream().map(EventField::name).toList();
     stream = router.openStream(typeIndex, options.feed(), options.backfill(), this::reportResult);
@@ -184,7 +187,8 @@ public final class EventWriter implements AutoCloseable {
 
   /**
    * Waits up to five seconds for pending events, gives the rest {@link
-   * EventResult#OWNER_UNREACHABLE}, and ends the feed.
+   * EventResult#OWNER_UNREACHABLE}, and ends the feed. An unnamed feed is retired; a named one is
+   * lost until a writer resumes it.
    */
   @Override
   public void close() {
@@ -200,6 +204,20 @@ public final class EventWriter implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     loop.runStopTask(stopTask);
+    waitForClosedFeeds(loop, router);
+  }
+
+  /**
+   * Gives the owners time to retire the unnamed feeds of closed writers, before a process exits.
+   */
+  static void waitForClosedFeeds(ClientLoop loop, IngestRouter router) {
+    try {
+      if (loop.isRunning() && !loop.getLoop().isLoopThread()) {
+        loop.waitUntil(() -> !router.isClosingFeeds(), FEED_CLOSE_TIMEOUT);
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Fails the futures and later writes. A listener gets a retryable result for each event. */

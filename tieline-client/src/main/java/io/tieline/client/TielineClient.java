@@ -150,6 +150,8 @@ public final class TielineClient implements AutoCloseable {
    */
   @Override
   public void close() {
+    loop.runStopTasks();
+    EventWriter.waitForClosedFeeds(loop, router);
     loop.getLoop().execute(directory::close);
     loop.getLoop().execute(links::close);
     loop.close();

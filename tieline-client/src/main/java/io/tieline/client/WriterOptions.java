@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What an {@link EventWriter} writes.
  *
  * @param type the source type, such as {@code meter}
- * @param feed the feed's name, which only one process may use at a time; empty for none
+ * @param feed the feed's name, which only one process may use at a time; {@link
+ *     FeedToken#UNNAMED_FEED}; or empty for no feed
  * @param manualFeed whether the feed confirms only up to {@link EventWriter#advanceFeed}
  * @param backfill whether the events yield to current ones and do not hold back the feed
  * @param listener gets the result of each {@code write} on the client's thread and must not block;
@@ -26,8 +27,9 @@ public record WriterOptions(
     }
   }
 
+  /** Returns the options of a writer that is an unnamed feed, which retires when it closes. */
   public static WriterOptions forType(String type) {
-    return new WriterOptions(type, "", false, false, null);
+    return new WriterOptions(type, FeedToken.UNNAMED_FEED, false, false, null);
   }
 
   /** Names the feed of a gateway that writes each current event as soon as it has it. */
@@ -38,6 +40,11 @@ public record WriterOptions(
   /** Names the feed of a gateway whose events wait in a queue before they are written. */
   public WriterOptions withManualFeed(String feed) {
     return new WriterOptions(type, feed, true, backfill, listener);
+  }
+
+  /** For events from no running gateway, such as a file's. Only silence reveals their end. */
+  public WriterOptions withoutFeed() {
+    return withFeed("");
   }
 
   public WriterOptions withBackfill(boolean backfill) {

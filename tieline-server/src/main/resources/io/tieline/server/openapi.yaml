@@ -94,6 +94,30 @@ paths:
                   path: {type: array, items: {type: string}, description: The nodes up to the owner; empty if it is unreachable.}
                   owner: {$ref: "#/components/schemas/Finding"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds:
+    get:
+      operationId: listFeeds
+      summary: List the feeds. Needs the role viewer.
+      responses:
+        "200":
+          description: The feeds of the partitions that answered, by name.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FeedReport"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds/{id}:
+    delete:
+      operationId: retireFeed
+      summary: Retire a feed, so that its sources count as silent. Needs the role admin.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}, description: The feed's name.}
+      responses:
+        "200":
+          description: The feed as it was in the partitions that have retired it. Repeat the request until unreachable_sites is empty.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FeedReport"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sites:
     get:
       operationId: listSites
@@ -291,13 +315,15 @@ components:
               line: {type: integer, description: "The line of the body, from 1."}
     View:
       type: object
-      required: [view, version, status, reason, age_ms, value]
+      required: [view, version, status, reason, degraded_reason, age_ms, feed_age_ms, value]
       properties:
         view: {type: string}
         version: {type: [integer, "null"], format: int64, description: "Null in a list or an explanation if the node has no copy."}
         status: {type: string, enum: [fresh, degraded, stale]}
         reason: {type: [string, "null"]}
         age_ms: {type: [integer, "null"], format: int64, description: Null without a proof.}
+        degraded_reason: {enum: [feed_behind, sources_silent, null]}
+        feed_age_ms: {type: [integer, "null"], format: int64, description: "The age of the oldest feed's proof, or its estimate. Null without feeds."}
         estimated_age_ms: {type: [integer, "null"], format: int64}
         value:
           type: [object, "null"]
@@ -306,6 +332,23 @@ components:
         description: The application's attributes, such as a region's local_views.
         type: array
         items: {type: string}
+    FeedReport:
+      type: object
+      required: [feeds, unreachable_sites]
+      properties:
+        feeds:
+          type: array
+          items:
+            type: object
+            required: [name, state, age_ms, age_is_estimated, source_count, unreachable_source_count]
+            properties:
+              name: {type: string}
+              state: {type: string, enum: [live, unconfirmed, lost], description: The worst among its partitions.}
+              age_ms: {type: [integer, "null"], format: int64}
+              age_is_estimated: {type: boolean}
+              source_count: {type: integer}
+              unreachable_source_count: {type: integer}
+        unreachable_sites: {type: array, items: {type: string}, description: The sites with a partition that did not answer.}
     Finding:
       type: object
       required: [kind, subject, status, age_ms, message, causes]

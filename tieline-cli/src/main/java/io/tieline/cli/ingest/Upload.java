@@ -89,6 +89,7 @@ final class Upload {
     writer =
         client.openWriter(
             WriterOptions.forType(schema.name())
+                .withoutFeed()
                 .withBackfill(backfill)
                 .withListener(this::recordResult));
   }

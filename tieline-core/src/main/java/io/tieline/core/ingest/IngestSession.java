@@ -58,6 +58,7 @@ final class IngestSession implements ConnectionListener {
         case BATCH -> submitBatch(partitionId, target, frame);
         case QUERY -> answerQuery(partitionId, target, readFeed(frame));
         case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
+        case CLOSE_FEED -> closeFeed(target, readFeed(frame));
         case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
         default -> throw new MalformedDataException("a client sent the ingest message " + type);
       }
@@ -112,6 +113,15 @@ final class IngestSession implements ConnectionListener {
   private static void confirmFeed(@Nullable IngestTarget target, String feed, long token) {
     if (target != null && !feed.isEmpty()) {
       target.confirmFeed(feed, token);
+    }
+  }
+
+  private static void closeFeed(@Nullable IngestTarget target, String feed) {
+    if (!feed.startsWith(FeedToken.UNNAMED_FEED)) {
+      throw new MalformedDataException("retiring a named feed requires the role admin");
+    }
+    if (target != null) {
+      target.closeFeed(feed);
     }
   }
 

@@ -120,6 +120,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   }
 
   public void registerControlMethods(ControlServer server) {
+    FeedMethods.registerMethods(server, this::findOwner);
     server.register(
         RuleAdministration.AUDIT_METHOD,
         Role.VIEWER,

@@ -7,12 +7,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confirms a named feed to the owners of its partitions, on behalf of a router's current streams.
+ * Confirms a feed to the owners of its partitions, on behalf of a router's current streams.
  *
  * <p>Each owner is asked for a token every 100 ms. A token that arrived at time {@code r} is echoed
  * after two steps. First every stream's watermark passes {@code r}, so all that the gateway had by
@@ -60,15 +62,26 @@ final class Feed implements PartitionQueue.TokenListener {
   final List<IngestStream> streams = new ArrayList<>();
   private final IngestRouter router;
   private final String name;
+  private final boolean unnamed;
   private final Map<PartitionQueue, ArrayDeque<Token>> tokens = new LinkedHashMap<>();
   private @Nullable ClusterMap checkedMap;
   private List<SiteTopology> discoveredTopologies = List.of();
   private ArrayDeque<PartitionQueue> unaskedQueues = new ArrayDeque<>();
   private long nextRequestNs;
 
-  Feed(IngestRouter router, String name) {
+  Feed(IngestRouter router, String name, boolean unnamed) {
     this.router = router;
     this.name = name;
+    this.unnamed = unnamed;
+    ClusterMap map = router.directory.getMap();
+    if (unnamed && map != null) {
+      // No partition has a feed whose name is new.
+      discoveredTopologies = listTopologies(map);
+    }
+  }
+
+  private static List<SiteTopology> listTopologies(ClusterMap map) {
+    return map.getSites().stream().map(SiteTopology::create).toList();
   }
 
   /** Requests and echoes the tokens that are due. */
@@ -93,7 +106,13 @@ final class Feed implements PartitionQueue.TokenListener {
     }
   }
 
-  void addPartition(PartitionQueue queue) {
+  /** Requests a token ahead of the first batch, so that its acknowledgement can be confirmed. */
+  void onLaneOpened(PartitionQueue queue) {
+    addPartition(queue);
+    queue.requestToken(name, this);
+  }
+
+  private void addPartition(PartitionQueue queue) {
     tokens.computeIfAbsent(queue, key -> new ArrayDeque<>());
   }
 
@@ -102,7 +121,7 @@ final class Feed implements PartitionQueue.TokenListener {
     if (map != null && map != checkedMap) {
       checkedMap = map;
       // Moved sources bring their feed along, and their views wait for its confirmation.
-      List<SiteTopology> topologies = map.getSites().stream().map(SiteTopology::create).toList();
+      List<SiteTopology> topologies = listTopologies(map);
       if (!topologies.equals(discoveredTopologies)) {
         discoveredTopologies = topologies;
         tokens.keySet().removeIf(queue -> map.findPartition(queue.partitionId) == null);
@@ -151,7 +170,7 @@ final class Feed implements PartitionQueue.TokenListener {
   @Override
   public void onToken(PartitionQueue queue, boolean hasFeed, long value) {
     ArrayDeque<Token> pending = tokens.get(queue);
-    if (!hasFeed) {
+    if (!hasFeed && !hasPendingEvents(queue)) {
       tokens.remove(queue);
     } else if (pending != null) {
       if (pending.size() == MAX_TOKEN_COUNT) {
@@ -161,12 +180,25 @@ final class Feed implements PartitionQueue.TokenListener {
     }
   }
 
+  private boolean hasPendingEvents(PartitionQueue queue) {
+    return streams.stream()
+        .map(stream -> stream.findLane(queue.queueIndex))
+        .anyMatch(lane -> lane != null && lane.findOldestNs() != Long.MAX_VALUE);
+  }
+
   /** Forgets the tokens, because events that preceded them were dropped. */
   void discardTokens() {
     tokens.values().forEach(ArrayDeque::clear);
   }
 
-  void close() {
+  /** Ends the confirmations after {@code lastStream} has closed, and retires an unnamed feed. */
+  void close(IngestStream lastStream) {
     tokens.keySet().forEach(queue -> queue.removeTokenListener(name, this));
+    if (unnamed) {
+      Set<PartitionQueue> queues = new LinkedHashSet<>(tokens.keySet());
+      queues.addAll(unaskedQueues);
+      lastStream.getLanes().forEach(lane -> queues.add(lane.queue));
+      router.feedClosers.add(new FeedCloser(router, name, queues));
+    }
   }
 }

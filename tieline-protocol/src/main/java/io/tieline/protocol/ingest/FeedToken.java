@@ -19,6 +19,12 @@ import java.util.TreeMap;
 public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) {
   public static final long NO_TOKEN = Long.MIN_VALUE;
 
+  /**
+   * The name with which a stream asks for a feed of its own, which retires when the stream closes.
+   * The router appends a random suffix.
+   */
+  public static final String UNNAMED_FEED = "unnamed:";
+
   private static final int VERSION = 1;
 
   public FeedToken {

@@ -28,7 +28,9 @@ public enum IngestMessage {
    * once the batch is applied without a retryable result. An {@link #OWNER} then precedes the
    * {@link #APPLIED}.
    */
-  CONFIRM_AFTER_BATCH;
+  CONFIRM_AFTER_BATCH,
+  /** To a node: an unnamed feed whose writer has closed. There is no reply. */
+  CLOSE_FEED;
 
   private static final IngestMessage[] VALUES = values();
 

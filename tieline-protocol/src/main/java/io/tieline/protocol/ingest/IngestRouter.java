@@ -12,6 +12,7 @@ import io.tieline.protocol.wire.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class IngestRouter {
   final EventLoop loop;
   final Directory directory;
   final BatchBuilder.Pool builders;
+  final List<FeedCloser> feedClosers = new ArrayList<>();
   private final RouterOptions options;
   private final Timer flushTimer;
   private final Timer tickTimer;
@@ -84,17 +86,23 @@ public final class IngestRouter {
    * Opens a stream that retries without a deadline. The directory must have a map. While a current
    * stream of a feed is open, the router confirms that feed.
    *
-   * @param feed empty for none
+   * @param feed a name, {@link FeedToken#UNNAMED_FEED}, or empty for none
    * @param backfill whether the events yield to current ones and do not hold back the feed
    */
   public IngestStream openStream(
       int typeIndex, String feed, boolean backfill, ResultListener listener) {
     checkFeed(feed);
-    IngestStream stream = new IngestStream(this, typeIndex, feed, backfill, listener);
+    boolean unnamed = feed.equals(FeedToken.UNNAMED_FEED);
+    String name = feed;
+    if (unnamed) {
+      name = backfill ? "" : feed + HexFormat.of().toHexDigits(loop.getRandom().nextLong());
+    }
+    IngestStream stream = new IngestStream(this, typeIndex, name, backfill, listener);
     // All streams of a type share their source numbers, whenever each was opened.
     stream.sources.pinSources();
-    if (!feed.isEmpty() && !backfill) {
-      feeds.computeIfAbsent(feed, name -> new Feed(this, name)).streams.add(stream);
+    if (!name.isEmpty() && !backfill) {
+      stream.streamFeed = feeds.computeIfAbsent(name, key -> new Feed(this, key, unnamed));
+      stream.streamFeed.streams.add(stream);
       scheduleTick(ACTIVE_TICK_NS);
     }
     return stream;
@@ -113,6 +121,11 @@ public final class IngestRouter {
   public void runBeforeRound(Runnable task) {
     roundTasks.add(task);
     flushTimer.scheduleBy(nextFlushNs);
+  }
+
+  /** Returns whether an owner that is not stalled has yet to retire a closed, unnamed feed. */
+  public boolean isClosingFeeds() {
+    return feedClosers.stream().anyMatch(FeedCloser::expectsAnswer);
   }
 
   /** Returns the number of events that have no result yet. */
@@ -214,22 +227,12 @@ public final class IngestRouter {
     queues.forEach(queue -> queue.onChannelClosed(channel));
   }
 
-  /**
-   * A backfilled event can be its source's newest, and the source's views then wait for the feed.
-   */
-  void onBackfillApplied(String feedName, PartitionQueue queue) {
-    Feed feed = feeds.get(feedName);
-    if (feed != null) {
-      feed.addPartition(queue);
-    }
-  }
-
   void onStreamClosed(IngestStream stream) {
-    Feed feed = feeds.get(stream.feed);
+    Feed feed = stream.streamFeed;
     if (feed != null && feed.streams.remove(stream)) {
       feed.discardTokens();
       if (feed.streams.isEmpty()) {
-        feed.close();
+        feed.close(stream);
         feeds.remove(stream.feed);
       }
     }

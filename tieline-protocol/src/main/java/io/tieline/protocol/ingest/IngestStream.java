@@ -37,6 +37,9 @@ public final class IngestStream {
   /** The feed of this stream's request, once every event of that request has been offered. */
   @Nullable RequestFeed requestFeed;
 
+  /** The feed that confirms this stream; null for a request, for backfill and without a feed. */
+  @Nullable Feed streamFeed;
+
   private final boolean backfill;
   private final ResultListener listener;
   private final List<Lane> lanes = new ArrayList<>();
@@ -237,8 +240,18 @@ public final class IngestStream {
       lane = new Lane(this, router.getQueueByIndex(queueIndex));
       lanesByQueueIndex[queueIndex] = lane;
       lanes.add(lane);
+      if (streamFeed != null) {
+        streamFeed.onLaneOpened(lane.queue);
+      }
     }
     return lane;
+  }
+
+  /** The partition's views are degraded until the first confirmation, so it waits for no tick. */
+  void onFirstBatchApplied() {
+    if (streamFeed != null && !closed) {
+      streamFeed.advanceTokens();
+    }
   }
 
   void reportResult(long tag, EventResult result) {

@@ -37,4 +37,10 @@ public interface IngestTarget {
    * acknowledged. Ignores a token whose time it does not know.
    */
   void confirmFeed(String feed, long token);
+
+  /**
+   * Proposes to detach the sources of {@code feed}, whose writer has closed. The proposal may be
+   * lost; {@link #hasFeed} shows its outcome.
+   */
+  void closeFeed(String feed);
 }

@@ -50,6 +50,7 @@ final class PartitionQueue {
   /** Sent again if the next answer comes from a new owner, whose token they may well hold. */
   private final Map<String, Long> sentConfirmations = new LinkedHashMap<>();
 
+  private final Set<String> unsentClosures = new LinkedHashSet<>();
   private final Set<String> unsentQueries = new LinkedHashSet<>();
   private final Map<String, Set<TokenListener>> tokenListeners = new HashMap<>();
   private int bufferedCount;
@@ -150,6 +151,7 @@ final class PartitionQueue {
     if (listeners != null && listeners.remove(listener) && listeners.isEmpty()) {
       tokenListeners.remove(feed);
       unsentQueries.remove(feed);
+      unsentClosures.remove(feed);
     }
   }
 
@@ -157,6 +159,12 @@ final class PartitionQueue {
     unsentConfirmations.put(feed, token);
     activeUntilNs = router.loop.getNowNs() + ACTIVE_NS;
     router.scheduleFlush(this);
+  }
+
+  /** Asks the owner to remove an unnamed feed. The request is not repeated if it is lost. */
+  void closeFeed(String feed) {
+    unsentClosures.add(feed);
+    activateQueue();
   }
 
   private void activateQueue() {
@@ -192,6 +200,10 @@ final class PartitionQueue {
             .writeLong(token));
     sentConfirmations.putAll(unsentConfirmations);
     unsentConfirmations.clear();
+    for (String feed : unsentClosures) {
+      channel.startMessage(IngestMessage.CLOSE_FEED, partitionId).writeString(feed);
+    }
+    unsentClosures.clear();
     for (String feed : unsentQueries) {
       channel.startMessage(IngestMessage.QUERY, partitionId).writeString(feed);
     }
@@ -305,14 +317,15 @@ final class PartitionQueue {
       if (!waitingBatches.isEmpty() || !openLanes.isEmpty()) {
         router.scheduleFlush(this);
       }
+      boolean isFirstBatch = batch.lane().appliedNs == Long.MIN_VALUE;
       batch.lane().appliedNs = router.loop.getNowNs();
-      if (batch.isBackfill()) {
-        router.onBackfillApplied(batch.lane().stream.feed, this);
-      }
       if (resultCount == 0) {
         batch.lane().completeBatch(batch, ALL_SAVED, 0, 0);
       } else {
         batch.lane().completeBatch(batch, input.getArray(), offset, 1);
+      }
+      if (isFirstBatch) {
+        batch.lane().stream.onFirstBatchApplied();
       }
     }
   }

@@ -10,10 +10,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The feed's part of one request: echoes each owner's token as soon as that partition's events are
  * acknowledged, and collects new tokens just before the reply, so that they are young.
+ *
+ * <p>A token that is void or outdated may lack partitions that have the feed. It counts as no
+ * token: unless some owner's new token shows that it is recent, the next request asks every
+ * partition.
  */
 final class RequestFeed implements PartitionQueue.TokenListener {
   private static final long DISCOVERY_WAIT_NS = 100_000_000L;
@@ -21,7 +26,11 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   /** A token that came with the last acknowledgement is at most this old, and needs no renewal. */
   private static final long MAX_TOKEN_HOLD_NS = 5_000_000L;
 
+  /** An owner's tokens advance with its clock, so their difference is the earlier one's age. */
+  private static final long MAX_RECENT_TOKEN_AGE_NS = 2_000_000_000L;
+
   private final IngestStream stream;
+  private final @Nullable FeedToken previous;
   private final Runnable completionTask;
   private final Map<PartitionQueue, Long> unconfirmedTokens = new LinkedHashMap<>();
   private final Set<PartitionQueue> queues = new LinkedHashSet<>();
@@ -35,13 +44,17 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   private boolean collecting;
   private long topologySum;
 
+  /** Whether {@link #queues} has every partition, or comes from a recent token. */
+  private boolean queuesComplete;
+
   RequestFeed(IngestStream stream, IngestRequest request, ClusterMap map, Runnable completionTask) {
     this.stream = stream;
     this.completionTask = completionTask;
-    FeedToken previous = request.confirmedToken();
+    previous = request.confirmedToken();
     topologySum = map.sumTopologyVersions();
     if (previous == null || previous.topologySum() < topologySum) {
       queues.addAll(stream.router.listQueues(map));
+      queuesComplete = true;
     }
     if (previous != null) {
       topologySum = Math.max(topologySum, previous.topologySum());
@@ -133,6 +146,10 @@ final class RequestFeed implements PartitionQueue.TokenListener {
 
   @Override
   public void onToken(PartitionQueue queue, boolean hasFeed, long token) {
+    Long previousToken = previous == null ? null : previous.ownerTokens().get(queue.partitionId);
+    queuesComplete |=
+        previousToken != null
+            && Long.compareUnsigned(token - previousToken, MAX_RECENT_TOKEN_AGE_NS) <= 0;
     if (!collecting) {
       // The request's own events may yet give the partition a source of the feed.
       if (hasFeed) {
@@ -156,6 +173,6 @@ final class RequestFeed implements PartitionQueue.TokenListener {
     stream
         .getLanes()
         .forEach(lane -> newTokens.putIfAbsent(lane.queue.partitionId, FeedToken.NO_TOKEN));
-    return new FeedToken(newTokens, stream.locator.isBusy() ? 0 : topologySum);
+    return new FeedToken(newTokens, stream.locator.isBusy() || !queuesComplete ? 0 : topologySum);
   }
 }

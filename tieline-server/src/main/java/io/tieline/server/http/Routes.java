@@ -4,6 +4,7 @@ import static io.tieline.server.http.Route.createGet;
 
 import io.tieline.core.node.Node;
 import io.tieline.core.partition.explain.Explainer;
+import io.tieline.core.partition.explain.FeedAdministration;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.http.Route.Access;
@@ -55,6 +56,9 @@ final class Routes {
         new SiteLinkProbe(
             bridge.getLoop(), self.site(), node.getDirectory(), node.getControlClient());
     bridge.getLoop().execute(() -> probe.registerControlMethod(node.getControlServer()));
+    FeedHandler feeds =
+        new FeedHandler(
+            bridge, new FeedAdministration(node.getDirectory(), node.getControlClient()));
     ResourceHandler resources = new ResourceHandler();
     return List.of(
         createGet("/v1/views/{type}/{id}", Access.VIEWER, views::getView),
@@ -63,6 +67,8 @@ final class Routes {
         createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
         createGet("/v1/rules", Access.VIEWER, rules::listRules),
         createGet("/v1/decisions", Access.VIEWER, rules::listDecisions),
+        createGet("/v1/feeds", Access.VIEWER, feeds::listFeeds),
+        new Route(HttpMethod.DELETE, "/v1/feeds/{id}", Access.ADMIN, feeds::retireFeed),
         createGet("/v1/sites", Access.VIEWER, new SiteHandler(bridge, probe)::listSites),
         createGet("/v1/links", Access.VIEWER, links::openSocket),
         createGet("/v1/cluster", Access.ANY_TOKEN, this::getCluster),

@@ -26,6 +26,7 @@ import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.RouterOptions;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.protocol.runtime.Endpoint;
@@ -65,7 +66,7 @@ class TielineClientTest {
   @BeforeAll
   static void startCluster() throws Exception {
     List<Transformer> transformers =
-        IntStream.rangeClosed(1, 7)
+        IntStream.rangeClosed(1, 8)
             .mapToObj(number ->
                 new Transformer("T" + number, "S1", "R1", "a", 400_000, List.of("M" + number)))
             .toList();
@@ -101,6 +102,30 @@ class TielineClientTest {
 
   private static View getTransformer(String id) throws Exception {
     return client.get(new ActorAddress("transformer", id));
+  }
+
+  @Test
+  void writerIsAFeedUntilItOrItsClientCloses() throws Exception {
+    List<String> urls = cluster.getNodes().stream().map(LocalNode::httpUrl).toList();
+    try (TielineClient gateway = TielineClient.connect(ClientOptions.forUrls(urls))) {
+      try (EventWriter writer = gateway.openWriter(METER)) {
+        sendEvent(writer, Event.of("M8", System.currentTimeMillis()).withField("power_w", 100));
+        writer.setBehind(true);
+        waitUntil(
+            () -> assertThat(getTransformer("T8").getField("unreachable_meter_count")).isOne());
+      }
+      waitUntil(
+          () -> assertThat(getTransformer("T8").getField("unreachable_meter_count")).isZero());
+
+      sendEvent(
+          gateway.openWriter(METER),
+          Event.of("M8", System.currentTimeMillis()).withField("power_w", 100));
+      waitUntil(() -> assertThat(getTransformer("T8").getFreshness().feedAgeMs()).isNotNegative());
+    }
+    waitUntil(() ->
+        assertThat(getTransformer("T8").getFreshness())
+            .extracting(Freshness::reason, Freshness::feedAgeMs)
+            .containsExactly(null, Freshness.UNKNOWN));
   }
 
   @Test
@@ -257,6 +282,8 @@ class TielineClientTest {
     writer.close();
     waitUntil(
         () -> assertThat(getTransformer("T3").getField("unreachable_meter_count")).isEqualTo(1));
+    waitUntil(() -> assertThat(getTransformer("T3").getField("silent_meter_count")).isEqualTo(1));
+    assertThat(getTransformer("T3").getFreshness().reason()).isEqualTo(StaleReason.FEED_BEHIND);
 
     try (EventWriter restarted = client.openWriter(METER.withFeed("gateway"))) {
       waitUntil(

@@ -15,7 +15,9 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +188,24 @@ class FeedTest {
     cluster.crossSiteConditions = PathConditions.withDelay(40 * MS);
     for (int index = 0; index < 15; index++) {
       token = postEvents(routers.get(0), token);
+    }
+    assertThat(remote.getFeedAgeMs()).isLessThan(400);
+  }
+
+  /** The token lacks a partition of the feed, and is outdated or comes from another owner. */
+  @ParameterizedTest
+  @CsvSource({"5000, 0", "0, 3600000"})
+  void voidOrOutdatedTokenCountsAsNoToken(long delayMs, long tokenShiftMs) {
+    IngestRouter router = createRouter();
+    FeedToken first = postEvents(router, null, "a1");
+    postEvents(router, first, "b1");
+    cluster.world.runFor(delayMs * MS);
+    SortedMap<Integer, Long> ownerTokens = new TreeMap<>(first.ownerTokens());
+    ownerTokens.replaceAll((partitionId, ownerToken) -> ownerToken + tokenShiftMs * MS);
+
+    FeedToken token = new FeedToken(ownerTokens, first.topologySum());
+    for (int index = 0; index < 4; index++) {
+      token = postEvents(router, token);
     }
     assertThat(remote.getFeedAgeMs()).isLessThan(400);
   }

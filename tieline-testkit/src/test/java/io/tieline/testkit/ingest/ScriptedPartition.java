@@ -57,6 +57,11 @@ final class ScriptedPartition {
       }
 
       @Override
+      public void closeFeed(String feed) {
+        feeds.remove(feed);
+      }
+
+      @Override
       public long createFeedToken() {
         return world.getTimeNs();
       }

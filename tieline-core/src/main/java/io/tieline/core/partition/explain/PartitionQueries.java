@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
- * Sends a query about one actor to its partition. Every replica is asked at once and the first
- * answer counts, so an unreachable partition costs one timeout.
+ * Sends a query to a partition. Every replica is asked at once and the first answer counts, so an
+ * unreachable partition costs one timeout.
  */
 final class PartitionQueries {
   private static final long REQUEST_TIMEOUT_NS = 1_200_000_000L;
@@ -80,17 +80,28 @@ final class PartitionQueries {
       int limit,
       Consumer<WireReader> onReply,
       Consumer<Explanation> onFailure) {
-    List<NodeInfo> replicas = listReplicas(partitionId);
-    Consumer<String> fail =
+    sendRequest(
+        method,
+        partitionId,
+        MapCodec.writeAddress(new WireWriter().writeVarLong(partitionId), address)
+            .writeVarLong(limit),
+        onReply,
         message ->
             onFailure.accept(
-                Explanation.createFailure(Kind.OWNER, address.toString(), partitionId, message));
+                Explanation.createFailure(Kind.OWNER, address.toString(), partitionId, message)));
+  }
+
+  /** Sends {@code request} to every replica, and calls one of the two consumers once. */
+  void sendRequest(
+      String method,
+      int partitionId,
+      WireWriter request,
+      Consumer<WireReader> onReply,
+      Consumer<String> onFailure) {
+    List<NodeInfo> replicas = listReplicas(partitionId);
     if (replicas.isEmpty()) {
-      fail.accept("this node's map has no replica of partition " + partitionId);
+      onFailure.accept("this node's map has no replica of partition " + partitionId);
     }
-    WireWriter request =
-        MapCodec.writeAddress(new WireWriter().writeVarLong(partitionId), address)
-            .writeVarLong(limit);
     List<String> failures = new ArrayList<>();
     int[] replyCount = {0};
     for (NodeInfo node : replicas) {
@@ -104,7 +115,7 @@ final class PartitionQueries {
               message -> {
                 failures.add(node.name() + ": " + message);
                 if (failures.size() == replicas.size()) {
-                  fail.accept(
+                  onFailure.accept(
                       "no owner of partition "
                           + partitionId
                           + " in "

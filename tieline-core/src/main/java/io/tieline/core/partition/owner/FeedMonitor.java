@@ -1,9 +1,12 @@
 package io.tieline.core.partition.owner;
 
+import io.tieline.core.partition.explain.FeedSummary;
+import io.tieline.core.partition.explain.FeedSummary.State;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.FeedStatus;
 import io.tieline.core.partition.state.FeedTable;
 import io.tieline.core.partition.state.FeedTable.Feed;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.wire.WireWriter;
@@ -191,6 +194,34 @@ final class FeedMonitor {
         true,
         feed.isLost() ? feed.getProofWallClockMs() : estimateWallClockMs(proof),
         StaleReason.FEED_BEHIND);
+  }
+
+  List<FeedSummary> listFeeds() {
+    List<FeedSummary> summaries = new ArrayList<>();
+    for (int id = 0; id < feeds.getIdBound(); id++) {
+      Feed feed = feeds.findFeed(id);
+      if (feed != null) {
+        summaries.add(summarizeFeed(feed));
+      }
+    }
+    return summaries;
+  }
+
+  private FeedSummary summarizeFeed(Feed feed) {
+    Proof proof = getProof(feed.getId());
+    boolean estimated = proof.estimatedWallClockMs() != 0;
+    long ageMs =
+        estimated
+            ? Math.max(0, log.convertToWallClockMs(log.getNowNs()) - proof.estimatedWallClockMs())
+            : Freshness.computeAgeMs(proof.feedTimeNs(), log.getNowNs());
+    State state = proof.hasFeedTime() ? State.LIVE : State.UNCONFIRMED;
+    return new FeedSummary(
+        feed.getName(),
+        feed.isLost() ? State.LOST : state,
+        ageMs,
+        estimated,
+        feed.getSourceCount(),
+        feed.isLost() ? feed.getSourceCount() : 0);
   }
 
   /** Writes a tick record for each feed whose logged status is out of date. */

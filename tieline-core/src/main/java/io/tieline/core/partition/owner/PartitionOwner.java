@@ -2,10 +2,12 @@ package io.tieline.core.partition.owner;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.core.partition.explain.Explanation;
+import io.tieline.core.partition.explain.FeedSummary;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.ChangeState;
 import io.tieline.core.partition.state.EntryType;
 import io.tieline.core.partition.state.EventApplier;
+import io.tieline.core.partition.state.FeedStatus;
 import io.tieline.core.partition.state.FeedTable;
 import io.tieline.core.partition.state.GraphObserver;
 import io.tieline.core.replication.Replica;
@@ -20,6 +22,8 @@ import io.tieline.protocol.runtime.EventLoop;
 import io.tieline.protocol.runtime.Timer;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +65,7 @@ public final class PartitionOwner implements IngestTarget {
   private final ChangeState change;
   private final OwnerLog log;
   private final FeedMonitor feeds;
+  private final FeedRemovals feedRemovals;
   private final RemoteInputs inputs;
   private final ProofGroups groups;
   private final NewLinkMonitor newLinks;
@@ -103,6 +108,7 @@ public final class PartitionOwner implements IngestTarget {
             loop, replica, graph.getEntries(), graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
+    feedRemovals = new FeedRemovals(log);
     inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
     newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
@@ -229,9 +235,32 @@ public final class PartitionOwner implements IngestTarget {
     return graph.getFeeds().findFeed(feed) != null || change.importsFeed(feed);
   }
 
+  @Override
+  public void closeFeed(String feed) {
+    if (graph.getFeeds().findFeed(feed) != null) {
+      feedRemovals.removeFeed(feed, FeedStatus.CLOSED, committed -> {});
+    }
+  }
+
+  /** {@code callback} gets whether the retirement of {@code feed} is known to be committed. */
+  public void retireFeed(String feed, Consumer<Boolean> callback) {
+    feedRemovals.removeFeed(feed, FeedStatus.RETIRED, callback);
+  }
+
+  public List<FeedSummary> listFeeds() {
+    return feeds.listFeeds();
+  }
+
+  /** Returns whether a majority has confirmed this owner within the staleness timeout. */
+  public boolean hasCurrentProof() {
+    Proof proof = groups.getOwnerProof();
+    return proof.hasTime() && !log.isExpired(proof.timeNs());
+  }
+
   /** Call this right after an entry with an owner time was applied to the graph. */
   public void onApplied(long index) {
     log.onApplied(index);
+    feedRemovals.onApplied(index);
     backfillWindow.onApplied(index, loop.getNowNs());
     PendingBatch batch = pendingBatches.peek();
     if (batch != null && batch.index() == index) {
@@ -304,6 +333,7 @@ public final class PartitionOwner implements IngestTarget {
     checkTimer.cancel();
     progressTimer.cancel();
     inputs.close();
+    feedRemovals.close();
     while (!pendingBatches.isEmpty()) {
       pendingBatches.remove().callback().onRefused(EventResult.OWNER_UNREACHABLE);
     }

@@ -1,0 +1,2 @@
+/** The command that lists and retires feeds. */
+package io.tieline.cli.feed;
