@@ -30,10 +30,20 @@ public interface Application {
   String getName();
 
   /**
+   * Returns the version of this application's code. Each partition logs the version that computes
+   * its rows, and only nodes with that version own it. The default is a hash of the class files in
+   * the jar or directory that holds this class; override it if code elsewhere can change a row.
+   */
+  default String getVersion() {
+    return ClassFileHashes.INSTANCE.get(getClass());
+  }
+
+  /**
    * Returns the actor types, each after the types that it links. A type's position is its type
-   * index, which is stored on disk: later releases may only append.
+   * index, which is stored on disk: later versions may only append types, fields and optional event
+   * fields.
    *
-   * @param settings the application settings that were given to {@code cluster init}
+   * @param settings the application settings of {@code cluster init} and {@code cluster set}
    * @throws IllegalArgumentException if a setting is unknown or invalid
    */
   List<ActorType> createTypes(Map<String, String> settings);

@@ -9,6 +9,8 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.server.admin.AdminSession;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +26,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.AddNode.class,
       ClusterCommand.DrainNode.class,
       ClusterCommand.RemoveNode.class,
+      ClusterCommand.SetValues.class,
       SplitCommand.class,
       ForceRecoverCommand.class
     })
@@ -69,6 +72,33 @@ public final class ClusterCommand {
         printProgress("added node " + node.name() + " to site " + node.site());
       }
       return map;
+    }
+  }
+
+  @Command(
+      name = "set",
+      description = "Change thresholds and application settings in the whole cluster.")
+  static final class SetValues extends ClusterSubcommand {
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "KEY=VALUE",
+        description =
+            "stale_after_ms, silent_after_ms, replace_after_ms, or an application setting.")
+    Map<String, String> values;
+
+    @Override
+    ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
+      ClusterMap map = session.fetchMap(connection.getUrls());
+      String siteName =
+          session.runOperation(admin -> ClusterStatus.collect(admin, map)).sites().stream()
+              .filter(site -> site.groups().getFirst().owner() != null)
+              .map(ClusterStatus.Site::name)
+              .findFirst()
+              .orElse(map.listSiteNames().getFirst());
+      SiteMap site = Objects.requireNonNull(map.findSite(siteName));
+      SiteMap changed = session.runOperation(admin -> admin.changeSettings(map, site, values));
+      printProgress("the catalog of site " + siteName + " committed " + values);
+      return map.withSite(changed);
     }
   }
 

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -55,6 +57,30 @@ abstract class ClusterSubcommand implements Callable<Integer> {
     errorOutput.flush();
   }
 
+  /** Counts the nodes and the partitions of each application version. */
+  private static List<String> describeVersions(ClusterStatus status) {
+    List<String> nodeVersions =
+        status.sites().stream()
+            .flatMap(site -> site.nodes().stream())
+            .map(ClusterStatus.Node::applicationVersion)
+            .toList();
+    List<String> activeVersions =
+        status.sites().stream()
+            .flatMap(site -> site.groups().stream())
+            .map(ClusterStatus.Group::applicationVersion)
+            .toList();
+    return Stream.concat(nodeVersions.stream(), activeVersions.stream())
+        .filter(version -> !version.isEmpty())
+        .distinct()
+        .map(version ->
+            "application version %s is on %d nodes, and active in %d partitions"
+                .formatted(
+                    version,
+                    Collections.frequency(nodeVersions, version),
+                    Collections.frequency(activeVersions, version)))
+        .toList();
+  }
+
   private static String formatStatus(ClusterStatus status) {
     List<String> lines = new ArrayList<>();
     for (ClusterStatus.Site site : status.sites()) {
@@ -89,6 +115,7 @@ abstract class ClusterSubcommand implements Callable<Integer> {
         group.problems().forEach(problem -> lines.add("    " + problem));
       }
     }
+    lines.addAll(describeVersions(status));
     lines.add(
         "cluster "
             + status.clusterId()

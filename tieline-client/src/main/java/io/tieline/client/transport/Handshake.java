@@ -15,13 +15,17 @@ import io.tieline.protocol.wire.WireWriter;
 record Handshake(
     String refusal, Service service, long clusterId, String nodeName, String site, String token) {
   static final int MAX_BYTES = 4096;
-  static final int WIRE_VERSION = 1;
+  // The range of wire versions that this release reads. Release 0.1.0 has version 1.
+  static final int MIN_WIRE_VERSION = 2;
+  static final int MAX_WIRE_VERSION = 2;
+
   private static final int MAGIC = 0x4C454954;
 
   WireWriter encode() {
     return new WireWriter()
         .writeInt(MAGIC)
-        .writeVarLong(WIRE_VERSION)
+        .writeVarLong(MAX_WIRE_VERSION)
+        .writeVarLong(MIN_WIRE_VERSION)
         .writeString(refusal)
         .writeVarLong(service.ordinal())
         .writeLong(clusterId)
@@ -34,10 +38,12 @@ record Handshake(
     if (frame.readInt() != MAGIC) {
       throw new MalformedDataException("the peer does not speak the Tieline binary protocol");
     }
-    long version = frame.readVarLong();
-    if (version != WIRE_VERSION) {
+    long maxVersion = frame.readVarLong();
+    long minVersion = maxVersion == 1 ? 1 : frame.readVarLong();
+    if (maxVersion < MIN_WIRE_VERSION || minVersion > MAX_WIRE_VERSION) {
       throw new MalformedDataException(
-          "the peer has wire version " + version + "; this release supports " + WIRE_VERSION);
+          "the peer has wire versions %d to %d; this release supports %d to %d, so upgrade the older end"
+              .formatted(minVersion, maxVersion, MIN_WIRE_VERSION, MAX_WIRE_VERSION));
     }
     return new Handshake(
         frame.readString(),

@@ -1,5 +1,6 @@
 package io.tieline.core.catalog;
 
+import io.tieline.api.Application;
 import io.tieline.core.catalog.balance.SiteController;
 import io.tieline.core.catalog.balance.SplitPolicy;
 import io.tieline.core.catalog.lookup.LookupService;
@@ -10,6 +11,7 @@ import io.tieline.core.replication.StateMachine;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -22,6 +24,8 @@ import io.tieline.protocol.runtime.Role;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +34,13 @@ import org.jspecify.annotations.Nullable;
  * controller, look-ups and the node's status. Nothing here is on the path of an event or a link.
  */
 public final class CatalogService implements SiteController.Catalog {
+  private static final int MAX_SETTINGS_BYTES = 64 << 10;
+
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final ReplicationHost replication;
   private final ProofWaiter proofWaiter;
+  private final Application application;
   private final StatusReporter statusReporter;
   private @Nullable CatalogStateMachine catalog;
 
@@ -48,6 +55,7 @@ public final class CatalogService implements SiteController.Catalog {
     this.loop = loop;
     this.directory = directory;
     this.replication = replication;
+    application = partitions.getApplication();
     proofWaiter = new ProofWaiter(loop);
     statusReporter = new StatusReporter(directory, replication, partitions);
     new LookupService(loop, directory, server, control, replication, partitions, proofWaiter);
@@ -67,6 +75,7 @@ public final class CatalogService implements SiteController.Catalog {
         AdminMethods.UPDATE_CATALOG,
         Role.ADMIN,
         (request, reply) -> proposeUpdate(SiteMapDelta.read(request), reply));
+    server.register(AdminMethods.CHANGE_SETTINGS, Role.ADMIN, this::handleChangeSettings);
     server.register(AdminMethods.CHECK_TOPOLOGY, Role.NODE, this::handleCheckTopology);
   }
 
@@ -112,6 +121,11 @@ public final class CatalogService implements SiteController.Catalog {
         updated == null
             ? "the catalog changed after version " + delta.baseVersion()
             : findInconsistency(site, updated);
+    if (updated != null
+        && problem.isEmpty()
+        && !updated.settings().changes().equals(site.settings().changes())) {
+      problem = "settings change only through " + AdminMethods.CHANGE_SETTINGS;
+    }
     if (problem.isEmpty()) {
       catalog.proposeUpdate(delta, reply);
     } else {
@@ -136,6 +150,48 @@ public final class CatalogService implements SiteController.Catalog {
       }
     }
     return "";
+  }
+
+  private void handleChangeSettings(WireReader request, ControlCallback reply) {
+    Map<String, String> values = MapCodec.readEntries(request, WireReader::readString);
+    long knownRevision = request.readVarInt();
+    readCurrentSite(
+        reply,
+        site -> {
+          ClusterMap map = Objects.requireNonNull(directory.getMap()).withSite(site);
+          String problem = findSettingsProblem(map.getSettings(), values);
+          if (!problem.isEmpty()) {
+            reply.onSuccess(new WireWriter().writeString(problem));
+            return;
+          }
+          long revision = Math.max(knownRevision, map.getHighestChangeRevision()) + 1;
+          SiteMap changed =
+              site.withSettings(site.settings().withValues(values, revision))
+                  .withVersion(site.version() + 1);
+          Objects.requireNonNull(catalog)
+              .proposeUpdate(
+                  SiteMapDelta.create(site, changed),
+                  ControlCallback.of(
+                      ignored ->
+                          reply.onSuccess(
+                              MapCodec.writeSite(new WireWriter().writeString(""), changed)),
+                      reply::onFailure));
+        });
+  }
+
+  private String findSettingsProblem(ClusterSettings settings, Map<String, String> values) {
+    try {
+      ClusterSettings changed = settings.withValues(values);
+      int length =
+          MapCodec.writeEntries(
+                  new WireWriter(), changed.applicationSettings(), WireWriter::writeString)
+              .getLength();
+      return length > MAX_SETTINGS_BYTES
+          ? "the application settings have " + length + " bytes; the limit is " + MAX_SETTINGS_BYTES
+          : changed.findApplicationProblem(application);
+    } catch (IllegalArgumentException exception) {
+      return String.valueOf(exception.getMessage());
+    }
   }
 
   private void handleCreateGroups(WireReader request, ControlCallback reply) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * new catalog gets version 1, and how one that was recovered from an old replica catches up.
  */
 final class CatalogStateMachine implements StateMachine {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
   private static final int MAX_PENDING_COUNT = 64;
 
   private final Replica replica;
@@ -154,9 +154,12 @@ final class CatalogStateMachine implements StateMachine {
 
   private static WireReader checkFormat(WireReader input) {
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IllegalStateException(
-          "catalog data has format version " + version + "; this release reads " + FORMAT_VERSION);
+          "catalog data has format version "
+              + version
+              + "; this release reads 1 to "
+              + FORMAT_VERSION);
     }
     return input;
   }

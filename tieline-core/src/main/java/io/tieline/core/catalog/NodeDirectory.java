@@ -12,6 +12,7 @@ import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
+import io.tieline.protocol.cluster.SiteSettings;
 import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.control.ControlServer;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeDirectory extends AbstractDirectory {
   private static final String FILE_NAME = "cluster-map";
-  private static final int FILE_VERSION = 1;
+  private static final int FILE_VERSION = 2;
 
   private final NodeInfo self;
   private final Application application;
@@ -141,6 +142,10 @@ public final class NodeDirectory extends AbstractDirectory {
     if (!map.getSettings().application().equals(getApplication())) {
       throw new IllegalStateException(describeApplicationConflict(map));
     }
+    String problem = findFeatureLevelProblem(map);
+    if (!problem.isEmpty()) {
+      throw new IllegalStateException(problem);
+    }
     copy.setMap(map);
   }
 
@@ -206,8 +211,23 @@ public final class NodeDirectory extends AbstractDirectory {
       return "the offered map does not list " + describeNode(self.name(), self.site());
     }
     return map.getSettings().application().equals(getApplication())
-        ? ""
+        ? findFeatureLevelProblem(map)
         : describeApplicationConflict(map);
+  }
+
+  private String findFeatureLevelProblem(ClusterMap map) {
+    long level = Objects.requireNonNull(map.findSite(self.site())).settings().featureLevel();
+    return level <= SiteSettings.SUPPORTED_FEATURE_LEVEL
+        ? ""
+        : "site "
+            + self.site()
+            + " has feature level "
+            + level
+            + ", but the release on node "
+            + self.name()
+            + " supports only "
+            + SiteSettings.SUPPORTED_FEATURE_LEVEL
+            + "; upgrade the node";
   }
 
   private String describeApplicationConflict(ClusterMap map) {

@@ -11,6 +11,7 @@ import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteSettings;
 import io.tieline.protocol.runtime.Endpoint;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +51,8 @@ final class StatusReporter {
     return new NodeStatus(
         directory.getSelf(),
         directory.getApplication(),
+        partitions.getApplication().getVersion(),
+        SiteSettings.SUPPORTED_FEATURE_LEVEL,
         MapVersions.of(directory.getMap()),
         site != null && site.isLoaded(),
         findReadinessProblem(),
@@ -96,19 +99,23 @@ final class StatusReporter {
     if (!status.joined()) {
       return status.waitReason().isEmpty() ? "the replica has not joined yet" : status.waitReason();
     }
-    return PartitionInfo.isCatalog(groupId) || partitions.findActorIndex(groupId) != null
+    return PartitionInfo.isCatalog(groupId)
+            || partitions.findActorIndex(groupId) != null
+            || !partitions.findApplicationProblem(groupId).isEmpty()
         ? ""
         : "the replica has not loaded its actors yet";
   }
 
   private ReplicaStatus createReplicaStatus(GroupStatus status) {
     ActorIndex index = partitions.findActorIndex(status.groupId());
+    String problem = partitions.findApplicationProblem(status.groupId());
     return new ReplicaStatus(
         status.groupId(),
-        status.leading(),
+        status.leading() && problem.isEmpty(),
         status.joined(),
         status.voters(),
-        status.waitReason(),
+        problem.isEmpty() ? status.waitReason() : problem,
+        partitions.findActiveVersion(status.groupId()),
         index == null ? 0 : index.getSourceCount(),
         index == null ? 0 : index.getAppliedEventCount());
   }

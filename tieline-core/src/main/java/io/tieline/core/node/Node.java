@@ -6,6 +6,7 @@ import io.tieline.core.catalog.NodeDirectory;
 import io.tieline.core.ingest.IngestService;
 import io.tieline.core.partition.FeedTokenExchange;
 import io.tieline.core.partition.PartitionHost;
+import io.tieline.core.partition.VoterVersions;
 import io.tieline.core.relay.FallbackService;
 import io.tieline.core.relay.LinkService;
 import io.tieline.core.replication.Replica;
@@ -39,6 +40,7 @@ public final class Node {
   private final ControlClient controlClient;
   private final NodeDirectory directory;
   private final PartitionHost partitionHost;
+  private final VoterVersions voterVersions;
   private final ReplicationHost replicationHost;
   private final CatalogService catalogService;
   private final LinkService linkService;
@@ -65,6 +67,10 @@ public final class Node {
             () -> Objects.requireNonNull(directory.getMap()));
     partitionHost.setScanService(
         new ScanService(loop, controlServer, partitionClient, partitionHost::findOwner));
+    voterVersions =
+        new VoterVersions(partitionHost, controlServer, controlClient, directory::findEndpoint);
+    partitionHost.setVoterVersions(voterVersions);
+    partitionHost.setMapSupplier(directory::getMap);
     partitionHost.setFeedTokenExchange(
         new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
     partitionHost.setTopologyVersionSupplier(this::getNewestTopologyVersion);
@@ -123,6 +129,7 @@ public final class Node {
    * callback} runs when that is done, or after 3 s.
    */
   public void prepareShutdown(Runnable callback) {
+    voterVersions.markStopping();
     catalogService.prepareShutdown(callback);
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * One replica of a data partition: the replicated state, and a {@link PartitionOwner} while the
  * replica leads an activated partition.
  */
-final class Partition implements StateMachine {
+final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private static final long NS_PER_MS = 1_000_000;
   private static final int MAX_PENDING_COMMAND_COUNT = 32;
 
@@ -36,6 +36,7 @@ final class Partition implements StateMachine {
   private final EventLoop loop;
   private final Replica replica;
   private final PartitionState state;
+  private final ApplicationRunner runner;
   private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
   private boolean leading;
   private @Nullable PartitionOwner owner;
@@ -66,6 +67,11 @@ final class Partition implements StateMachine {
     this.loop = loop;
     this.replica = replica;
     this.state = state;
+    runner = new ApplicationRunner(host, loop, replica, state, this);
+  }
+
+  ApplicationRunner getRunner() {
+    return runner;
   }
 
   RuleBook getRules() {
@@ -114,7 +120,10 @@ final class Partition implements StateMachine {
     }
     // Successors take any command of a term as evidence that its owner time was logged.
     boolean timeLogged = owner == null || owner.proposeFirstTick();
-    long index = leading && timeLogged ? replica.propose(command) : -1;
+    long index =
+        leading && timeLogged && !runner.isBlocked()
+            ? replica.propose(runner.versioned.stampCommand(command))
+            : -1;
     if (index < 0) {
       callback.onFailure("this node does not own partition " + replica.getGroupId());
     } else {
@@ -127,7 +136,7 @@ final class Partition implements StateMachine {
   }
 
   @Nullable PartitionState findOwnedState() {
-    return serving ? state : null;
+    return serving && !isStopped() ? state : null;
   }
 
   /**
@@ -135,8 +144,14 @@ final class Partition implements StateMachine {
    * which the activation changes, so the owner is closed now and replaced afterward.
    */
   void activateChange() {
-    long index =
-        serving ? replica.propose(HistoryEntries.encodeActivation(createDiscontinuity())) : -1;
+    if (serving) {
+      proposeActivation(HistoryEntries.encodeActivation(createDiscontinuity()));
+    }
+  }
+
+  @Override
+  public boolean proposeActivation(byte[] command) {
+    long index = replica.propose(command);
     if (index >= 0) {
       activationIndex = index;
       resuming = true;
@@ -144,6 +159,7 @@ final class Partition implements StateMachine {
       closedRules = rules;
       closeOwner();
     }
+    return index >= 0;
   }
 
   /**
@@ -177,7 +193,17 @@ final class Partition implements StateMachine {
 
   @Override
   public void apply(long index, byte[] command) {
-    String refusal = state.applyEntry(index, command);
+    String refusal = runner.versioned.applyEntry(index, command);
+    if (isStopped()) {
+      endOwnership(runner.describeProblem());
+      return;
+    }
+    if (command[0] == EntryType.CHECKPOINT_CHUNK.ordinal()) {
+      return;
+    }
+    if (command[0] == EntryType.APPLICATION_ACTIVATION.ordinal()) {
+      activationIndex = 0;
+    }
     if (command[0] == EntryType.CHANGE_ACTIVATION.ordinal()) {
       activationIndex = 0;
       return;
@@ -194,7 +220,7 @@ final class Partition implements StateMachine {
     }
     boolean ruleEntry = PartitionState.isRuleEntry(command);
     if (rules != null && ruleEntry) {
-      rules.onRulesChanged();
+      runner.guard.runTask(rules::onRulesChanged);
     } else if (rules != null) {
       rules.onEntryApplied();
     }
@@ -221,13 +247,23 @@ final class Partition implements StateMachine {
   }
 
   @Override
+  public boolean isStopped() {
+    return runner.guard.hasFailed();
+  }
+
+  @Override
+  public boolean prepareSnapshot() {
+    return runner.versioned.prepareSnapshot();
+  }
+
+  @Override
   public void writeSnapshot(WireWriter output) {
-    state.writeSnapshot(output);
+    runner.versioned.writeSnapshot(output);
   }
 
   @Override
   public void restoreSnapshot(long index, WireReader input) {
-    state.restoreSnapshot(index, input);
+    runner.versioned.restoreSnapshot(index, input);
     firstApplyNs = Replica.NO_TIME;
     lastApplyNs = Replica.NO_TIME;
   }
@@ -236,7 +272,8 @@ final class Partition implements StateMachine {
   public void applyDiscontinuity(long index, Discontinuity discontinuity) {
     ActorGraph graph = state.getGraph();
     if (graph != null) {
-      new HistoryEntries(graph, state.getChange()).applyDiscontinuity(index, discontinuity);
+      runner.guard.runTask(() ->
+          new HistoryEntries(graph, state.getChange()).applyDiscontinuity(index, discontinuity));
     }
   }
 
@@ -244,9 +281,10 @@ final class Partition implements StateMachine {
   public void onHistoryReset(long index) {
     ActorGraph graph = state.getGraph();
     if (graph != null) {
-      new HistoryEntries(graph, state.getChange())
-          .applyForcedRecovery(
-              index, createDiscontinuity(), host.topologyVersionSupplier.getAsLong());
+      runner.guard.runTask(() ->
+          new HistoryEntries(graph, state.getChange())
+              .applyForcedRecovery(
+                  index, createDiscontinuity(), host.topologyVersionSupplier.getAsLong()));
     }
   }
 
@@ -254,7 +292,7 @@ final class Partition implements StateMachine {
   public void onLeaderSilent() {
     ActorGraph graph = state.getGraph();
     if (graph != null) {
-      graph.getEntries().catchUp();
+      runner.guard.runTask(graph.getEntries()::catchUp);
     }
   }
 
@@ -267,10 +305,20 @@ final class Partition implements StateMachine {
   @Override
   public void onProgress() {
     ActorGraph graph = state.getGraph();
-    if (!leading || graph == null || activationIndex != 0) {
+    if (isStopped()) {
+      endOwnership(runner.describeProblem());
+    }
+    if (!leading || activationIndex != 0) {
+      return;
+    }
+    if (graph != null && owner == null) {
+      runner.guard.runTask(graph.getEntries()::catchUp);
+    }
+    if (!runner.prepareServing() || graph == null) {
       return;
     }
     if (owner == null) {
+      graph.setGuard(runner.guard);
       graph.getEntries().setOwned(true);
       owner =
           new PartitionOwner(
@@ -290,11 +338,9 @@ final class Partition implements StateMachine {
     owner.onProgress();
     if (!serving && owner.isReady()) {
       serving = true;
-      rules =
-          new RuleEvaluator(
-              new RuleContext(loop, replica, owner, host::getScanService, host::getWebhookSender),
-              state.getRules(),
-              closedRules);
+      RuleContext context =
+          new RuleContext(loop, replica, owner, host::getScanService, host::getWebhookSender);
+      runner.guard.runTask(() -> rules = new RuleEvaluator(context, state.getRules(), closedRules));
       closedRules = null;
       host.notifyOwnershipListeners(replica.getGroupId());
     }
@@ -305,12 +351,13 @@ final class Partition implements StateMachine {
    * unknown, returns the time by the median wall clock, so that the delay of a backlog shows, but
    * at least twice the silence timeout, so that every source becomes silent.
    */
-  private long estimateElapsedMs(ActorGraph graph) {
+  @Override
+  public long estimateElapsedMs(ActorGraph graph) {
     long silentAfterMs = graph.getSettings().silentAfterMs();
     long wallClockElapsedMs =
         graph.getWallClockMs() == 0 ? 0 : replica.getMedianWallClockMs() - graph.getWallClockMs();
     long fallbackMs = Math.max(2 * silentAfterMs, wallClockElapsedMs);
-    long contactNs = resuming ? lastApplyNs : replica.getPreviousLeaderContactNs();
+    long contactNs = resuming || serving ? lastApplyNs : replica.getPreviousLeaderContactNs();
     if (contactNs == Replica.NO_TIME) {
       return fallbackMs;
     }
@@ -347,6 +394,11 @@ final class Partition implements StateMachine {
   @Override
   public void onLeadershipLost() {
     leading = false;
+    runner.closeActivator();
+    endOwnership("this node no longer owns partition " + replica.getGroupId());
+  }
+
+  private void endOwnership(String reason) {
     activationIndex = 0;
     resuming = false;
     heldVersionPending = false;
@@ -355,8 +407,7 @@ final class Partition implements StateMachine {
     closeOwner();
     List<ControlCallback> callbacks = List.copyOf(pendingCommands.values());
     pendingCommands.clear();
-    callbacks.forEach(callback ->
-        callback.onFailure("this node no longer owns partition " + replica.getGroupId()));
+    callbacks.forEach(callback -> callback.onFailure(reason));
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.tieline.core.rule.RuleAdministration;
 import io.tieline.core.rule.RuleEvaluator;
 import io.tieline.core.rule.ScanService;
 import io.tieline.core.rule.WebhookSender;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlServer;
@@ -32,8 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The data partitions of one node. Every method runs on the node's event loop. */
@@ -44,6 +47,8 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   @Nullable FeedTokenExchange tokenExchange;
   LongSupplier topologyVersionSupplier = () -> 0;
 
+  Consumer<Throwable> failureListener = failure -> {};
+
   private final EventLoop loop;
   private final Application application;
   private final EventColumns scratch = new EventColumns();
@@ -51,6 +56,8 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   private final List<IntConsumer> ownershipListeners = new ArrayList<>();
   private @Nullable RowTables rowTables;
   private @Nullable ScanService scanService;
+  private @Nullable VoterVersions voterVersions;
+  private Supplier<@Nullable ClusterMap> mapSupplier = () -> null;
   private Runnable changeListener = () -> {};
   private WebhookSender webhookSender =
       (rule, command, callback) -> {
@@ -70,6 +77,57 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Sets the source of the highest topology version in the cluster map. */
   public void setTopologyVersionSupplier(LongSupplier supplier) {
     topologyVersionSupplier = supplier;
+  }
+
+  /** Call it before replication starts. */
+  public void setVoterVersions(VoterVersions voterVersions) {
+    this.voterVersions = voterVersions;
+  }
+
+  /** Sets the source of the map, whose settings the owners copy into their logs. */
+  public void setMapSupplier(Supplier<@Nullable ClusterMap> mapSupplier) {
+    this.mapSupplier = mapSupplier;
+  }
+
+  /** Sets what receives each exception that stops a replica. */
+  public void setFailureListener(Consumer<Throwable> failureListener) {
+    this.failureListener = failureListener;
+  }
+
+  public Application getApplication() {
+    return application;
+  }
+
+  @Nullable ClusterMap getMap() {
+    return mapSupplier.get();
+  }
+
+  VoterVersions getVoterVersions() {
+    return Objects.requireNonNull(
+        voterVersions, "setVoterVersions must be called before a replica leads");
+  }
+
+  /**
+   * Returns the application's version if this node's replica could own the partition; otherwise an
+   * empty string.
+   */
+  String findUsableVersion(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null || partition.isStopped() ? "" : application.getVersion();
+  }
+
+  /** Returns the application version that the partition's log names; empty if there is none. */
+  public String findActiveVersion(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? "" : partition.getRunner().versioned.getActiveVersion();
+  }
+
+  /**
+   * Returns why the application keeps this node's replica from serving; otherwise an empty string.
+   */
+  public String findApplicationProblem(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? "" : partition.getRunner().describeProblem();
   }
 
   public void setFeedTokenExchange(FeedTokenExchange tokenExchange) {
@@ -168,9 +226,11 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
         Explainer.EXPLAIN_METHOD,
         Role.VIEWER,
         (request, reply) -> {
-          Explanation explanation = explain(request.readVarInt(), MapCodec.readAddress(request));
+          int partitionId = request.readVarInt();
+          Explanation explanation = explain(partitionId, MapCodec.readAddress(request));
           if (explanation == null) {
-            reply.onFailure("not the owner");
+            String problem = findApplicationProblem(partitionId);
+            reply.onFailure(problem.isEmpty() ? "not the owner" : problem);
           } else {
             reply.onSuccess(explanation.write(new WireWriter()));
           }
@@ -213,7 +273,11 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   public @Nullable ActorIndex findActorIndex(int partitionId) {
     Partition partition = partitions.get(partitionId);
     ActorGraph graph =
-        partition == null || !partition.getReplica().hasJoined() ? null : partition.getGraph();
+        partition == null
+                || !partition.getReplica().hasJoined()
+                || !partition.getRunner().versioned.hasCurrentTopology()
+            ? null
+            : partition.getGraph();
     return partition == null || graph == null
         ? null
         : new ActorIndex(graph, partition.isChanging());

@@ -99,8 +99,8 @@ final class Follower {
       announcementNs = lastAppendNs;
     }
     LogPosition previous = append.previous();
-    if (group.applier.isInstallingSnapshot()) {
-      // The log must not change until the snapshot replaces it.
+    if (group.applier.isInstallingSnapshot() || group.applier.isLogFull()) {
+      // The log must not change until the snapshot replaces it, or the node restarts.
       appendUnanswered = true;
     } else if (log.containsEntry(previous.index(), previous.term())) {
       appendEntries(append);

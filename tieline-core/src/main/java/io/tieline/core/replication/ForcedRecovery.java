@@ -21,6 +21,9 @@ final class ForcedRecovery {
   private static final long MIN_INDEX_JUMP = 1L << 32;
   private static final long MIN_TERM_JUMP = 1L << 20;
 
+  private static final String STOPPED_MESSAGE =
+      " was stopped by an exception; first restart its node with a corrected application";
+
   private ForcedRecovery() {}
 
   /** Replies once the new configuration is durable. */
@@ -36,6 +39,8 @@ final class ForcedRecovery {
         .getLastPosition()
         .equals(new LogPosition(expected.lastEntryTerm(), expected.lastIndex()))) {
       reply.onFailure(prefix + " has changed since its status was read");
+    } else if (group.applier.getStateMachine().isStopped()) {
+      reply.onFailure(prefix + STOPPED_MESSAGE);
     } else {
       recoverGroup(group, reply);
     }
@@ -67,6 +72,11 @@ final class ForcedRecovery {
       group.applier.applyCommittedEntries();
     }
     group.applier.getStateMachine().onHistoryReset(position.index());
+    if (!group.applier.getStateMachine().prepareSnapshot()) {
+      // The commit index has no quorum, so the replica ignores its peers until it restarts.
+      reply.onFailure("the replica of group " + group.getGroupId() + STOPPED_MESSAGE);
+      return;
+    }
     Configuration configuration = Configuration.ofVoters(position, List.of(context.nodeName));
     group.applier.replaceLog(
         group.applier.createSnapshot(position, configuration),

@@ -21,6 +21,8 @@ final class LogApplier {
   /** At this multiple of its threshold, the log is too long to replay and the interval ends. */
   private static final int MAX_THRESHOLD_FACTOR = 4;
 
+  private static final long MAX_STOPPED_LOG_BYTES = 64 << 20;
+
   private final RaftGroup group;
   private final HostContext context;
   private final GroupLog log;
@@ -98,6 +100,7 @@ final class LogApplier {
 
   boolean needsSnapshot() {
     return !installing
+        && !getStateMachine().isStopped()
         && bytesSinceSnapshot > 0
         && (bytesSinceSnapshot >= snapshotThresholdBytes
             || context.store.needsSnapshot(group.getGroupId()))
@@ -105,7 +108,19 @@ final class LogApplier {
             || bytesSinceSnapshot >= MAX_THRESHOLD_FACTOR * snapshotThresholdBytes);
   }
 
+  /**
+   * Returns whether a stopped state machine has so much log that the replica must accept no more.
+   */
+  boolean isLogFull() {
+    return bytesSinceSnapshot
+            > MAX_STOPPED_LOG_BYTES + MAX_THRESHOLD_FACTOR * snapshotThresholdBytes
+        && getStateMachine().isStopped();
+  }
+
   void saveSnapshot() {
+    if (!getStateMachine().prepareSnapshot()) {
+      return;
+    }
     Snapshot snapshot = createSnapshot();
     recordSnapshot(snapshot.length());
     saving = true;

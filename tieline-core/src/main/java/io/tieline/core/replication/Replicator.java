@@ -149,7 +149,8 @@ final class Replicator extends MemberProgress {
     if (index >= log.getBaseIndex()) {
       rewindTo(index);
       heartbeatDue = true;
-    } else if (context.tryStartSnapshotTransfer()) {
+    } else if (group.applier.getStateMachine().prepareSnapshot()
+        && context.tryStartSnapshotTransfer()) {
       rewindTo(group.applier.getAppliedIndex());
       snapshotSender = new SnapshotSender(group, peer, attempt, group.applier.createSnapshot());
     }

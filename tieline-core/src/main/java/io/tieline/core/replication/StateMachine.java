@@ -18,6 +18,19 @@ public interface StateMachine {
    */
   default void applyDiscontinuity(long index, Discontinuity discontinuity) {}
 
+  /**
+   * Returns whether a failure has made the state invalid. The replica then keeps its log for a
+   * later replay.
+   */
+  default boolean isStopped() {
+    return false;
+  }
+
+  /** Precedes {@link #writeSnapshot}. Returns false if the state machine is or becomes stopped. */
+  default boolean prepareSnapshot() {
+    return true;
+  }
+
   /** Writes the state after the last applied command. */
   void writeSnapshot(WireWriter output);
 

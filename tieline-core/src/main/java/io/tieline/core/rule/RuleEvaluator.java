@@ -1,6 +1,7 @@
 package io.tieline.core.rule;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.rule.RuleStatus.Phase;
 import io.tieline.core.rule.RuleStatus.Reason;
 import io.tieline.protocol.link.RowTable;
@@ -73,7 +74,10 @@ public final class RuleEvaluator implements RowTable.Listener {
     for (RuleWatch watch : watches.values()) {
       if (watch.getHold() != null) {
         if (!published) {
-          context.owner().getGraph().publishViews();
+          ActorGraph graph = context.owner().getGraph();
+          if (!graph.runGuarded(graph::publishViews)) {
+            return;
+          }
           published = true;
         }
         watch.observeRow();

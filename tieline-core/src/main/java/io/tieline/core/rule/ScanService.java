@@ -90,7 +90,7 @@ public final class ScanService {
             } else {
               scheduleSlice(partitionId, owner, scan, result);
             }
-          } catch (RuntimeException exception) {
+          } catch (Throwable exception) {
             // A scan changes no state, so an exception from application code only fails the scan.
             result.completeExceptionally(exception);
           }

@@ -33,7 +33,7 @@ public final class AtomicFile {
    * Blocks to read the content, which is durable on return. Returns null if the file is missing or
    * corrupt.
    *
-   * @throws StorageException if the file has another format version
+   * @throws StorageException if the file has a later format version
    */
   public @Nullable WireReader read() {
     FileOperations files = disk.getBlockingOperations();

@@ -42,7 +42,8 @@ final class Envelope {
   /**
    * Returns the body, or null if the envelope is incomplete or corrupt.
    *
-   * @throws StorageException if the envelope is intact and has another version
+   * @throws StorageException if the envelope is intact and has a version above {@code
+   *     supportedVersion}
    */
   static @Nullable WireReader unwrap(String fileName, int supportedVersion, byte[] content) {
     WireReader input = new WireReader(content);
@@ -57,7 +58,7 @@ final class Envelope {
         || computeChecksum(content, VERSION_OFFSET, HEADER_BYTES + length) != expectedChecksum) {
       return null;
     }
-    if (version != supportedVersion) {
+    if (version < 1 || version > supportedVersion) {
       throw new StorageException(
           "file "
               + fileName

@@ -17,6 +17,7 @@ import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -98,7 +99,9 @@ public final class AdminClient {
             reply -> {
               try {
                 result.complete(decoder.apply(reply));
-              } catch (MalformedDataException | AdminException exception) {
+              } catch (MalformedDataException
+                  | AdminException
+                  | IllegalArgumentException exception) {
                 result.completeExceptionally(exception);
               }
             },
@@ -260,6 +263,33 @@ public final class AdminClient {
           }
           return updateSiteOnce(node, change);
         });
+  }
+
+  /**
+   * Commits thresholds and application settings to the catalog of {@code site}, from which they
+   * reach every site. Fails with {@link IllegalArgumentException} if a key or value is invalid.
+   */
+  public CompletableFuture<SiteMap> changeSettings(
+      ClusterMap map, SiteMap site, Map<String, String> values) {
+    WireWriter body =
+        MapCodec.writeEntries(new WireWriter(), values, WireWriter::writeString)
+            .writeVarLong(map.getHighestChangeRevision());
+    return retryStep(
+        "reach the catalog of site " + site.name(),
+        attempt ->
+            findOwner(map, site.catalog())
+                .thenCompose(leader ->
+                    call(
+                        leader.endpoint(),
+                        AdminMethods.CHANGE_SETTINGS,
+                        body,
+                        reply -> {
+                          String refusal = reply.readString();
+                          if (!refusal.isEmpty()) {
+                            throw new IllegalArgumentException(refusal);
+                          }
+                          return MapCodec.readSite(reply);
+                        })));
   }
 
   private CompletableFuture<SiteMap> updateSiteOnce(

@@ -17,5 +17,11 @@ public final class AdminMethods {
   /** Succeeds if the given topology version is the catalog's current one and is stable. */
   public static final String CHECK_TOPOLOGY = "catalog.check-topology";
 
+  /**
+   * Request: a list of (key, value), the highest known revision. Reply: a refusal, or an empty
+   * string and the site map.
+   */
+  public static final String CHANGE_SETTINGS = "catalog.set";
+
   private AdminMethods() {}
 }

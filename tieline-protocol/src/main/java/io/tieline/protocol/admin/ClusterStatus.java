@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthy whether every node is ready and no group has a problem
  */
 public record ClusterStatus(
-    String clusterId, String application, boolean healthy, List<Site> sites) {
+    String clusterId, String application, long featureLevel, boolean healthy, List<Site> sites) {
   /** One site; its first group is the catalog. */
   public record Site(
       String name, long mapVersion, long topologyVersion, List<Node> nodes, List<Group> groups) {
@@ -40,6 +40,7 @@ public record ClusterStatus(
       boolean reachable,
       boolean draining,
       String problem,
+      String applicationVersion,
       long ownedCount,
       long replicaCount) {}
 
@@ -57,6 +58,7 @@ public record ClusterStatus(
       List<String> replicas,
       List<String> voters,
       long sourceCount,
+      String applicationVersion,
       List<String> problems) {}
 
   /** Asks every node. {@code map} may be outdated, as a node's copy is across a partition. */
@@ -66,6 +68,7 @@ public record ClusterStatus(
             new ClusterStatus(
                 HexFormat.of().toHexDigits(map.getSettings().clusterId()),
                 map.getSettings().application(),
+                map.getFeatureLevel(),
                 sites.stream().allMatch(Site::isHealthy),
                 sites));
   }
@@ -109,20 +112,17 @@ public record ClusterStatus(
                     .getStatus(node.endpoint())
                     .handle((status, failure) -> {
                       if (failure != null) {
-                        return createNode(
-                            site, node, false, "unreachable: " + failure.getMessage(), List.of());
+                        return createNode(site, node, null, "unreachable: " + failure.getMessage());
                       }
                       if (!status.node().name().equals(node.name())) {
                         return createNode(
                             site,
                             node,
-                            false,
-                            "the node " + status.node().name() + " answers at its address",
-                            List.of());
+                            null,
+                            "the node " + status.node().name() + " answers at its address");
                       }
                       statuses.put(node.name(), status);
-                      return createNode(
-                          site, node, true, status.readinessProblem(), status.replicas());
+                      return createNode(site, node, status, status.readinessProblem());
                     }))
         .thenApply(nodes ->
             new Site(
@@ -134,20 +134,18 @@ public record ClusterStatus(
   }
 
   private static Node createNode(
-      SiteMap site,
-      NodeInfo node,
-      boolean reachable,
-      String problem,
-      List<ReplicaStatus> replicas) {
+      SiteMap site, NodeInfo node, @Nullable NodeStatus status, String problem) {
+    List<ReplicaStatus> replicas = status == null ? List.of() : status.replicas();
     List<ReplicaStatus> partitions =
         replicas.stream().filter(replica -> !PartitionInfo.isCatalog(replica.groupId())).toList();
     return new Node(
         node.name(),
         node.endpoint().toString(),
         node.httpUrl(),
-        reachable,
+        status != null,
         site.drainingNodes().contains(node.name()),
         problem,
+        status == null ? "" : status.applicationVersion(),
         partitions.stream().filter(ReplicaStatus::owner).count(),
         partitions.size());
   }
@@ -155,6 +153,7 @@ public record ClusterStatus(
   private static Group createGroup(PartitionInfo group, Map<String, NodeStatus> statuses) {
     String owner = null;
     long sourceCount = 0;
+    String applicationVersion = "";
     List<String> voters = new ArrayList<>();
     for (NodeStatus status : statuses.values()) {
       ReplicaStatus replica = status.findReplica(group.id());
@@ -164,6 +163,7 @@ public record ClusterStatus(
           voters.clear();
         }
         voters.addAll(replica.voters());
+        applicationVersion = replica.applicationVersion();
         sourceCount = Math.max(sourceCount, replica.sourceCount());
       }
     }
@@ -190,6 +190,7 @@ public record ClusterStatus(
         group.replicas(),
         sortedVoters,
         sourceCount,
+        applicationVersion,
         problems);
   }
 }

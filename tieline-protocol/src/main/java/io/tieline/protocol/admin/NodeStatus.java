@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  * What a node says about itself.
  *
  * @param node the node's own configuration, which the map may contradict
+ * @param featureLevel the highest feature level that the node's release supports
  * @param siteLoaded whether the node knows that {@code cluster init} has finished with its site
  * @param readinessProblem why the node is not ready; empty if it is
  */
 public record NodeStatus(
     NodeInfo node,
     String application,
+    String applicationVersion,
+    long featureLevel,
     MapVersions mapVersions,
     boolean siteLoaded,
     String readinessProblem,
@@ -26,6 +29,8 @@ public record NodeStatus(
     return new NodeStatus(
         MapCodec.readNode(input),
         input.readString(),
+        input.readString(),
+        input.readVarLong(),
         MapVersions.read(input),
         input.readBoolean(),
         input.readString(),
@@ -34,7 +39,11 @@ public record NodeStatus(
 
   public WireWriter write(WireWriter output) {
     return mapVersions
-        .write(MapCodec.writeNode(output, node).writeString(application))
+        .write(
+            MapCodec.writeNode(output, node)
+                .writeString(application)
+                .writeString(applicationVersion)
+                .writeVarLong(featureLevel))
         .writeBoolean(siteLoaded)
         .writeString(readinessProblem)
         .writeList(replicas, (writer, replica) -> replica.write(writer));

@@ -11,6 +11,7 @@ import java.util.List;
  * @param joined whether it has passed the join barrier
  * @param voters the voters of the latest configuration in its log
  * @param waitReason why the replica or its group cannot serve; empty if it can
+ * @param applicationVersion the version that the partition's log names; empty if there is none
  * @param sourceCount the number of sources in the partition
  * @param eventCount the events that this process has applied; its rate is the partition's load
  */
@@ -20,6 +21,7 @@ public record ReplicaStatus(
     boolean joined,
     List<String> voters,
     String waitReason,
+    String applicationVersion,
     long sourceCount,
     long eventCount) {
   static ReplicaStatus read(WireReader input) {
@@ -28,6 +30,7 @@ public record ReplicaStatus(
         input.readBoolean(),
         input.readBoolean(),
         input.readList(WireReader::readString),
+        input.readString(),
         input.readString(),
         input.readVarLong(),
         input.readVarLong());
@@ -40,6 +43,7 @@ public record ReplicaStatus(
         .writeBoolean(joined)
         .writeList(voters, WireWriter::writeString)
         .writeString(waitReason)
+        .writeString(applicationVersion)
         .writeVarLong(sourceCount)
         .writeVarLong(eventCount);
   }

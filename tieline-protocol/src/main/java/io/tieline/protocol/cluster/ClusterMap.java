@@ -1,6 +1,7 @@
 package io.tieline.protocol.cluster;
 
 import io.tieline.api.ActorAddress;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,13 +11,25 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMap {
   private final ClusterSettings settings;
   private final List<SiteMap> sites;
+  private final long settingsRevision;
   private final Map<String, NodeInfo> nodes = new HashMap<>();
   private final Map<Integer, PartitionInfo> partitions = new HashMap<>();
   private final Map<ActorAddress, PinnedView> pinnedViews = new HashMap<>();
 
-  /** Creates a map; {@code sites} is ordered by site index. */
+  /**
+   * Creates a map; {@code sites} is ordered by site index, and its changes override {@code
+   * settings}.
+   */
   public ClusterMap(ClusterSettings settings, List<SiteMap> sites) {
-    this.settings = settings;
+    List<SiteSettings.Change> changes =
+        sites.stream()
+            .flatMap(site -> site.settings().changes().stream())
+            .sorted(Comparator.comparingLong(SiteSettings.Change::revision))
+            .toList();
+    Map<String, String> values = new HashMap<>();
+    changes.forEach(change -> values.put(change.key(), change.value()));
+    this.settings = settings.withValues(values);
+    settingsRevision = changes.stream().mapToLong(SiteSettings.Change::revision).sum();
     this.sites = List.copyOf(sites);
     for (SiteMap site : sites) {
       site.nodes().forEach(node -> nodes.put(node.name(), node));
@@ -33,6 +46,25 @@ public final class ClusterMap {
   /** Returns a number that increases whenever actors are added, removed or moved in any site. */
   public long sumTopologyVersions() {
     return getSites().stream().mapToLong(SiteMap::topologyVersion).sum();
+  }
+
+  /** Returns a number that increases with each change of a setting in any site. */
+  public long getSettingsRevision() {
+    return settingsRevision;
+  }
+
+  /** Returns the revision that a new change of a setting must exceed. */
+  public long getHighestChangeRevision() {
+    return sites.stream()
+        .flatMap(site -> site.settings().changes().stream())
+        .mapToLong(SiteSettings.Change::revision)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the feature level that every site has committed; see {@link SiteSettings}. */
+  public long getFeatureLevel() {
+    return sites.stream().mapToLong(site -> site.settings().featureLevel()).min().orElse(0);
   }
 
   public List<SiteMap> getSites() {

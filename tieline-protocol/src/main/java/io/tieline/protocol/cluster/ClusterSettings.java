@@ -8,9 +8,10 @@ import io.tieline.api.EventSchema;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * What {@code cluster init} fixes for every replica.
+ * What {@code cluster init} and {@code cluster set} choose for every replica.
  *
  * @param schemas the actor types, by type index
  * @param staleAfterMs the age above which a copy is stale
@@ -30,6 +31,13 @@ public record ClusterSettings(
   public static final long DEFAULT_STALE_AFTER_MS = 1_000;
   public static final long DEFAULT_SILENT_AFTER_MS = 6_000;
   public static final long DEFAULT_REPLACE_AFTER_MS = 30_000;
+
+  /** The keys of {@link #withValues} that are not application settings. */
+  public static final List<String> THRESHOLD_KEYS =
+      List.of("stale_after_ms", "silent_after_ms", "replace_after_ms");
+
+  private static final long MIN_THRESHOLD_MS = 100;
+  private static final long MAX_THRESHOLD_MS = 30L * 24 * 3600 * 1000;
 
   /** Creates settings with the default replacement timeout and no input checksum. */
   public ClusterSettings(
@@ -61,6 +69,61 @@ public record ClusterSettings(
         silentAfterMs,
         replaceAfterMs,
         newInputChecksum);
+  }
+
+  /**
+   * Returns these settings with other thresholds and application settings.
+   *
+   * @throws IllegalArgumentException if the value of a threshold is invalid
+   */
+  public ClusterSettings withValues(Map<String, String> values) {
+    Map<String, String> merged = new TreeMap<>(applicationSettings);
+    merged.putAll(values);
+    merged.keySet().removeAll(THRESHOLD_KEYS);
+    return new ClusterSettings(
+        clusterId,
+        application,
+        Collections.unmodifiableMap(merged),
+        schemas,
+        parseThreshold(values, "stale_after_ms", staleAfterMs),
+        parseThreshold(values, "silent_after_ms", silentAfterMs),
+        parseThreshold(values, "replace_after_ms", replaceAfterMs),
+        inputChecksum);
+  }
+
+  static long parseThreshold(Map<String, String> values, String key, long defaultMs) {
+    String text = values.get(key);
+    if (text == null) {
+      return defaultMs;
+    }
+    long valueMs = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
+    if (valueMs < MIN_THRESHOLD_MS || valueMs > MAX_THRESHOLD_MS) {
+      throw new IllegalArgumentException(
+          key
+              + " must be between "
+              + MIN_THRESHOLD_MS
+              + " and "
+              + MAX_THRESHOLD_MS
+              + ", got "
+              + text);
+    }
+    return valueMs;
+  }
+
+  /**
+   * Returns why {@code code} cannot continue with these application settings and schemas; otherwise
+   * an empty string.
+   */
+  public String findApplicationProblem(Application code) {
+    try {
+      return withSchemasOf(code).equals(this)
+          ? ""
+          : "the settings would change the application's schemas";
+    } catch (Throwable failure) {
+      return failure instanceof IllegalArgumentException
+          ? String.valueOf(failure.getMessage())
+          : failure.toString();
+    }
   }
 
   public ClusterSettings withSchemas(List<ActorSchema> newSchemas) {

@@ -20,6 +20,10 @@ import java.util.function.Function;
 public final class MapCodec {
   private static final int PORT_BOUND = 1 << 16;
 
+  // The flags of a site map. Format version 1 has no settings.
+  private static final int TOPOLOGY_STABLE = 1;
+  private static final int HAS_SETTINGS = 2;
+
   private MapCodec() {}
 
   public static WireWriter writeMap(WireWriter output, ClusterMap map) {
@@ -48,24 +52,34 @@ public final class MapCodec {
         .writeList(site.pinnedViews(), MapCodec::writePinnedView)
         .writeList(site.drainingNodes(), WireWriter::writeString)
         .writeVarLong(site.topologyVersion())
-        .writeBoolean(site.topologyStable())
+        .writeByte((site.topologyStable() ? TOPOLOGY_STABLE : 0) | HAS_SETTINGS)
         .writeList(site.reservedPartitions(), MapCodec::writePartition);
-    return site.summary().write(output);
+    return site.settings().write(site.summary().write(output));
   }
 
   public static SiteMap readSite(WireReader input) {
+    String name = input.readString();
+    long version = input.readVarLong();
+    List<NodeInfo> nodes = input.readList(MapCodec::readNode);
+    PartitionInfo catalog = readPartition(input);
+    List<PartitionInfo> partitions = input.readList(MapCodec::readPartition);
+    List<PinnedView> pinnedViews = input.readList(MapCodec::readPinnedView);
+    List<String> drainingNodes = input.readList(WireReader::readString);
+    long topologyVersion = input.readVarLong();
+    int flags = input.readByte();
     return new SiteMap(
-        input.readString(),
-        input.readVarLong(),
-        input.readList(MapCodec::readNode),
-        readPartition(input),
+        name,
+        version,
+        nodes,
+        catalog,
+        partitions,
+        pinnedViews,
+        drainingNodes,
+        topologyVersion,
+        (flags & TOPOLOGY_STABLE) != 0,
         input.readList(MapCodec::readPartition),
-        input.readList(MapCodec::readPinnedView),
-        input.readList(WireReader::readString),
-        input.readVarLong(),
-        input.readBoolean(),
-        input.readList(MapCodec::readPartition),
-        SiteSummary.read(input));
+        SiteSummary.read(input),
+        (flags & HAS_SETTINGS) != 0 ? SiteSettings.read(input) : new SiteSettings(0, List.of()));
   }
 
   public static WireWriter writeNode(WireWriter output, NodeInfo node) {
@@ -194,7 +208,7 @@ public final class MapCodec {
                 reader.readSignedVarLong())));
   }
 
-  private static <T> WireWriter writeEntries(
+  public static <T> WireWriter writeEntries(
       WireWriter output, Map<String, T> entries, BiConsumer<WireWriter, T> valueWriter) {
     return output.writeList(
         new TreeMap<>(entries).entrySet(),
@@ -202,7 +216,7 @@ public final class MapCodec {
             valueWriter.accept(writer.writeString(entry.getKey()), entry.getValue()));
   }
 
-  private static <T> Map<String, T> readEntries(
+  public static <T> Map<String, T> readEntries(
       WireReader input, Function<WireReader, T> valueReader) {
     Map<String, T> entries = new TreeMap<>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {

@@ -29,7 +29,8 @@ public record SiteMap(
     long topologyVersion,
     boolean topologyStable,
     List<PartitionInfo> reservedPartitions,
-    SiteSummary summary) {
+    SiteSummary summary,
+    SiteSettings settings) {
   private static final Comparator<PinnedView> VIEW_ORDER =
       Comparator.comparing((PinnedView view) -> view.address().type())
           .thenComparing(view -> view.address().id());
@@ -61,7 +62,8 @@ public record SiteMap(
         1,
         true,
         List.of(),
-        SiteSummary.EMPTY);
+        SiteSummary.EMPTY,
+        SiteSettings.INITIAL);
   }
 
   public int getIndex() {
@@ -133,6 +135,10 @@ public record SiteMap(
     return copyMap(draft -> draft.summary = newSummary);
   }
 
+  public SiteMap withSettings(SiteSettings newSettings) {
+    return copyMap(draft -> draft.settings = newSettings);
+  }
+
   private SiteMap copyMap(Consumer<Draft> editor) {
     Draft draft = new Draft();
     editor.accept(draft);
@@ -147,7 +153,8 @@ public record SiteMap(
         draft.topologyVersion,
         draft.topologyStable,
         draft.reservedPartitions,
-        draft.summary);
+        draft.summary,
+        draft.settings);
   }
 
   /** The components of a copy, which start as those of this map. */
@@ -162,5 +169,6 @@ public record SiteMap(
     boolean topologyStable = topologyStable();
     List<PartitionInfo> reservedPartitions = reservedPartitions();
     SiteSummary summary = summary();
+    SiteSettings settings = settings();
   }
 }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * unit of distribution.
  *
  * @param baseVersion the version that it applies to; 0 if {@code changes} is a whole map
- * @param changes the new map, with only the added and changed nodes, partitions and pinned views
+ * @param changes the new map, with only the added and changed nodes, partitions, pinned views and
+ *     settings
  * @param keepsSummary whether the summary is that of the base, and {@code changes} has an empty one
  */
 public record SiteMapDelta(
@@ -34,6 +35,13 @@ public record SiteMapDelta(
     SiteMap changes =
         target
             .withSummary(keepsSummary ? SiteSummary.EMPTY : target.summary())
+            .withSettings(
+                new SiteSettings(
+                    target.settings().featureLevel(),
+                    listChanged(
+                        base.settings().changes(),
+                        target.settings().changes(),
+                        SiteSettings.Change::key)))
             .withNodes(
                 listChanged(base.nodes(), target.nodes(), NodeInfo::name), target.drainingNodes())
             .withPartitions(
@@ -79,6 +87,14 @@ public record SiteMapDelta(
     }
     return changes
         .withSummary(keepsSummary ? base.summary() : changes.summary())
+        .withSettings(
+            new SiteSettings(
+                changes.settings().featureLevel(),
+                merge(
+                    base.settings().changes(),
+                    changes.settings().changes(),
+                    List.of(),
+                    SiteSettings.Change::key)))
         .withNodes(
             merge(base.nodes(), changes.nodes(), removedNodes, NodeInfo::name),
             changes.drainingNodes())

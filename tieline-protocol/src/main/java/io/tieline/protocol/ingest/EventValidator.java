@@ -20,6 +20,9 @@ public final class EventValidator {
   private static final EventField SEQUENCE = new EventField("sequence", false, 0, MAX_SEQUENCE);
   private static final EventField TIMESTAMP = new EventField("timestamp_ms", true, 0, MAX_SEQUENCE);
 
+  /** A field that a later schema appends. Its range is empty, so it must be absent. */
+  private static final EventField UNKNOWN_FIELD = new EventField("", false, 1, 0);
+
   private final List<EventField> fields;
 
   public EventValidator(EventSchema schema) {
@@ -35,7 +38,7 @@ public final class EventValidator {
    */
   public boolean validateBatch(EventColumns events, long wallClockMs, byte[] results) {
     int count = events.getCount();
-    if (events.getFieldCount() != fields.size()) {
+    if (events.getFieldCount() < fields.size()) {
       Arrays.fill(results, 0, count, (byte) EventResult.INVALID_FIELD.ordinal());
       return count == 0;
     }
@@ -56,8 +59,13 @@ public final class EventValidator {
     valid &= validateColumn(GENERATION, generations, count, results);
     valid &= validateColumn(SEQUENCE, sequences, count, results);
     valid &= validateColumn(TIMESTAMP, timestampsMs, count, results);
-    for (int field = 0; field < fields.size(); field++) {
-      valid &= validateColumn(fields.get(field), events.getField(field), count, results);
+    for (int field = 0; field < events.getFieldCount(); field++) {
+      valid &=
+          validateColumn(
+              field < fields.size() ? fields.get(field) : UNKNOWN_FIELD,
+              events.getField(field),
+              count,
+              results);
     }
     return valid;
   }

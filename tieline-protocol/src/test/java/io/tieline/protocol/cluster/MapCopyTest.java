@@ -130,7 +130,8 @@ final class MapCopyTest {
             random.nextLong(),
             random.nextLong(),
             SiteVersions.create(2, index -> random.nextInt(9)),
-            List.of(random.nextInt(2))));
+            List.of(random.nextInt(2))),
+        SiteSettings.INITIAL.withValues(Map.of("stale_after_ms", "1000"), version));
   }
 
   private List<Integer> selectNumbers(int size) {

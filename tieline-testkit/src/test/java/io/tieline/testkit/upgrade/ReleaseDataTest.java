@@ -12,6 +12,7 @@ import io.tieline.core.rule.RuleAdministration;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteSettings;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
@@ -20,6 +21,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -117,6 +119,7 @@ final class ReleaseDataTest {
             ClusterStatus.collect(
                 cluster.createAdminClient("site-a"), cluster.getNewestMap("site-a")));
     assertThat(status.healthy()).as("%s", status).isTrue();
+    assertThat(status.featureLevel()).isEqualTo(SiteSettings.SUPPORTED_FEATURE_LEVEL);
   }
 
   private void checkViews(BlockingClient client) {
@@ -213,7 +216,9 @@ final class ReleaseDataTest {
     }
     ViewSnapshot region = client.readView("region/R1");
     assertThat(region.getField("power_w")).isEqualTo(10L * meterIds.size());
-    assertThat(client.getFreshness(region).status()).isEqualTo(ViewStatus.FRESH);
+    assertThat(client.getFreshness(region).status())
+        .as("%s with the row %s", client.getFreshness(region), Arrays.toString(region.copyRow()))
+        .isEqualTo(ViewStatus.FRESH);
     for (String rule : TRANSFORMERS) {
       List<Decision> decisions =
           readDecisions().stream()

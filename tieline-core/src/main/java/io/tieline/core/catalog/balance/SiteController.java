@@ -9,6 +9,7 @@ import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
+import io.tieline.protocol.cluster.SiteSettings;
 import io.tieline.protocol.control.ControlCallback;
 import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.control.ControlServer;
@@ -104,10 +105,11 @@ public final class SiteController {
       observer = null;
       return;
     }
+    long replaceAfterNs = map.getSettings().replaceAfterMs() * 1_000_000;
     SiteObserver termObserver =
-        observer != null
+        observer != null && observer.replaceAfterNs == replaceAfterNs
             ? observer
-            : new SiteObserver(map.getSettings().replaceAfterMs() * 1_000_000);
+            : new SiteObserver(replaceAfterNs);
     observer = termObserver;
     collector.collectStatuses(
         site,
@@ -131,12 +133,16 @@ public final class SiteController {
           (known, seen) -> known.nodeName().equals(seen.nodeName()) ? known : seen);
     }
     List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
-    if (moves.isEmpty()) {
+    long featureLevel =
+        Math.max(site.settings().featureLevel(), termObserver.getCommonFeatureLevel(site));
+    if (moves.isEmpty() && featureLevel == site.settings().featureLevel()) {
       reconcileGroups(site, termObserver);
       splitPolicy.checkPartitions(site, termObserver, loop.getNowNs());
       return;
     }
-    SiteMap changed = site.withVersion(site.version() + 1);
+    SiteMap changed =
+        site.withVersion(site.version() + 1)
+            .withSettings(new SiteSettings(featureLevel, site.settings().changes()));
     for (MovePlanner.Move move : moves) {
       changed = changed.withGroup(move.group());
       loop.getLog()
@@ -199,7 +205,8 @@ public final class SiteController {
         || (ownership != null && loop.getNowNs() - ownership.sinceNs() < MIN_OWNERSHIP_NS)
         || !due
         || site.drainingNodes().contains(preferred)
-        || !termObserver.isServing(preferred, group.id())) {
+        || !termObserver.isServing(preferred, group.id())
+        || !termObserver.hasActiveVersion(preferred, group.id())) {
       return false;
     }
     Transfer last = lastTransfers.get(group.id());

@@ -28,7 +28,8 @@ final class SiteObserver {
   /** The replica that owns a group, as it last reported. */
   record Owner(String nodeName, ReplicaStatus replica) {}
 
-  private final long replaceAfterNs;
+  final long replaceAfterNs;
+
   private final Map<String, Long> lastAnswersNs = new HashMap<>();
   private final Map<String, Long> readyStartsNs = new HashMap<>();
   private final Map<Integer, SustainedRate> eventRates = new HashMap<>();
@@ -110,6 +111,28 @@ final class SiteObserver {
     NodeStatus status = statuses.get(nodeName);
     ReplicaStatus replica = status == null ? null : status.findReplica(groupId);
     return replica != null && replica.joined() && replica.waitReason().isEmpty();
+  }
+
+  /**
+   * Returns whether the node has the application version that the group's log names, if it names
+   * one.
+   */
+  boolean hasActiveVersion(String nodeName, int groupId) {
+    NodeStatus status = statuses.get(nodeName);
+    ReplicaStatus replica = status == null ? null : status.findReplica(groupId);
+    return status != null
+        && replica != null
+        && (replica.applicationVersion().isEmpty()
+            || replica.applicationVersion().equals(status.applicationVersion()));
+  }
+
+  /** Returns the lowest feature level among the site's nodes; 0 unless all of them answered. */
+  long getCommonFeatureLevel(SiteMap site) {
+    return site.nodes().stream()
+        .map(node -> statuses.get(node.name()))
+        .mapToLong(status -> status == null ? 0 : status.featureLevel())
+        .min()
+        .orElse(0);
   }
 
   /** Returns whether the group has an owner, whose voters are the map's replicas. */

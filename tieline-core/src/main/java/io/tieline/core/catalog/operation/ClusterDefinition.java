@@ -41,33 +41,18 @@ public record ClusterDefinition(
   /** Returns this definition with other thresholds; see {@link ClusterSettings}. */
   public ClusterDefinition withThresholds(
       long staleAfterMs, long silentAfterMs, long replaceAfterMs) {
-    checkThreshold("stale_after_ms", staleAfterMs);
-    checkThreshold("silent_after_ms", silentAfterMs);
-    checkThreshold("replace_after_ms", replaceAfterMs);
-    return new ClusterDefinition(
-        nodes,
-        graph,
-        new ClusterSettings(
-            0,
-            settings.application(),
-            settings.applicationSettings(),
-            settings.schemas(),
-            staleAfterMs,
-            silentAfterMs,
-            replaceAfterMs,
-            0),
-        limits);
+    Map<String, String> values =
+        Map.of(
+            "stale_after_ms",
+            Long.toString(staleAfterMs),
+            "silent_after_ms",
+            Long.toString(silentAfterMs),
+            "replace_after_ms",
+            Long.toString(replaceAfterMs));
+    return new ClusterDefinition(nodes, graph, settings.withValues(values), limits);
   }
 
   public ClusterDefinition withLimits(PlacementLimits newLimits) {
     return new ClusterDefinition(nodes, graph, settings, newLimits);
-  }
-
-  private static void checkThreshold(String name, long valueMs) {
-    long maximumMs = 30L * 24 * 3600 * 1000;
-    if (valueMs < 100 || valueMs > maximumMs) {
-      throw new IllegalArgumentException(
-          name + " must be between 100 and " + maximumMs + ", got " + valueMs);
-    }
   }
 }

@@ -8,6 +8,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteSettings;
 import io.tieline.protocol.cluster.SiteSummary;
 import io.tieline.protocol.runtime.Endpoint;
 import java.util.ArrayList;
@@ -102,7 +103,8 @@ public final class PlacementPlanner {
         0,
         false,
         List.of(),
-        SiteSummary.EMPTY);
+        SiteSummary.EMPTY,
+        SiteSettings.INITIAL);
   }
 
   private static List<String> selectReplicas(List<String> nodeNames, int ownerIndex) {

@@ -288,8 +288,10 @@ public final class PartitionOwner implements IngestTarget {
       }
     }
     publishDeadlineNs = Long.MAX_VALUE;
+    if (!graph.runGuarded(graph::publishViews)) {
+      return;
+    }
     ready |= tickIndex > 0 && log.isApplied(tickIndex);
-    graph.publishViews();
     groups.regroupViews(view -> table.onViewPublished(view, 0));
     feeds.onViewsPublished();
     inputs.onProgress();

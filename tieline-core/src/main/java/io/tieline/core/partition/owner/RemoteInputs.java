@@ -256,6 +256,8 @@ final class RemoteInputs {
     if (version > loggedVersion) {
       long heldVersion = proposedVersions[view] == loggedVersion ? loggedVersion : Copy.NO_VERSION;
       if (!codec.addDelta(view, table, slots[view], heldVersion)) {
+        // The fields that the input's version of the application lacks keep their logged values.
+        views.readPublishedRow(view, row);
         table.readRow(slots[view], row);
         codec.addRow(view, version, row);
       }

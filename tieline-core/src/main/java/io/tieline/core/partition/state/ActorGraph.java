@@ -10,6 +10,9 @@ import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The actors of an activated partition, and the owner time.
@@ -35,6 +38,7 @@ public final class ActorGraph {
   private final SourceCursor publishedSource;
   private final InputCodec inputCodec;
   private final EntryQueue entries;
+  private @Nullable FailureGuard guard;
   private long topologyVersion;
   private VersionHistory history = new VersionHistory();
   private long versionOffset;
@@ -184,6 +188,19 @@ public final class ActorGraph {
     return statuses.getActiveCount() > 0;
   }
 
+  /** Call this before an owner uses the graph. */
+  public void setGuard(FailureGuard guard) {
+    this.guard = guard;
+  }
+
+  /**
+   * Runs a task of the owner that calls application code. After false the partition has stopped,
+   * and the caller must renew no proof and decide nothing.
+   */
+  public boolean runGuarded(Runnable task) {
+    return Objects.requireNonNull(guard).runTask(task);
+  }
+
   public void setObserver(GraphObserver observer) {
     this.observer = observer;
   }
@@ -224,7 +241,9 @@ public final class ActorGraph {
 
   /** Copies a source's row in {@link RowLayout} and returns its length. */
   public int readSourceRow(int handle, long[] destination) {
-    return publishedSource.moveTo(handle).readRow(topologyVersion, destination);
+    return publishedSource
+        .moveTo(handle)
+        .readRow(topologyVersion, destination, Objects.requireNonNull(guard));
   }
 
   /** Brings the published row of every view up to date. On a follower, catch up first. */
@@ -313,10 +332,43 @@ public final class ActorGraph {
     evaluator.rebuildViews();
   }
 
+  /**
+   * Returns a copy whose types were created for {@code newSettings}, and have computed every view.
+   */
+  ActorGraph withSettings(Application application, ClusterSettings newSettings, long index) {
+    entries.catchUp();
+    adaptRows();
+    WireWriter snapshot = new WireWriter();
+    writeActors(MapCodec.writeSettings(snapshot, newSettings));
+    ActorGraph graph =
+        restoreSnapshot(
+            application,
+            scratch,
+            index,
+            new WireReader(snapshot.getArray(), 0, snapshot.getLength()),
+            PartitionState.SNAPSHOT_VERSION);
+    graph.adaptRows();
+    graph.evaluator.deriveAllViews();
+    Arrays.fill(graph.views.silenceDeadlinesMs, 0);
+    if (!newSettings.schemas().equals(settings.schemas())) {
+      graph.views.requestRemoteRows();
+    }
+    return graph;
+  }
+
+  void advanceTime(long newTimeMs, long newWallClockMs, long index) {
+    wallClockMs = newWallClockMs;
+    timeMs = Math.max(timeMs, newTimeMs);
+    statuses.markSilentSources(timeMs, getVersion(index));
+  }
+
   void writeSnapshot(WireWriter output) {
     entries.catchUp();
     publishViews();
-    MapCodec.writeSettings(output, settings);
+    writeActors(MapCodec.writeSettings(output, settings));
+  }
+
+  private void writeActors(WireWriter output) {
     output.writeVarLong(topologyVersion).writeVarLong(versionOffset);
     output.writeVarLong(timeMs).writeVarLong(wallClockMs);
     history.writeSnapshot(output);

@@ -18,6 +18,7 @@ final class ActorTypes {
   private final List<ActorType> types;
   private final ViewLayout[] layouts;
   private final List<ActorSchema> loggedSchemas;
+  private final boolean hasLoggedSchemas;
 
   /**
    * Creates the types.
@@ -38,6 +39,7 @@ final class ActorTypes {
     List<ActorSchema> schemas = types.stream().map(ActorType::getSchema).toList();
     int expectedCount = settings.schemas().size();
     loggedSchemas = settings.schemas();
+    hasLoggedSchemas = schemas.equals(loggedSchemas);
     String conflict = settings.findSchemaConflict(schemas);
     if (!conflict.isEmpty()) {
       throw new IllegalStateException(
@@ -72,6 +74,10 @@ final class ActorTypes {
 
   ActorSchema getSchema(int typeIndex) {
     return types.get(typeIndex).getSchema();
+  }
+
+  boolean hasLoggedSchemas() {
+    return hasLoggedSchemas;
   }
 
   ActorSchema getLoggedSchema(int typeIndex) {

@@ -40,7 +40,11 @@ public enum EntryType {
   /** The end of a command's delivery. */
   RULE_DELIVERY,
   /** The progress of the rules' holds. */
-  RULE_HOLDS;
+  RULE_HOLDS,
+  /** A part of the leader's state, which waits for an {@link #APPLICATION_ACTIVATION}. */
+  CHECKPOINT_CHUNK,
+  /** Changes the application's version or the settings; see {@link VersionedState}. */
+  APPLICATION_ACTIVATION;
 
   static final EntryType[] VALUES = values();
 

@@ -10,6 +10,7 @@ import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.protocol.wire.WireReader;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ public final class EventApplier {
     plausibility = new PlausibilityFilter(graph);
     validators = new EventValidator[graph.types.getCount()];
     for (int typeIndex = 0; typeIndex < validators.length; typeIndex++) {
-      EventSchema schema = graph.types.getSchema(typeIndex).events();
+      EventSchema schema = graph.types.getLoggedSchema(typeIndex).events();
       if (schema != null) {
         validators[typeIndex] = new EventValidator(schema);
       }
@@ -94,6 +95,8 @@ public final class EventApplier {
       }
     }
     int feedId = feed == null ? FeedTable.NO_FEED : feed.getId();
+    int fieldCount =
+        Objects.requireNonNull(graph.types.getSchema(typeIndex).events()).fields().size();
     EventValidator validator = validators[typeIndex];
     boolean valid = validator.acceptsByHeaders(batch);
     allSaved = true;
@@ -103,6 +106,7 @@ public final class EventApplier {
     for (int start = 0; start < eventCount; start += STAGE_EVENT_COUNT) {
       int count = Math.min(eventCount - start, STAGE_EVENT_COUNT);
       batch.decodeEvents(start, start + count, events);
+      events.padFields(fieldCount);
       if (valid) {
         Arrays.fill(stageResults, SAVED);
       } else {

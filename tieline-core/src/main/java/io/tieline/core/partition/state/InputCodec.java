@@ -132,6 +132,7 @@ public final class InputCodec {
     long[] rows = views.working;
     int offset = views.getOffset(view);
     if (kind == KIND_ROW) {
+      int rowLength = views.getRowLength(view);
       views.remoteVersions[view] += input.readVarLong();
       changedMask = input.readVarLong();
       if (type == EntryType.INPUTS_V1) {
@@ -141,9 +142,14 @@ public final class InputCodec {
       }
       for (long mask = changedMask; mask != 0; mask &= mask - 1) {
         int index = Long.numberOfTrailingZeros(mask);
-        oldRow[index] = rows[offset + ROW + index];
-        rows[offset + ROW + index] += input.readSignedVarLong();
+        long difference = input.readSignedVarLong();
+        // The input's owner can have a later version of the application, with more fields.
+        if (index < rowLength) {
+          oldRow[index] = rows[offset + ROW + index];
+          rows[offset + ROW + index] += difference;
+        }
       }
+      changedMask &= (1L << rowLength) - 1;
     } else if (kind == KIND_PROVEN) {
       (views.unprovenViews.get(view) ? views.unprovenViews : views.arrivingViews).clear(view);
     } else {

@@ -28,7 +28,12 @@ public final class PartitionState {
   public static final String REFUSAL_PREFIX = "command refused: ";
 
   /** The format version that is written. Version 1, of release 0.1.0, is also read. */
-  private static final int SNAPSHOT_VERSION = 2;
+  static final int SNAPSHOT_VERSION = 2;
+
+  /**
+   * The application version of the leader that logged the definition. It is not part of a snapshot.
+   */
+  String definingVersion = "";
 
   private final Application application;
   private final EventColumns scratch;
@@ -144,6 +149,12 @@ public final class PartitionState {
     return "";
   }
 
+  void activateApplication(long index, ApplicationActivation activation) {
+    graph = Objects.requireNonNull(graph).withSettings(application, activation.settings(), index);
+    graph.advanceTime(activation.timeMs(), activation.discontinuity().wallClockMs(), index);
+    new HistoryEntries(graph, change).applyDiscontinuity(index, activation.discontinuity());
+  }
+
   private void applyTopologyCommand(EntryType type, long index, WireReader input) {
     long topologyVersion = input.readVarLong();
     int definitionChecksum = input.readInt();
@@ -166,6 +177,7 @@ public final class PartitionState {
           ActorGraph.create(application, scratch, definition, topologyVersion, index);
       change.readSiteLinks(definition);
       graph = defined;
+      definingVersion = input.hasRemaining() ? input.readString() : "";
       chunks.clear();
     }
   }
@@ -215,8 +227,5 @@ public final class PartitionState {
         input.readBoolean()
             ? ActorGraph.restoreSnapshot(application, scratch, index, input, formatVersion)
             : null;
-    if (graph != null && formatVersion == 1) {
-      graph.adaptRows();
-    }
   }
 }

@@ -105,13 +105,18 @@ sealed class SourceCursor implements Input, MutableRow {
   }
 
   /** Copies the row in {@link RowLayout} and returns its length. */
-  int readRow(long topologyVersion, long[] destination) {
+  int readRow(long topologyVersion, long[] destination, FailureGuard guard) {
     int fieldCount = getSchema().fields().size();
     destination[RowLayout.FLAGS] = isSilent() || isHeld() ? RowLayout.FLAG_DEGRADED : 0;
     destination[RowLayout.TOPOLOGY_VERSION] = topologyVersion;
     destination[RowLayout.SOURCE_COUNT] = 1;
     destination[RowLayout.UNREACHABLE_COUNT] = isUnreachable() ? 1 : 0;
-    destination[RowLayout.HELD_COUNT] = isHeld() && !isKnownZero() ? 1 : 0;
+    try {
+      destination[RowLayout.HELD_COUNT] = isHeld() && !isKnownZero() ? 1 : 0;
+    } catch (Throwable thrown) {
+      destination[RowLayout.HELD_COUNT] = 1;
+      guard.recordFailure(thrown);
+    }
     System.arraycopy(
         sources.rows,
         offset + SourceTable.FIRST_FIELD,

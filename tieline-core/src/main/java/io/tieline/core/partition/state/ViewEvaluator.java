@@ -104,6 +104,20 @@ final class ViewEvaluator {
     suspended = false;
   }
 
+  /**
+   * Derives the fields of each view of sources. The other views derive theirs when they are
+   * published.
+   */
+  void deriveAllViews() {
+    for (int view = 0; view < views.getCount(); view++) {
+      if (!links.isRemote(view) && !links.hasViewInputs(view)) {
+        markDirty(view, 0);
+        cursor.moveTo(view);
+        deriveFields();
+      }
+    }
+  }
+
   /** Selects the dirty view whose sources change next. */
   void selectView(int view) {
     cursor.moveTo(view);

@@ -164,6 +164,14 @@ public final class ViewTable {
     return proofWallClocksMs[view];
   }
 
+  /**
+   * Makes the next owner log each remote input's row again, because the logged one lacks appended
+   * fields.
+   */
+  void requestRemoteRows() {
+    Arrays.setAll(remoteVersions, view -> Math.max(0, remoteVersions[view] - 1));
+  }
+
   int getOffset(int view) {
     return view * stride + extremeCapacity;
   }

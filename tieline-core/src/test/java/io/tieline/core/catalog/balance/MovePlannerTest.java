@@ -128,11 +128,13 @@ class MovePlannerTest {
                       true,
                       NAMES,
                       "",
+                      "",
                       0,
                       eventCounts[group.id()]))
               .toList();
       statuses.put(
-          node.name(), new NodeStatus(node, "test", MapVersions.of(null), true, "", replicas));
+          node.name(),
+          new NodeStatus(node, "test", "1", 1, MapVersions.of(null), true, "", replicas));
     }
     return statuses;
   }

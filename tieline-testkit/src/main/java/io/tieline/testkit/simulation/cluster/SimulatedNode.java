@@ -4,6 +4,7 @@ import io.tieline.api.Application;
 import io.tieline.core.node.Node;
 import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.core.storage.StorageException;
+import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Peer;
 import io.tieline.protocol.runtime.Role;
@@ -82,6 +83,18 @@ public final class SimulatedNode extends SimulatedHost {
   void createComponents(SimulatedLoop process) {
     try {
       node = new Node(process, disk.attach(process), info, application, limits);
+      if (application instanceof GridApplication) {
+        // The grid's types never throw, so a stopped replica is a defect that must end the
+        // simulation.
+        node.getPartitionHost()
+            .setFailureListener(failure ->
+                process
+                    .createTimer(() -> {
+                      throw new IllegalStateException(
+                          "a replica on " + getName() + " stopped", failure);
+                    })
+                    .scheduleBy(process.getNowNs()));
+      }
     } catch (StorageException exception) {
       process.stopAfterFailure(exception);
     }

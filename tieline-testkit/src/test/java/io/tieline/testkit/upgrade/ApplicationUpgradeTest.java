@@ -1,0 +1,331 @@
+package io.tieline.testkit.upgrade;
+
+import static io.tieline.api.ActorSchema.NULL;
+import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
+import static io.tieline.testkit.upgrade.SensorApplication.FAILING_VALUE;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.core.node.Node;
+import io.tieline.core.partition.explain.Explainer;
+import io.tieline.core.partition.explain.Explanation;
+import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.core.topology.TopologyEditor;
+import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.link.ViewSnapshot;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.upgrade.SensorApplication.Defect;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Changes of the application and its settings. The client checks throughout that a version has one
+ * row.
+ */
+final class ApplicationUpgradeTest {
+  private static final SensorApplication ORIGINAL = new SensorApplication(1, false, Defect.NONE);
+  private static final SensorApplication DOUBLING = new SensorApplication(2, false, Defect.NONE);
+  private static final SensorApplication EXTENDED = new SensorApplication(1, true, Defect.NONE);
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          world,
+          ORIGINAL,
+          16 << 10,
+          new ReplicationLimits(2 << 10, 1 << 10, 256 << 10, 32 << 10, 128 << 10));
+  private final BlockingClient client;
+  private long sequence;
+
+  ApplicationUpgradeTest() {
+    if (Boolean.getBoolean("tieline.log")) {
+      world.setLogSink(System.out::println);
+    }
+    cluster.addNodes("a", 3);
+    cluster.addNodes("b", 3);
+    cluster.initialize(ORIGINAL.createGraph(), Map.of(), definition -> definition);
+    client = new BlockingClient(cluster, "a");
+  }
+
+  @Test
+  void replayByOtherCodeGetsHigherVersions() {
+    saveAmount("b", 30);
+    long version = waitForAmount("sensor/b", 30).getVersion();
+
+    restartNodes(cluster.listNodes(), DOUBLING);
+
+    assertThat(waitForAmount("sensor/b", 60).getVersion()).isGreaterThan(version);
+    waitForAmount("total/all", 60);
+  }
+
+  @Test
+  void versionActivatesWithTheLastVoterAndOlderNodesCannotOwn() {
+    List<SimulatedNode> nodes = cluster.listNodes("b");
+    long amount = 0;
+    for (SimulatedNode node : nodes.subList(0, 2)) {
+      restartNodes(List.of(node), DOUBLING);
+      // Each upgraded replica saves snapshots of another mix of both versions.
+      for (int count = 0; count < 100; count++) {
+        saveAmount("b", 1);
+      }
+      amount += 100;
+      transferOwnership(node);
+      assertThat(cluster.findOwner(getPartitionId())).isNotEqualTo(node);
+      waitForAmount("group/b", amount);
+      assertThat(collectStatus().healthy()).isTrue();
+    }
+
+    restartNodes(nodes.subList(2, 3), DOUBLING);
+    amount = client.readView("group/b").getField("amount");
+    assertThat(amount).isBetween(200L, 400L);
+    for (SimulatedNode node : nodes) {
+      transferOwnership(node);
+      assertThat(cluster.findOwner(getPartitionId())).isEqualTo(node);
+      saveAmount("b", 1);
+      amount += 2;
+      waitForAmount("group/b", amount);
+    }
+
+    restartNodes(nodes.subList(0, 1), ORIGINAL);
+    transferOwnership(nodes.getFirst());
+    assertThat(cluster.findOwner(getPartitionId())).isIn(nodes.subList(1, 3));
+    saveAmount("b", 1);
+    waitForAmount("total/all", amount + 2);
+    assertThat(getGroup(collectStatus()).applicationVersion()).isEqualTo(DOUBLING.getVersion());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void schemaGrowsNodeByNode(boolean upgradesInputsFirst) {
+    long amount = 0;
+    for (SimulatedNode node :
+        upgradesInputsFirst ? cluster.listNodes().reversed() : cluster.listNodes()) {
+      restartNodes(List.of(node), EXTENDED);
+      saveAmount("a", 1);
+      saveAmount("b", 1);
+      amount += 2;
+      waitForAmount("total/all", amount);
+      if (getGroup(collectStatus()).applicationVersion().equals(EXTENDED.getVersion())) {
+        assertThat(
+                new BlockingClient(cluster, "b")
+                    .writeEvent("b", 0, ++sequence, client.getWallClockMs(), 0, 7))
+            .isEqualTo(EventResult.SAVED);
+      }
+    }
+
+    BlockingClient newClient = new BlockingClient(cluster, "a");
+    assertThat(newClient.readView("sensor/a").getField("level")).isEqualTo(NULL);
+    newClient.waitForView("total/all", view -> view.getField("min_level") == 7);
+    TopologyEditor editor =
+        new TopologyEditor(
+            cluster.createAdminClient("a"),
+            requireNonNull(cluster.getNode("a-1").getNode().getDirectory().getMap()));
+    cluster.waitForResult(
+        editor.applyPlan(
+            TopologyPlanner.planChange(
+                cluster.waitForResult(editor.readTopology()), EXTENDED.createGraph())));
+    assertThat(
+            newClient
+                .waitForView("report/all", view -> view.getField("min_level") == 7)
+                .getField("amount"))
+        .isEqualTo(amount);
+  }
+
+  @Test
+  void removedFieldStopsThePartitionAndKeepsItsData() {
+    restartNodes(cluster.listNodes(), EXTENDED);
+    saveAmount("b", 5);
+
+    restartNodes(cluster.listNodes("b"), ORIGINAL);
+    assertThat(getGroup(collectStatus()).problems())
+        .anyMatch(
+            problem -> problem.contains("the fields of sensor must start with [amount, level]"));
+
+    restartNodes(cluster.listNodes("b"), EXTENDED);
+    waitForAmount("total/all", 5);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPLY_EVENT", "STACK_OVERFLOW", "ADD_INPUT", "IS_DEGRADED"})
+  void exceptionStopsOnlyItsPartition(Defect defect) {
+    SensorApplication defective = new SensorApplication(1, false, defect);
+    restartNodes(cluster.listNodes(), defective);
+    for (int count = 0; count < 100; count++) {
+      saveAmount("b", 1);
+    }
+    waitForAmount("group/b", 100);
+    CompletableFuture<EventResult> result =
+        client.sendEvent("b", 0, ++sequence, client.getWallClockMs(), FAILING_VALUE);
+    world.runFor(5 * SECOND_NS);
+    checkStopped(defect);
+    restartNodes(cluster.listNodes("b"), defective);
+    checkStopped(defect);
+
+    cluster.listNodes("b").forEach(node -> restartNodes(List.of(node), ORIGINAL));
+
+    assertThat(cluster.waitForResult(result).isAcknowledged()).isTrue();
+    waitForAmount("group/b", 100 + FAILING_VALUE);
+    restartNodes(cluster.listNodes("a"), ORIGINAL);
+    waitForAmount("total/all", 102 + FAILING_VALUE);
+    assertThat(collectStatus().healthy()).isTrue();
+  }
+
+  private void checkStopped(Defect defect) {
+    String cause = defect == Defect.STACK_OVERFLOW ? "StackOverflowError" : "defect in?" + defect;
+    assertThat(cluster.listNodes()).allMatch(SimulatedNode::isReady);
+    saveAmount("a", 1);
+    assertThat(client.getFreshness(client.readView("group/b")).status())
+        .isEqualTo(ViewStatus.STALE);
+    assertThat(client.readView("group/b").getField("amount")).isEqualTo(100);
+    assertThat(getGroup(collectStatus()).problems())
+        .filteredOn(problem -> problem.contains(cause))
+        .hasSize(3);
+
+    Node node = cluster.getNode("a-1").getNode();
+    CompletableFuture<Explanation> explanation = new CompletableFuture<>();
+    new Explainer(cluster.getNode("a-1").getLoop(), node.getDirectory(), node.getControlClient())
+        .explain(ActorAddress.parse("group/b"), explanation::complete);
+    assertThat(cluster.waitForResult(explanation).message())
+        .contains(cause, "with a corrected application");
+  }
+
+  @Test
+  void versionThatRefusesTheLoggedDefinitionLosesNothing() {
+    saveAmount("b", 5);
+    restartNodes(cluster.listNodes("b"), new SensorApplication(1, false, Defect.INITIALIZE_ROW));
+    assertThat(getGroup(collectStatus()).problems())
+        .anyMatch(problem -> problem.contains("INITIALIZE_ROW"));
+
+    restartNodes(cluster.listNodes("b"), ORIGINAL);
+    waitForAmount("group/b", 5);
+  }
+
+  /**
+   * Both versions compute the same rows, so every amount must count once whenever a node loses
+   * power.
+   */
+  @Test
+  void interruptedActivationsLoseNothing() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<SimulatedNode> nodes = cluster.listNodes("b");
+    for (int round = 1; round <= 40; round++) {
+      SensorApplication application =
+          round % 2 == 0 ? ORIGINAL : new SensorApplication(1, false, Defect.APPLY_EVENT);
+      CompletableFuture<EventResult> result =
+          client.sendEvent("b", 0, ++sequence, client.getWallClockMs(), 1);
+      nodes.forEach(node -> node.setApplication(application));
+      nodes.forEach(SimulatedNode::kill);
+      nodes.forEach(SimulatedNode::start);
+      CompletableFuture<String> activation = new CompletableFuture<>();
+      world.setLogSink(line -> {
+        if (line.contains("activating application version")) {
+          activation.complete(line);
+        }
+      });
+      cluster.waitForResult(activation);
+      world.runFor(random.nextLong(5_000_000));
+      SimulatedNode node = nodes.get(random.nextInt(nodes.size()));
+      node.losePower();
+      node.start();
+      assertThat(cluster.waitForResult(result).isAcknowledged()).isTrue();
+      waitForAmount("total/all", round);
+    }
+  }
+
+  @Test
+  void settingsFromBothSidesOfASplitApplyEverywhere() {
+    saveAmount("a", 1);
+    saveAmount("b", 2);
+    waitForAmount("total/all", 3);
+    cluster.getNetwork().isolate("b");
+    changeSettings("a", Map.of("silent_after_ms", "2000"));
+    changeSettings("b", Map.of("scale", "10"));
+    cluster.getNetwork().heal();
+    waitForAmount("total/all", 30);
+    world.runFor(5 * SECOND_NS);
+
+    restartNodes(cluster.listNodes(), ORIGINAL);
+    saveAmount("b", 1);
+    assertThat(waitForAmount("group/b", 30).getField("silent_count")).isZero();
+    world.runFor(3 * SECOND_NS);
+    assertThat(client.readView("group/b").getField("silent_count")).isEqualTo(1);
+
+    changeSettings("a", Map.of("scale", "2"));
+    waitForAmount("total/all", 8);
+  }
+
+  @Test
+  void invalidSettingsChangeNothing() {
+    Map.of("scale", "x", "color", "1", "stale_after_ms", "5", "silent_after_ms", "1e3")
+        .forEach((key, value) ->
+            assertThatThrownBy(() -> changeSettings("a", Map.of(key, value)))
+                .hasCauseInstanceOf(IllegalArgumentException.class));
+    assertThat(cluster.getNewestMap("a").getSettingsRevision()).isZero();
+  }
+
+  private void changeSettings(String site, Map<String, String> values) {
+    ClusterMap map = cluster.getNewestMap(site);
+    cluster.waitForResult(
+        cluster
+            .createAdminClient(site)
+            .changeSettings(map, requireNonNull(map.findSite(site)), values));
+  }
+
+  private void saveAmount(String sensor, long amount) {
+    assertThat(
+            client
+                .writeEvent(sensor, 0, ++sequence, client.getWallClockMs(), amount)
+                .isAcknowledged())
+        .isTrue();
+  }
+
+  private ViewSnapshot waitForAmount(String address, long amount) {
+    return client.waitForView(
+        address,
+        view ->
+            view.getField("amount") == amount
+                && client.getFreshness(view).status() != ViewStatus.STALE);
+  }
+
+  private void restartNodes(List<SimulatedNode> nodes, SensorApplication application) {
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(node -> node.setApplication(application));
+    nodes.forEach(SimulatedNode::start);
+    world.runFor(4 * SECOND_NS);
+  }
+
+  private void transferOwnership(SimulatedNode target) {
+    SimulatedNode owner = requireNonNull(cluster.findOwner(getPartitionId()));
+    requireNonNull(owner.getNode().getPartitionHost().findReplica(getPartitionId()))
+        .transferLeadership(target.getName());
+    world.runFor(SECOND_NS / 2);
+  }
+
+  /** Returns the only partition of site {@code b}. */
+  private int getPartitionId() {
+    return cluster.getNewestMap("b").getSites().getLast().partitions().getFirst().id();
+  }
+
+  private static ClusterStatus.Group getGroup(ClusterStatus status) {
+    return status.sites().getLast().groups().getLast();
+  }
+
+  private ClusterStatus collectStatus() {
+    return cluster.waitForResult(
+        ClusterStatus.collect(cluster.createAdminClient("a"), cluster.getNewestMap("b")));
+  }
+}
