@@ -160,6 +160,15 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void reportsAWrappedCounterWithAStoppedClockAsAConflict() {
+    assertThat(recordEvent(0, 65535, START_MS)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 65500, START_MS)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 0, START_MS)).isEqualTo(CONFLICT);
+    sources.backfill = true;
+    assertThat(recordEvent(0, 0, START_MS)).isEqualTo(LATE);
+  }
+
+  @Test
   void reportsAnOmittedGenerationAsAConflict() {
     assertCurrentReadings(1, 5, 0, NEWEST);
     assertThat(recordEvent(1, 6, advanceClock())).isEqualTo(NEWEST);
