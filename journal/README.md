@@ -13,7 +13,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Frames](frames.md) | The fixed cost of a round: wake-ups, TLS, huge pages and an AOT cache |
 | | [Catalog](catalog.md) | Map distribution, look-ups, balancing and splits |
 | Writing | [Ingest path](ingest-path.md) | The batch format, routing, and isolation from a cut site |
-| | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence are kept |
+| | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence were kept in 0.1.0 |
+| | [Event identity](event-identity.md) | Timestamps as sequences, gaps by age, and contradictions |
 | | [Feeds](feeds.md) | Extending a view's age to the gateway |
 | | [Broker sources](broker-sources.md) | What Kafka and MQTT let a feed prove |
 | | [Saved files](saved-files.md) | Column names, titles, line breaks and damaged ids |

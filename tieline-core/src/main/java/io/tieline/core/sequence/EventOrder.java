@@ -52,7 +52,9 @@ final class EventOrder {
           && isCurrent(timestampMs, CLOCK_TOLERANCE_MS)
           && (step >= headLeadMs || step <= history.getMaxUsualStepMs());
     }
-    if (timestampMs == history.getHeadTimestampMs() && !backfill && Math.min(step, history.getHeadSequence() - sequence) > MAX_REORDER_DISTANCE) {
+    if (timestampMs == history.getHeadTimestampMs()
+        && !backfill
+        && Math.min(step, history.getHeadSequence() - sequence) > MAX_REORDER_DISTANCE) {
       // The clock has stopped or is coarse, so only the distance shows that the counter wrapped.
       return true;
     }

@@ -1,0 +1,63 @@
+# Event identity
+
+## Problem
+
+In [0.1.0](sequence-tracking.md) every reading without a sequence left a gap, and gaps were kept by count. Checks from outside
+found three consequences.
+
+- Real gaps were displaced by the empty ones. Of 30 one-minute outages, backfilled in order, 420 of 900 readings expired.
+- All meters filled their 192 B blocks in the same cycle. At 1M readings/s the cluster stalled after 188 s. The tracker alone shows
+  it: cycle 95 costs 2,000 ns per event, and the others 170.
+- Only a used sequence with the highest timestamp ever was a conflict. A wrapped counter was saved as late, and the meter froze.
+
+## Representation
+
+Exact history costs 2 B per reading with jitter: 3.6 KB per meter and hour, or 1.8 GB for a node. So something must be forgotten,
+and the steps in which nothing is missing are the cheapest to forget. Only the last option of each group was built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| An old event inside a usual step | Answer `duplicate` | An off-schedule last gasp would be acknowledged and lost |
+| | Answer `expired` | Never wrong |
+| The latest 16 steps | Move them to the history at each gap | 32 B per skipped reading, where the gap itself takes 6 |
+| | Keep short gaps in the ring until they leave it | A reading that is a cycle late never reaches the history |
+| The history | One block per source, decoded whole | The work grows with the block, which made backfill cause elections |
+| | Sorted pages of 64 B in slabs by size class | A binary search and one page per event; no object per source |
+| Ageing | A timer, or compaction when a block is full | Falls due for all sources at once |
+| | By the event's timestamp | A three-hour backlog would be too old on arrival |
+| | By each page's last change; an allocation compacts its own source and two others | The work follows the allocations |
+| Counters mixed with timestamps | Reject the odd kind | A meter whose first reading is the odd one is refused until its generation rises |
+| | A history for each value of "has a sequence" | An explicit sequence that equals the timestamp would count twice, and 0.1.0's state has no such flag |
+| | A history for the sequences from 2^40 to 2^42, and one for the rest | The identity is unchanged, and old state splits by value |
+| Contradictions | The lowest and highest timestamp | One far-future timestamp disables the test |
+| | Up to four ranges of sequences with their timestamp bounds | The common event extends the last range through the row alone |
+| 0.1.0's state | Convert a partition at its first new entry | All sources at once |
+| | Convert a source at its first rare event | A counter without gaps never needs it |
+
+A backlog from a topic without keys can deliver every sixth reading first, with a perfectly usual step of 12 s. Two rules protect
+it. Steps stay exact while the clock offset changes, and the usual step rises only after an hour.
+
+## Measured
+
+The tracker alone, 100,000 sources in handle order, a step of 2 s, 0.5% skipped. One run each, on a machine that other work had
+nearly saturated, so only the large ratios mean anything.
+
+| | ns per event, 0.1.0 | Now | Snapshot bytes per source, 0.1.0 | Now |
+|---|---|---|---|---|
+| Counter, none skipped | 26-28 | 4-40 | 9 | 20 |
+| Timestamps with jitter | 160-188 | 28-67 | 158-205 | 75 after 20 minutes |
+| The same, an hour behind | 173-191 | 44-78 | 158-205 | 80 |
+| Microseconds as explicit sequences | 309-340 | 898-1,163 | 237-249 | 613 |
+
+Over six simulated hours with jitter, the snapshot was 112, 165, 176, 177, 177 and 177 B per source.
+
+## Wrong guesses and what is left
+
+- The first version called every event delayed whose timestamp was over 12 s from the wall clock. A fleet with a constant latency
+  then kept exact steps for ever: 460 to 850 ns per event and 650 B per source. The row now holds the recent offset.
+- Late events that landed in the ring pushed their predecessors into the inexact run, so a retry of a backfill's end expired.
+- The simulator found a counter that wraps under a stopped clock. Equal timestamps had counted as late.
+- Sources that start together fill their rings together, and each then learns its usual step: once, in a cycle of 1,400 to
+  2,000 ns per event, which includes compiling that path.
+- Irregular explicit sequences got slower and larger, because each step may hide a reading and is now kept up to the budget. Their
+  timestamps could tell which steps are usual, at the price of a second ring.
