@@ -10,9 +10,11 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Failover](failover.md) | A timeline of the slow failovers, and their three causes |
 | | [Storage](storage.md) | One log per node, and the cost of a commit |
 | | [Replication rounds](round-pacing.md) | Paced rounds and the choice of garbage collector |
+| | [Resource limits](resource-limits.md) | Heap shares, descriptors, oversized ids and refused links |
 | | [Frames](frames.md) | The fixed cost of a round: wake-ups, TLS, huge pages and an AOT cache |
 | | [Catalog](catalog.md) | Map distribution, look-ups, balancing and splits |
 | Writing | [Ingest path](ingest-path.md) | The batch format, routing, and isolation from a cut site |
+| | [Old routes](old-routes.md) | Finding a moved meter whose former owner is cut off |
 | | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence were kept in 0.1.0 |
 | | [Event identity](event-identity.md) | Timestamps as sequences, gaps by age, and contradictions |
 | | [Feeds](feeds.md) | Extending a view's age to the gateway |
@@ -20,6 +22,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Saved files](saved-files.md) | Column names, titles, line breaks and damaged ids |
 | | [HTTP](http-ingest.md) | Malformed rows, the reply deadline, overload, cost per reading, pages and the slowest interfaces |
 | Views | [Engine state](engine-state.md) | The view API, versions, silence and proof groups |
+| | [Fallback rows](fallback-rows.md) | A transformer's last version for a new reader across a cut |
 | | [Engine speed](engine-speed.md) | The roofline per reading, and each change's gain |
 | | [Large batches](large-batches.md) | Batches that grow under load, sorting, call-free loops, and why followers still apply |
 | | [Apply loop](apply-loop.md) | The profile at capacity, the fused loop, and why twice Flink's rate is out of reach |

@@ -201,11 +201,12 @@ class IngestRouterTest {
     assertThat(local.savedEvents).isEmpty();
   }
 
-@Test
-void sourceNumbersHoldForAStreamThatOpensAboveTheCacheLimit() {
- cluster.world.setMaxHeapBytes(100);
- gateway.writeFor(100, "a1", "a2");
- ScriptedGateway second = new ScriptedGateway(cluster, router, "", false);
- assertThat(second.stream.registerSources(List.of("a3"))).isEqualTo(gateway.stream.registerSources(List.of("a3")));
-}
+  @Test
+  void sourceNumbersHoldForAStreamThatOpensAboveTheCacheLimit() {
+    cluster.world.setMaxHeapBytes(100);
+    gateway.writeFor(100, "a1", "a2");
+    ScriptedGateway second = new ScriptedGateway(cluster, router, "", false);
+    assertThat(second.stream.registerSources(List.of("a3")))
+        .isEqualTo(gateway.stream.registerSources(List.of("a3")));
+  }
 }
