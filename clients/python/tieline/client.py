@@ -123,7 +123,8 @@ class Client:
         changes: list[dict[str, object]] = []
         for link_id in self._subscriptions.keys() - sent_ids:
             subscription = self._subscriptions[link_id]
-            held = {"version": subscription.row.version} if subscription.row else {}
+            row = subscription.row
+            held = {"version": row.version, "history_id": subscription.history_id} if row else {}
             changes.append({"type": "subscribe", "id": link_id, "view": subscription.view, **held})
         changes += [{"type": "unsubscribe", "id": link_id} for link_id in sent_ids - self._subscriptions.keys()]
         return changes
@@ -144,6 +145,7 @@ class Client:
                     proof.has_feeds, proof.feed_time_ms = "feed_time_ms" in message, message.get("feed_time_ms")
                     proof.estimated_unix_ms = message.get("estimated_unix_ms")
                 case "link" if subscription:
+                    subscription.history_id = message.get("history_id", subscription.history_id)
                     group = message["group"]
                     subscription.proof = replace(subscription.proof) if group is None else groups[group]
                     subscription.stale_after_ms = self._stale_after_ms

@@ -84,6 +84,7 @@ class Subscription:
         self.link_id = link_id
         self.view = view
         self.row: Row | None = None
+        self.history_id: str | None = None
         self.proof = Proof()
         self.refusal: str | None = None
         self.stale_after_ms = 1000

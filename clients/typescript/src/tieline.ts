@@ -49,7 +49,7 @@ interface Row {
 type Message =
   | { type: "hello"; protocol_version: number; cluster_id: string; stale_after_ms: number }
   | ({ type: "proof"; group: string } & Proof)
-  | { type: "link"; id: number; group: string | null }
+  | { type: "link"; id: number; group: string | null; history_id?: string }
   | ({ type: "row"; id: number } & Row)
   | { type: "gone"; id: number }
   | { type: "credit_request"; id: number }
@@ -62,6 +62,8 @@ interface Copy {
   /** Shared by the copies of one proof group, and replaced in place. */
   group: { proof: Proof };
   refusal: string | null;
+  /** The history to which the version of `row` belongs. */
+  historyId?: string | undefined;
 }
 
 export interface Subscription {
@@ -301,8 +303,8 @@ export class Client {
     this.deadlineMs = this.clock.readMs() + CONNECT_TIMEOUT_MS;
     socket.onopen = () => {
       this.send([{ type: "credit", token_ms: this.clock.readMs() }]);
-      for (const [id, { view, row }] of this.copies)
-        this.send([{ type: "subscribe", id, view, version: row?.version }]);
+      for (const [id, { view, row, historyId }] of this.copies)
+        this.send([{ type: "subscribe", id, view, version: row?.version, history_id: historyId }]);
     };
     socket.onmessage = (event) => this.applyFrame(JSON.parse(event.data));
     socket.onerror = () => {};
@@ -335,6 +337,7 @@ export class Client {
       } else {
         const copy = this.copies.get(message.id ?? -1);
         if (copy && message.type === "link") {
+          copy.historyId = message.history_id ?? copy.historyId;
           copy.group = message.group === null ? { proof: copy.group.proof } : this.getGroup(message.group);
         } else if (copy && ["row", "gone", "error"].includes(message.type)) {
           copy.row = message.type === "row" ? message : null;

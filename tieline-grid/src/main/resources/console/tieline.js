@@ -221,8 +221,8 @@ export class Client {
         this.deadlineMs = this.clock.readMs() + CONNECT_TIMEOUT_MS;
         socket.onopen = () => {
             this.send([{ type: "credit", token_ms: this.clock.readMs() }]);
-            for (const [id, { view, row }] of this.copies)
-                this.send([{ type: "subscribe", id, view, version: row?.version }]);
+            for (const [id, { view, row, historyId }] of this.copies)
+                this.send([{ type: "subscribe", id, view, version: row?.version, history_id: historyId }]);
         };
         socket.onmessage = (event) => this.applyFrame(JSON.parse(event.data));
         socket.onerror = () => { };
@@ -257,6 +257,7 @@ export class Client {
             else {
                 const copy = this.copies.get(message.id ?? -1);
                 if (copy && message.type === "link") {
+                    copy.historyId = message.history_id ?? copy.historyId;
                     copy.group = message.group === null ? { proof: copy.group.proof } : this.getGroup(message.group);
                 }
                 else if (copy && ["row", "gone", "error"].includes(message.type)) {

@@ -2,6 +2,7 @@ package io.tieline.cli.cluster;
 
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.core.catalog.operation.MembershipEditor;
+import io.tieline.core.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.DrainNode.class,
       ClusterCommand.RemoveNode.class,
       ClusterCommand.SetValues.class,
+      ClusterCommand.AcknowledgeLoss.class,
       SplitCommand.class,
       ForceRecoverCommand.class
     })
@@ -99,6 +101,20 @@ public final class ClusterCommand {
       SiteMap changed = session.runOperation(admin -> admin.changeSettings(map, site, values));
       printProgress("the catalog of site " + siteName + " committed " + values);
       return map.withSite(changed);
+    }
+  }
+
+  @Command(
+      name = "acknowledge-loss",
+      description = "Stop reporting the lost writes that the status shows.")
+  static final class AcknowledgeLoss extends ClusterSubcommand {
+    @Override
+    ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
+      ClusterMap map = session.fetchMap(connection.getUrls());
+      session
+          .runOperation(admin -> LossAcknowledgement.acknowledgeLosses(admin, map))
+          .forEach(id -> printProgress("acknowledged the loss in partition " + id));
+      return map;
     }
   }
 

@@ -117,6 +117,7 @@ final class StatusReporter {
         problem.isEmpty() ? status.waitReason() : problem,
         partitions.findActiveVersion(status.groupId()),
         index == null ? 0 : index.getSourceCount(),
-        index == null ? 0 : index.getAppliedEventCount());
+        index == null ? 0 : index.getAppliedEventCount(),
+        index == null ? 0 : index.getLossWallClockMs());
   }
 }

@@ -92,9 +92,12 @@ public final class Node {
             topologyService::splitPartition);
     linkService = new LinkService(loop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
+
     linkService.setFallbackSource(
         new FallbackService(loop, directory, controlServer, partitionHost));
+    linkService.setReadinessCheck(() -> getReadinessProblem().isEmpty());
     linkService.start();
+
     ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
   }

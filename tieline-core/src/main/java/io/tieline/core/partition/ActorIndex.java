@@ -93,6 +93,11 @@ public final class ActorIndex {
     return changing;
   }
 
+  /** Returns when an unacknowledged loss of committed entries was detected; otherwise 0. */
+  public long getLossWallClockMs() {
+    return graph.getHistory().getLossWallClockMs();
+  }
+
   public int getSourceCount() {
     return graph.getSourceCount();
   }

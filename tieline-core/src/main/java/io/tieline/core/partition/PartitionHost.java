@@ -309,12 +309,6 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   }
 
   @Override
-  public long getHistoryId(int partitionId) {
-    ActorGraph graph = Objects.requireNonNull(partitions.get(partitionId)).getGraph();
-    return Objects.requireNonNull(graph).getHistory().getId();
-  }
-
-  @Override
   public boolean reportHeldVersion(int partitionId, HeldVersion held) {
     return Objects.requireNonNull(partitions.get(partitionId)).reportHeldVersion(held);
   }

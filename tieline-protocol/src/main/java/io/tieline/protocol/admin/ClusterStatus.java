@@ -4,6 +4,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -50,6 +51,7 @@ public record ClusterStatus(
    * @param owner null if no reachable replica owns it
    * @param replicas what the map assigns, preferred owner first
    * @param voters the owner's voters; without an owner, those that any replica knows
+   * @param dataLost whether it has lost committed entries, and no operator has acknowledged that
    */
   public record Group(
       int id,
@@ -58,8 +60,17 @@ public record ClusterStatus(
       List<String> replicas,
       List<String> voters,
       long sourceCount,
+      boolean dataLost,
       String applicationVersion,
       List<String> problems) {}
+
+  public List<Integer> listPartitionsWithLoss() {
+    return sites.stream()
+        .flatMap(site -> site.groups().stream())
+        .filter(Group::dataLost)
+        .map(Group::id)
+        .toList();
+  }
 
   /** Asks every node. {@code map} may be outdated, as a node's copy is across a partition. */
   public static CompletableFuture<ClusterStatus> collect(AdminClient admin, ClusterMap map) {
@@ -154,6 +165,7 @@ public record ClusterStatus(
     String owner = null;
     long sourceCount = 0;
     String applicationVersion = "";
+    long lossWallClockMs = 0;
     List<String> voters = new ArrayList<>();
     for (NodeStatus status : statuses.values()) {
       ReplicaStatus replica = status.findReplica(group.id());
@@ -164,6 +176,7 @@ public record ClusterStatus(
         }
         voters.addAll(replica.voters());
         applicationVersion = replica.applicationVersion();
+        lossWallClockMs = replica.lossWallClockMs();
         sourceCount = Math.max(sourceCount, replica.sourceCount());
       }
     }
@@ -171,6 +184,12 @@ public record ClusterStatus(
     List<String> problems = new ArrayList<>(owner == null ? List.of("no owner") : List.of());
     if (owner != null && !sortedVoters.equals(group.replicas().stream().sorted().toList())) {
       problems.add("moving from " + sortedVoters);
+    }
+    if (lossWallClockMs != 0) {
+      problems.add(
+          "lost acknowledged writes, detected at "
+              + Instant.ofEpochMilli(lossWallClockMs)
+              + ": its disks were older than what readers had seen. Send the missing events again, then run 'tieline cluster acknowledge-loss'");
     }
     for (String name : group.replicas()) {
       NodeStatus status = statuses.get(name);
@@ -190,6 +209,7 @@ public record ClusterStatus(
         group.replicas(),
         sortedVoters,
         sourceCount,
+        lossWallClockMs != 0,
         applicationVersion,
         problems);
   }

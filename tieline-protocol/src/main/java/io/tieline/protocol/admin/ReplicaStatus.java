@@ -14,6 +14,7 @@ import java.util.List;
  * @param applicationVersion the version that the partition's log names; empty if there is none
  * @param sourceCount the number of sources in the partition
  * @param eventCount the events that this process has applied; its rate is the partition's load
+ * @param lossWallClockMs when an unacknowledged loss of committed entries was detected; otherwise 0
  */
 public record ReplicaStatus(
     int groupId,
@@ -23,7 +24,8 @@ public record ReplicaStatus(
     String waitReason,
     String applicationVersion,
     long sourceCount,
-    long eventCount) {
+    long eventCount,
+    long lossWallClockMs) {
   static ReplicaStatus read(WireReader input) {
     return new ReplicaStatus(
         input.readVarInt(),
@@ -32,6 +34,7 @@ public record ReplicaStatus(
         input.readList(WireReader::readString),
         input.readString(),
         input.readString(),
+        input.readVarLong(),
         input.readVarLong(),
         input.readVarLong());
   }
@@ -45,6 +48,7 @@ public record ReplicaStatus(
         .writeString(waitReason)
         .writeString(applicationVersion)
         .writeVarLong(sourceCount)
-        .writeVarLong(eventCount);
+        .writeVarLong(eventCount)
+        .writeVarLong(lossWallClockMs);
   }
 }

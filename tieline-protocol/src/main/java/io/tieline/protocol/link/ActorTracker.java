@@ -45,6 +45,7 @@ final class ActorTracker {
 
   private final ActorTrackers trackers;
   private volatile @Nullable Publication publication;
+  private long publishedHistoryId;
   private volatile boolean notFound;
   private volatile boolean refused;
 
@@ -70,6 +71,7 @@ final class ActorTracker {
   void moveToTable(@Nullable CopyTable table) {
     freezeSnapshot();
     if (copy != null) {
+      copy.table.heldVersions.removeConflict(this);
       copy.table.snapshots.removeTracker(copy.slot);
       copy.table.releaseCopy(copy, false);
       copy = null;
@@ -108,10 +110,10 @@ final class ActorTracker {
       }
       return false;
     }
-    Publication previous = publication;
+
     boolean updated = false;
-    if (readerCount > 0
-        && (previous == null || previous.snapshot().getVersion() <= source.getVersion())) {
+    if (readerCount > 0 && canPublish(source)) {
+      publishedHistoryId = source.historyId;
       TimedProof proof = source.table.snapshots.createTimedProof(group.proof);
       ViewSnapshot earlier = getSnapshot();
       updated =
@@ -126,6 +128,19 @@ final class ActorTracker {
     }
     notFound = false;
     return updated;
+  }
+
+  /** Returns whether {@code source} has the published row or a later one. */
+  private boolean canPublish(Copy source) {
+    Publication previous = publication;
+    long version = previous == null ? Copy.NO_VERSION : previous.snapshot().getVersion();
+    HeldVersion held = new HeldVersion(publishedHistoryId, version, true);
+    if (held.conflictsWith(source.historyId, source.getVersion())) {
+      source.table.heldVersions.addConflict(this, held);
+      return false;
+    }
+    source.table.heldVersions.removeConflict(this);
+    return version <= source.getVersion();
   }
 
   private void freezeSnapshot() {

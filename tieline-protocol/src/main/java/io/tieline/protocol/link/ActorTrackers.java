@@ -138,14 +138,19 @@ final class ActorTrackers {
     }
   }
 
+  void retryUnreachableLookups() {
+    unreachableTrackers.retryLookups();
+  }
+
   private void locateActors() {
+    boolean answeringReads = cache.isAnsweringReads();
     ClusterMap map = cache.directory.getMap();
     Map<Integer, List<ActorTracker>> batches = new TreeMap<>();
     for (ActorTracker tracker : removeAll(trackersToLocate)) {
       if (!tracker.needsLocation()) {
         continue;
       }
-      if (map == null) {
+      if (map == null || !answeringReads) {
         unreachableTrackers.addTracker(tracker);
         continue;
       }

@@ -55,13 +55,18 @@ public final class AddressSession {
     publisher.onCredit(requestId, tokenNs);
   }
 
+  /** Opens a link for a subscriber that states no history. */
+  public void subscribe(int linkId, ActorAddress address, long heldVersion) {
+    subscribe(linkId, address, new HeldVersion(HeldVersion.UNKNOWN_HISTORY, heldVersion, false));
+  }
+
   /**
-   * Opens a link. Only versions above {@code heldVersion} are sent.
+   * Opens a link. Only versions above {@code held} are sent.
    *
    * @throws IllegalArgumentException if {@code linkId} is in use or the session or node is at its
    *     limit
    */
-  public void subscribe(int linkId, ActorAddress address, long heldVersion) {
+  public void subscribe(int linkId, ActorAddress address, HeldVersion held) {
     if (subscriptions.containsKey(linkId)) {
       throw new IllegalArgumentException("subscription id " + linkId + " is in use");
     }
@@ -73,7 +78,7 @@ public final class AddressSession {
       if (!budget.tryAddLink(account, LinkBudget.ANY_PARTITION, address)) {
         throw new IllegalArgumentException(LinkBudget.REFUSAL);
       }
-      subscriptions.put(linkId, new Subscription(linkId, address, heldVersion));
+      subscriptions.put(linkId, new Subscription(linkId, address, held));
     }
   }
 
@@ -102,13 +107,14 @@ public final class AddressSession {
     private final Runnable notice = this::writeNotice;
     private final int linkId;
     private final ActorTracker tracker;
-    private long heldVersion;
+    private HeldVersion held;
+    private boolean trusted;
     private @Nullable PublishedLink link;
     private boolean notFoundDue;
 
-    Subscription(int linkId, ActorAddress address, long heldVersion) {
+    Subscription(int linkId, ActorAddress address, HeldVersion held) {
       this.linkId = linkId;
-      this.heldVersion = heldVersion;
+      this.held = held;
       tracker = trackers.addObserver(address, this);
       onLocationChanged();
     }
@@ -116,14 +122,15 @@ public final class AddressSession {
     @Override
     public void onLocationChanged() {
       if (link != null) {
-        heldVersion = link.heldVersion;
+        held = link.getHeldVersion().asMoved();
+        trusted = link.trusted;
         link.close();
         link = null;
         // The subscriber must stop applying the proofs of the link's former group.
         publisher.addNotice(notice);
       }
       if (tracker.isNotFound()) {
-        heldVersion = Copy.NO_VERSION;
+        held = HeldVersion.NONE;
         notFoundDue = true;
         publisher.addNotice(notice);
       }
@@ -139,7 +146,8 @@ public final class AddressSession {
                 StreamKind.forPriority(tracker.schema.priority()),
                 linkId,
                 0,
-                heldVersion);
+                held,
+                trusted);
       }
     }
 

@@ -20,6 +20,8 @@ final class BinaryEncoder implements FrameEncoder {
   /** The link of the previous record since the stream was selected; otherwise 0. */
   private int previousLinkId;
 
+  private long previousHistoryId;
+
   /** Creates an encoder; {@code output} is empty between frames, so connections can share it. */
   BinaryEncoder(Connection connection, WireWriter output) {
     this.connection = connection;
@@ -55,8 +57,15 @@ final class BinaryEncoder implements FrameEncoder {
   }
 
   @Override
-  public void writeJoin(int linkId, int serial, int group) {
+  public void writeJoin(int linkId, int serial, int group, long historyId) {
     writeLinkTag(LinkFormat.JOIN, linkId).writeVarLong(serial).writeVarLong(group);
+    output.writeSignedVarLong(historyId - previousHistoryId);
+    previousHistoryId = historyId;
+  }
+
+  @Override
+  public void writeDetach(int linkId, int serial) {
+    writeJoin(linkId, serial, 0, HeldVersion.UNKNOWN_HISTORY);
   }
 
   @Override

@@ -101,6 +101,12 @@ final class BinarySession implements ConnectionListener {
           codec = new SubscriptionCodec();
         }
         case LinkFormat.SUBSCRIBE -> requireChannel(selected).subscribe(codec, tag, frame);
+        case LinkFormat.HELD_VERSION -> {
+          HeldVersion held = HeldVersion.read(frame);
+          if (fromNode) {
+            requireChannel(channels.get(id)).channel.table.heldVersions.addReport(held);
+          }
+        }
         case LinkFormat.UNSUBSCRIBE -> requireChannel(selected).unsubscribe(id);
         default ->
             throw new MalformedDataException("unknown link record " + LinkFormat.getKind(tag));
@@ -188,12 +194,14 @@ final class BinarySession implements ConnectionListener {
           return;
         }
       }
+
       PublishedLink link =
-          channel.openLink(address, kind, linkId, request.serial(), request.heldVersion());
+          channel.openLink(address, kind, linkId, request.serial(), request.held(), fromNode);
       links[linkId] = link;
       if (!fromNode) {
         cache.fallbackReader.addCopy(link.copy, schema);
       }
+
       if (previous != null) {
         // The subscription only changes the pace, so the new link takes over the reservation.
         previous.close();

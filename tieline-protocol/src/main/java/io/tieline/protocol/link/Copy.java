@@ -24,6 +24,7 @@ public final class Copy {
   boolean background;
 
   long releasedNs;
+  long historyId = HeldVersion.UNKNOWN_HISTORY;
 
   /** Whether the publisher has refused the latest subscription. */
   boolean refused;
@@ -45,6 +46,10 @@ public final class Copy {
 
   public long getVersion() {
     return table.rows.getVersion(slot);
+  }
+
+  HeldVersion getHeldVersion() {
+    return new HeldVersion(historyId, getVersion(), false);
   }
 
   /** Returns a new array with the row in {@link RowLayout}. */

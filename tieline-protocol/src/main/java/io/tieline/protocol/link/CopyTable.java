@@ -33,6 +33,7 @@ final class CopyTable extends ObservableRowTable {
   final Set<PublisherChannel> channels = new LinkedHashSet<>();
   final SharedSnapshots snapshots;
   final RowColumns rows = new RowColumns();
+  final HeldVersionReporter heldVersions = new HeldVersionReporter();
 
   /** The slots whose latest subscription the upstream channel has answered. */
   final BitSet confirmedSlots = new BitSet();
@@ -44,6 +45,7 @@ final class CopyTable extends ObservableRowTable {
   boolean permanent;
 
   private final EventLoop loop;
+  private final ProofSource detachedSource = new ProofSource(Proof.NONE);
   private final Map<ActorAddress, Copy> copiesByAddress = new HashMap<>();
   private final ArrayDeque<Integer> freeSlots = new ArrayDeque<>();
   private @Nullable Copy[] copies = {};
@@ -181,6 +183,31 @@ final class CopyTable extends ObservableRowTable {
       copy.refused = refused;
       snapshots.markSlotChanged(copy.slot);
     }
+  }
+
+  /** Call this before a row of {@code historyId} replaces the copy's. */
+  void setHistory(Copy copy, long historyId) {
+    if (copy.historyId != historyId) {
+      heldVersions.addReport(copy.getHeldVersion());
+      copy.historyId = historyId;
+      rows.clearDelta(copy.slot);
+      for (PublishedLink link = firstLinks[copy.slot]; link != null; link = link.nextOfCopy) {
+        link.sharesHistory = false;
+      }
+    }
+  }
+
+  /** Ends the renewal of a copy's proof. */
+  void detachProof(Copy copy) {
+    ProofGroup group = copy.getGroup();
+    if (group != null && !group.source.proof.equals(Proof.NONE)) {
+      joinSource(copy, detachedSource);
+    }
+  }
+
+  /** Returns whether an upstream that reaches the owner has answered for every copy. */
+  boolean isSynchronized() {
+    return path.size() == 1 || (!path.isEmpty() && confirmedSlots.cardinality() == getCopyCount());
   }
 
   void markGone(Copy copy) {

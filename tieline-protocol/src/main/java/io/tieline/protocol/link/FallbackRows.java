@@ -48,7 +48,11 @@ public final class FallbackRows {
       int slot = ownedTable.acquire(view);
       if (ownedTable.getState(slot) == RowTable.State.PRESENT) {
         int length = ownedTable.readRow(slot, row);
-        payload.reset().writeVarLong(ownedTable.getVersion(slot)).writeVarLong(length);
+        payload
+            .reset()
+            .writeLong(ownedTable.getHistoryId())
+            .writeVarLong(ownedTable.getVersion(slot))
+            .writeVarLong(length);
         LinkFormat.writeFields(payload, Arrays.copyOf(row, length));
         LinkFormat.writeProof(
             payload, ownedTable.getProof(ownedTable.getProofGroup(slot)).shiftTime(-nowNs));
@@ -95,6 +99,7 @@ public final class FallbackRows {
   }
 
   private void fillCopy(Copy copy, WireReader payload) {
+    copy.table.setHistory(copy, payload.readLong());
     long version = payload.readVarLong();
     long[] row = new long[payload.readIndex(RowLayout.MAX_LENGTH + 1)];
     RowDelta fields = new RowDelta();

@@ -20,7 +20,12 @@ public interface FrameEncoder {
   }
 
   /** Puts a link under the proofs of {@code group}. Its row follows unless that is already held. */
-  void writeJoin(int linkId, int serial, int group);
+  void writeJoin(int linkId, int serial, int group, long historyId);
+
+  /** Takes a link out of its group, whose proofs are of another history than the held row. */
+  default void writeDetach(int linkId, int serial) {
+    writeLeave(linkId, serial);
+  }
 
   /** Takes a link out of its group, because the partition does not have the actor. */
   void writeLeave(int linkId, int serial);

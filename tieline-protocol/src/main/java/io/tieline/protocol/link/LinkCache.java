@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ public abstract class LinkCache implements RowTables, ViewSource {
 
   private static final long NODE_SILENCE_TIMEOUT_NS = 200_000_000L;
   private static final long CLIENT_SILENCE_TIMEOUT_NS = 300_000_000L;
+
+  /** A leader whose partition has stopped publishes no rows. */
+  private static final long SYNCHRONIZATION_TIMEOUT_NS = 1_000_000_000L;
 
   final EventLoop loop;
   final Directory directory;
@@ -51,6 +55,10 @@ public abstract class LinkCache implements RowTables, ViewSource {
   private long lastTickNs;
   private long sleptNs;
   private boolean closed;
+  private long synchronizationDeadlineNs = Long.MAX_VALUE;
+
+  /** Null once reads are answered. */
+  private @Nullable BooleanSupplier readinessCheck;
 
   /** Creates the cache of the node {@code nodeName}, or of a client if the name is empty. */
   protected LinkCache(
@@ -153,6 +161,35 @@ public abstract class LinkCache implements RowTables, ViewSource {
     connections.clear();
   }
 
+  /** Answers no client until {@code check} has returned true once. */
+  public void setReadinessCheck(BooleanSupplier check) {
+    readinessCheck = check;
+    scheduleTick();
+  }
+
+  /**
+   * A restarted node can get a lagging peer's rows, which are older than those that it served
+   * before. So it also waits for the rows of each leader that its replicas follow.
+   */
+  boolean isAnsweringReads() {
+    if (readinessCheck != null && readinessCheck.getAsBoolean()) {
+      synchronizationDeadlineNs =
+          Math.min(synchronizationDeadlineNs, loop.getNowNs() + SYNCHRONIZATION_TIMEOUT_NS);
+      if (loop.getNowNs() >= synchronizationDeadlineNs
+          || tables.values().stream().noneMatch(this::isBehindLeader)) {
+        readinessCheck = null;
+        trackers.retryUnreachableLookups();
+      }
+    }
+    return readinessCheck == null;
+  }
+
+  private boolean isBehindLeader(CopyTable table) {
+    return table.isInUse()
+        && !table.isSynchronized()
+        && !ownedTables.getOwnerHint(table.partitionId).isEmpty();
+  }
+
   /** Returns the map. A connection exists only after one has arrived. */
   ClusterMap getMap() {
     return Objects.requireNonNull(directory.getMap());
@@ -220,12 +257,13 @@ public abstract class LinkCache implements RowTables, ViewSource {
     for (CopyTable table : List.copyOf(tables.values())) {
       table.runMaintenance(nowNs);
       table.routeSelector.updateUpstream();
+      table.heldVersions.sendReports(nowNs, table.routeSelector::reportHeldVersion);
       if (!table.isInUse() && !table.permanent) {
         table.routeSelector.close();
         tables.remove(table.partitionId);
       }
     }
-    if (!tables.isEmpty() || !connections.isEmpty()) {
+    if (!isAnsweringReads() || !tables.isEmpty() || !connections.isEmpty()) {
       scheduleTick();
     }
   }

@@ -16,6 +16,7 @@ final class LinkFormat {
   static final int SELECT_CHANNEL = 3;
   static final int SUBSCRIBE = 4;
   static final int UNSUBSCRIBE = 5;
+  static final int HELD_VERSION = 6;
 
   // Publisher to subscriber. The records up to GONE name a link.
   static final int DELTA_ROW = 0;

@@ -47,7 +47,9 @@ public final class LinkServer implements ConnectionAcceptor {
       @Override
       public void onOpen(Connection connection) {
         Role role = connection.getPeer().role();
-        if (role.includes(Role.VIEWER) && cache.directory.getMap() != null) {
+        if (role.includes(Role.VIEWER)
+            && cache.directory.getMap() != null
+            && (role == Role.NODE || cache.isAnsweringReads())) {
           PublisherPool pool = role == Role.NODE ? nodePool : clientPool;
           session = new BinarySession(cache, pool, budget, connection, output);
         } else {

@@ -8,11 +8,6 @@ public interface OwnedTables {
   /** Returns the partition's table while this node owns it, otherwise null. */
   @Nullable RowTable findOwnedTable(int partitionId);
 
-  /** Returns the history of an owned partition's rows. When it changes, every version increases. */
-  default long getHistoryId(int partitionId) {
-    return 0;
-  }
-
   /**
    * Tells an owned partition that a node holds a row of another history. Returns false if the call
    * must be repeated later.

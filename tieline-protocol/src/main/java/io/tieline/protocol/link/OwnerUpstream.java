@@ -71,6 +71,10 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   // By the owner's slot.
   private final BitSet acquiredSlots = new BitSet();
   private final BitSet laterHopSlots = new BitSet();
+
+  /** The slots whose copy may be of another history than {@link #historyId}. */
+  private final BitSet uncheckedSlots = new BitSet();
+
   private int[] tableSlots = new int[8];
 
   /** The indexes at which the owner's row may differ from the copy, as a bit mask. */
@@ -79,6 +83,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   private @Nullable OwnerGroup[] groupsBySlot = new OwnerGroup[8];
 
   private long sweepNumber;
+  private long historyId;
 
   OwnerUpstream(EventLoop loop, RowTable ownedTable, CopyTable table) {
     this.loop = loop;
@@ -109,12 +114,14 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     acquiredSlots.set(slot);
     laterHopSlots.set(slot, ownedTable.hasRemoteInputs(slot));
     dueSlots.set(slot);
+    uncheckedSlots.set(slot);
     onUpdate();
   }
 
   @Override
   public void removeCopy(Copy copy) {
     acquiredSlots.clear(copy.upstreamId);
+    table.heldVersions.removeConflict(copy);
     setGroup(copy.upstreamId, null);
     ownedTable.release(copy.upstreamId);
   }
@@ -153,6 +160,11 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   private void runSweep() {
     sweepNumber++;
+    if (historyId != ownedTable.getHistoryId()) {
+      historyId = ownedTable.getHistoryId();
+      uncheckedSlots.or(acquiredSlots);
+      dueSlots.or(acquiredSlots);
+    }
     copyRows(dueSlots);
     for (RowClass rowClass : classes) {
       SweepSchedule schedule = rowClass.schedule();
@@ -205,7 +217,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     if (state == RowTable.State.GONE) {
       table.markGone(copy);
     } else if (groupsBySlot[slot] != null) {
-      table.joinSource(copy, new ProofSource(Proof.NONE));
+      table.detachProof(copy);
     }
     setGroup(slot, null);
   }
@@ -215,6 +227,9 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
       int slot = batchSlots[index];
       int tableSlot = tableSlots[slot];
       long version = ownedTable.getVersion(slot);
+      if (uncheckedSlots.get(slot) && !tryAdoptHistory(slot, version)) {
+        continue;
+      }
       if (version > table.rows.getVersion(tableSlot)) {
         table.rows.setRow(
             tableSlot, version, batchRows[index], batchLengths[index], changedMasks[slot]);
@@ -227,6 +242,21 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
         joinGroup(slot, number);
       }
     }
+  }
+
+  /** Moves a copy to the owner's history, unless its version would not increase. */
+  private boolean tryAdoptHistory(int slot, long version) {
+    Copy copy = table.getCopy(tableSlots[slot]);
+    if (copy.getHeldVersion().conflictsWith(historyId, version)) {
+      table.heldVersions.addConflict(copy, copy.getHeldVersion());
+      table.detachProof(copy);
+      setGroup(slot, null);
+      return false;
+    }
+    table.heldVersions.removeConflict(copy);
+    table.setHistory(copy, historyId);
+    uncheckedSlots.clear(slot);
+    return true;
   }
 
   private void joinGroup(int slot, int number) {

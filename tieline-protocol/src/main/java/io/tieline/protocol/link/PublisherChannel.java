@@ -27,9 +27,14 @@ final class PublisherChannel {
   }
 
   PublishedLink openLink(
-      ActorAddress address, StreamKind kind, int linkId, int serial, long heldVersion) {
+      ActorAddress address,
+      StreamKind kind,
+      int linkId,
+      int serial,
+      HeldVersion held,
+      boolean trusted) {
     Copy copy = table.acquireCopy(address, kind == StreamKind.BACKGROUND);
-    PublishedLink link = new PublishedLink(getStream(kind), copy, linkId, serial, heldVersion);
+    PublishedLink link = new PublishedLink(getStream(kind), copy, linkId, serial, held, trusted);
     if (copy.state != RowTable.State.PENDING) {
       link.stream.markChanged(link);
     }

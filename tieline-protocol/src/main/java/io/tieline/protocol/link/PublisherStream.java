@@ -183,6 +183,16 @@ final class PublisherStream {
       }
       return;
     }
+    if (!link.sharesHistory) {
+      boolean wasJoined = link.group != null;
+      leaveGroup(link);
+      if (!link.tryAdoptHistory()) {
+        if (wasJoined) {
+          encoder.writeDetach(link.id, link.serial);
+        }
+        return;
+      }
+    }
     SentGroup group = link.group;
     boolean separated =
         encoder.separatesRowsOfLostFeeds()
@@ -199,6 +209,7 @@ final class PublisherStream {
         encoder.writeRow(link.id, link.copy);
       }
       link.heldVersion = version;
+      link.trusted = true;
       publisher.sentRowCount++;
     }
   }
@@ -215,7 +226,7 @@ final class PublisherStream {
     }
     group.memberCount++;
     link.group = group;
-    encoder.writeJoin(link.id, link.serial, group.number);
+    encoder.writeJoin(link.id, link.serial, group.number, link.copy.historyId);
   }
 
   private void lowerProof(FrameEncoder encoder, SentGroup group, Proof present) {

@@ -80,6 +80,20 @@ final class RouteSelector {
     }
   }
 
+  /** Passes {@code held} toward the owner, and returns false if that must be repeated. */
+  boolean reportHeldVersion(HeldVersion held) {
+    if (owner != null) {
+      return cache.ownedTables.reportHeldVersion(table.partitionId, held);
+    }
+    if (active == null || table.getPath().isEmpty() || !active.isResponsive()) {
+      return false;
+    }
+    if (!cache.nodeName.isEmpty()) {
+      active.connection.writeHeldVersion(active, held);
+    }
+    return true;
+  }
+
   void scheduleUpdate() {
     updateTimer.scheduleBy(0);
   }

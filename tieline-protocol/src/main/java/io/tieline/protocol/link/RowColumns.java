@@ -52,7 +52,7 @@ public final class RowColumns {
     clearDelta(slot);
   }
 
-  private void clearDelta(int slot) {
+  void clearDelta(int slot) {
     baseVersions[slot] = Copy.NO_VERSION;
     consumed[slot] = false;
   }

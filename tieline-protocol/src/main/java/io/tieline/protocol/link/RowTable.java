@@ -66,6 +66,11 @@ public interface RowTable {
 
   long getVersion(int slot);
 
+  /** At an owner, returns the history of all rows. When it changes, every version increases. */
+  default long getHistoryId() {
+    return 0;
+  }
+
   /**
    * Copies a present row, in {@link RowLayout}, into {@code destination} and returns its length.
    */

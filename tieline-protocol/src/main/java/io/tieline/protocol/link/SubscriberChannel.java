@@ -171,7 +171,7 @@ final class SubscriberChannel implements Upstream {
                 lastSerial,
                 settings.findTypeIndex(copy.address.type()),
                 copy.address.id(),
-                copy.getVersion(),
+                copy.getHeldVersion(),
                 copy.background));
       }
     }
@@ -240,7 +240,7 @@ final class SubscriberChannel implements Upstream {
   }
 
   /** Handles a link's move into {@code group}; a negative group means that the actor is gone. */
-  void onConfirmation(int slot, int serial, int group) {
+  void onConfirmation(int slot, int serial, int group, long historyId) {
     Copy copy = table.findCopy(slot);
     if (copy == null || copy.upstreamId != serial) {
       return;
@@ -254,10 +254,15 @@ final class SubscriberChannel implements Upstream {
       table.markGone(copy);
       return;
     }
+    if (historyId == HeldVersion.UNKNOWN_HISTORY) {
+      table.detachProof(copy);
+      return;
+    }
     ProofSource source = sources.get(getSourceKey(group));
     if (source == null) {
       throw new MalformedDataException("link " + slot + " joins undefined proof group " + group);
     }
+    table.setHistory(copy, historyId);
     table.joinSource(copy, source);
   }
 }

@@ -37,6 +37,9 @@ final class SubscriberConnection implements Dialer.Listener {
   private long readBytes;
   private boolean sendBlocked;
 
+  /** The history id in the previous {@code JOIN} record of this connection. */
+  private long historyId;
+
   SubscriberConnection(LinkCache cache, String nodeName) {
     this.cache = cache;
     this.nodeName = nodeName;
@@ -61,6 +64,11 @@ final class SubscriberConnection implements Dialer.Listener {
   private void writeOpen(SubscriberChannel channel) {
     LinkFormat.writeTag(output, LinkFormat.OPEN_CHANNEL, channel.id)
         .writeVarLong(channel.table.partitionId);
+    scheduleSend();
+  }
+
+  void writeHeldVersion(SubscriberChannel channel, HeldVersion held) {
+    held.write(LinkFormat.writeTag(output, LinkFormat.HELD_VERSION, channel.id));
     scheduleSend();
   }
 
@@ -133,6 +141,7 @@ final class SubscriberConnection implements Dialer.Listener {
     output.reset();
     sentBytes = 0;
     readBytes = 0;
+    historyId = 0;
     if (dialer.isConnected()) {
       sendCredit(0);
       channels.values().forEach(this::writeOpen);
@@ -201,15 +210,16 @@ final class SubscriberConnection implements Dialer.Listener {
     }
   }
 
-  private static void readConfirmation(
+  private void readConfirmation(
       WireReader frame, @Nullable SubscriberChannel channel, int kind, int linkId) {
     int serial = frame.readVarInt();
     int group = kind == LinkFormat.JOIN ? frame.readVarInt() : -1;
+    historyId += kind == LinkFormat.JOIN ? frame.readSignedVarLong() : 0;
     boolean refused = kind == LinkFormat.GONE && frame.readBoolean();
     if (channel != null && refused) {
       channel.onRefusal(linkId, serial);
     } else if (channel != null) {
-      channel.onConfirmation(linkId, serial, group);
+      channel.onConfirmation(linkId, serial, group, historyId);
     }
   }
 

@@ -17,13 +17,14 @@ final class SubscriptionCodec {
       int serial,
       int typeIndex,
       String actorId,
-      long heldVersion,
+      HeldVersion held,
       boolean background) {}
 
   private int previousLinkId;
   private int previousSerial;
   private byte[] previousActorId = {};
   private long previousVersion;
+  private long previousHistoryId;
 
   void writeSubscription(WireWriter output, Subscription subscription) {
     byte[] actorId = subscription.actorId().getBytes(StandardCharsets.UTF_8);
@@ -34,7 +35,8 @@ final class SubscriptionCodec {
         .writeVarLong(subscription.typeIndex() << 1 | (subscription.background() ? 1 : 0))
         .writeVarLong(sharedLength)
         .writeBytes(Arrays.copyOfRange(actorId, sharedLength, actorId.length))
-        .writeSignedVarLong(subscription.heldVersion() - previousVersion);
+        .writeSignedVarLong(subscription.held().version() - previousVersion)
+        .writeSignedVarLong(subscription.held().historyId() - previousHistoryId);
     setPrevious(subscription, actorId);
   }
 
@@ -53,9 +55,10 @@ final class SubscriptionCodec {
           "actor id has " + id.length() + " characters; the limit is " + LinkFormat.MAX_ID_LENGTH);
     }
     long heldVersion = previousVersion + input.readSignedVarLong();
+    HeldVersion held =
+        new HeldVersion(previousHistoryId + input.readSignedVarLong(), heldVersion, false);
     Subscription subscription =
-        new Subscription(
-            linkId, serial, typeAndPace >>> 1, id, heldVersion, (typeAndPace & 1) != 0);
+        new Subscription(linkId, serial, typeAndPace >>> 1, id, held, (typeAndPace & 1) != 0);
     setPrevious(subscription, actorId);
     return subscription;
   }
@@ -64,6 +67,7 @@ final class SubscriptionCodec {
     previousLinkId = subscription.linkId();
     previousSerial = subscription.serial();
     previousActorId = actorId;
-    previousVersion = subscription.heldVersion();
+    previousVersion = subscription.held().version();
+    previousHistoryId = subscription.held().historyId();
   }
 }

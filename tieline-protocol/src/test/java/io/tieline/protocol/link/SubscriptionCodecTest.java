@@ -34,10 +34,17 @@ class SubscriptionCodecTest {
   void unrelatedSubscriptionsSurviveTheRoundTrip() {
     List<Subscription> subscriptions =
         List.of(
-            new Subscription(4_000_000, Integer.MAX_VALUE, 2, "Té1", 1L << 52, true),
-            new Subscription(0, 1, 0, "Tè1", Copy.NO_VERSION, false),
-            new Subscription(0, 2, 1, "Tè1", 0, false),
-            new Subscription(7, 3, 1, "T", 9, true));
+            new Subscription(
+                4_000_000,
+                Integer.MAX_VALUE,
+                2,
+                "Té1",
+                new HeldVersion(HeldVersion.UNKNOWN_HISTORY, 1L << 52, false),
+                true),
+            new Subscription(
+                0, 1, 0, "Tè1", new HeldVersion(Long.MAX_VALUE, Copy.NO_VERSION, false), false),
+            new Subscription(0, 2, 1, "Tè1", new HeldVersion(0, 0, false), false),
+            new Subscription(7, 3, 1, "T", new HeldVersion(7, 9, false), true));
     assertThat(decodeSubscriptions(encodeSubscriptions(subscriptions))).isEqualTo(subscriptions);
   }
 
@@ -45,14 +52,18 @@ class SubscriptionCodecTest {
   void neighborsTakeUnderNineBytesEach() {
     List<Subscription> subscriptions =
         IntStream.range(10_000, 11_000)
-            .mapToObj(id -> new Subscription(id, id, 1, "T" + id, 5_000_000 + id % 40, false))
+            .mapToObj(id ->
+                new Subscription(
+                    id, id, 1, "T" + id, new HeldVersion(7, 5_000_000 + id % 40, false), false))
             .toList();
     assertThat(encodeSubscriptions(subscriptions).length).isLessThan(9 * subscriptions.size());
   }
 
   @Test
   void negativeLinkIdIsMalformed() {
-    byte[] bytes = encodeSubscriptions(List.of(new Subscription(-1, 1, 0, "T", 0, false)));
+    byte[] bytes =
+        encodeSubscriptions(
+            List.of(new Subscription(-1, 1, 0, "T", new HeldVersion(0, 0, false), false)));
     assertThatThrownBy(() -> decodeSubscriptions(bytes))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("link id -1");

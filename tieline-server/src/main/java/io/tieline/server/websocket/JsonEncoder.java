@@ -81,9 +81,9 @@ final class JsonEncoder implements AddressSession.Transport {
   }
 
   @Override
-  public void writeJoin(int linkId, int serial, int group) {
+  public void writeJoin(int linkId, int serial, int group, long historyId) {
     beginMessage("link", linkId);
-    appendGroup(group).append('}');
+    appendGroup(group).append(",\"history_id\":\"").append(historyId).append("\"}");
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
+import io.tieline.protocol.link.HeldVersion;
 import io.tieline.protocol.runtime.MemoryBudget;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
@@ -213,7 +214,8 @@ final class LinkSocket {
                 ? readInteger(message, "version", Long.MAX_VALUE)
                 : Copy.NO_VERSION;
         String view = message.path("view").asString("");
-        return target -> subscribe(target, id, view, version);
+        HeldVersion held = new HeldVersion(readHistoryId(message), version, false);
+        return target -> subscribe(target, id, view, held);
       }
       case "unsubscribe" -> {
         int id = (int) readInteger(message, "id", Integer.MAX_VALUE);
@@ -224,11 +226,24 @@ final class LinkSocket {
     }
   }
 
-  private void subscribe(AddressSession target, int id, String view, long version) {
+  private void subscribe(AddressSession target, int id, String view, HeldVersion held) {
     try {
-      target.subscribe(id, ActorAddress.parse(view), version);
+      target.subscribe(id, ActorAddress.parse(view), held);
     } catch (IllegalArgumentException exception) {
       pendingErrors.add(createError(id, exception.getMessage()).toString());
+    }
+  }
+
+  private static long readHistoryId(JsonNode message) {
+    if (!message.hasNonNull("history_id")) {
+      return HeldVersion.UNKNOWN_HISTORY;
+    }
+    JsonNode text = message.get("history_id");
+    try {
+      return Long.parseLong(text.isString() ? text.asString() : "");
+    } catch (NumberFormatException exception) {
+      throw new IllegalArgumentException(
+          "history_id must be the string from a link message", exception);
     }
   }
 

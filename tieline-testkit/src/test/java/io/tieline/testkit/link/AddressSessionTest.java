@@ -88,7 +88,7 @@ class AddressSessionTest implements AddressSession.Transport {
   }
 
   @Override
-  public void writeJoin(int linkId, int serial, int group) {
+  public void writeJoin(int linkId, int serial, int group, long historyId) {
     addRecord("join " + linkId + " in " + channelId);
   }
 

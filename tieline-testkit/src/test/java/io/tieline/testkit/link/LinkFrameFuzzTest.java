@@ -50,6 +50,7 @@ class LinkFrameFuzzTest implements ConnectionListener {
         .writeByte(2 << 1)
         .writeByte(0)
         .writeString("a0")
+        .writeSignedVarLong(-1)
         .writeSignedVarLong(-1);
   }
 

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
+import io.tieline.core.node.Node;
+import io.tieline.core.partition.explain.FeedAdministration;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.TopologyGenerator;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.link.ViewSnapshot;
@@ -108,6 +111,7 @@ class FrameFuzzTest {
     cluster.getWorld().setFrameFilter((from, to, service, frame) -> frame);
     SimulatedClient reader = cluster.addClient("site-a");
     SimulatedLoop loop = reader.getLoop();
+    retireFeeds(cluster);
     ViewSubscription region =
         reader.getLinkClient().subscribe(new ActorAddress("region", "R1"), subscription -> {});
     cluster.waitUntil(
@@ -120,6 +124,18 @@ class FrameFuzzTest {
                   != ViewStatus.STALE;
         });
     assertThat(cluster.listNodes()).allMatch(SimulatedNode::isReady);
+  }
+
+  /** The feeds of the killed clients are lost, and would keep the region stale. */
+  private static void retireFeeds(SimulatedCluster cluster) {
+    Node node = cluster.listNodes().getFirst().getNode();
+    ClusterMap map = cluster.getNewestMap("site-a");
+    FeedAdministration feeds = new FeedAdministration(node.getDirectory(), node.getControlClient());
+    cluster.getWorld().runFor(10 * STEP_NS);
+    feeds.listFeeds(
+        map,
+        report ->
+            report.feeds().forEach(feed -> feeds.retireFeed(map, feed.name(), retired -> {})));
   }
 
   private static void runClientWithMutatedFrames(

@@ -68,7 +68,10 @@ final class InputTable implements RowTable.Listener {
 
   /** Returns the present group of an acquired slot. */
   Group findGroup(int slot) {
-    int number = rows.getState(slot) == RowTable.State.PRESENT ? rows.getProofGroup(slot) : -1;
+    return getGroup(rows.getState(slot) == RowTable.State.PRESENT ? rows.getProofGroup(slot) : -1);
+  }
+
+  Group getGroup(int number) {
     while (groups.size() <= number + 1) {
       groups.add(new Group(this, groups.size() - 1));
     }

@@ -117,6 +117,11 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   }
 
   @Override
+  public long getHistoryId() {
+    return graph.getHistory().getId();
+  }
+
+  @Override
   public long getVersion(int number) {
     int view = viewsBySlot.getInt(number);
     if (view != NONE) {

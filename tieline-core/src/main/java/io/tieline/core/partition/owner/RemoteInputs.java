@@ -46,6 +46,9 @@ final class RemoteInputs {
   /** The changed inputs whose logged status may differ from their group's. */
   private final BitSet statusCheckViews = new BitSet();
 
+  /** The inputs whose table has another row than the log, at a version that is not higher. */
+  private final BitSet divergentViews = new BitSet();
+
   private final InputCodec codec;
   private final WireWriter records = new WireWriter();
   private final long[] row = new long[RowLayout.MAX_LENGTH];
@@ -167,6 +170,7 @@ final class RemoteInputs {
     }
     sweepScheduled = false;
     sweepRequested = false;
+    changedViews.or(divergentViews);
 
     for (int view = changedViews.nextSetBit(0);
         view >= 0;
@@ -194,10 +198,25 @@ final class RemoteInputs {
   private void updateGroup(int view) {
     Group oldGroup = groups[view];
     Group group = oldGroup.table.findGroup(slots[view]);
+    divergentViews.set(view, group.number >= 0 && isDivergent(view, group.table.rows));
+    if (divergentViews.get(view)
+        && group.table.rows.getProof(group.number).timeNs() <= log.getStartNs()) {
+      // The table is behind the log, or the logged row is of a lost history. Only a proof from
+      // after the logged row's time can show the latter, and then the table's row replaces it.
+      group = group.table.getGroup(-1);
+    }
     if (group != oldGroup) {
       countMember(view, oldGroup, -1);
       joinGroup(view, group, oldGroup.lastProvenNs);
     }
+  }
+
+  private boolean isDivergent(int view, RowTable table) {
+    if (table.getVersion(slots[view]) > views.getRemoteVersion(view)) {
+      return false;
+    }
+    table.readRow(slots[view], row);
+    return !codec.isLoggedRow(view, row);
   }
 
   /** An input brings its time along, so that changing groups does not restart its timeout. */
@@ -251,17 +270,19 @@ final class RemoteInputs {
     RowTable table = groups[view].table.rows;
     long loggedVersion = views.getRemoteVersion(view);
     long version = groups[view].number < 0 ? Copy.NO_VERSION : table.getVersion(slots[view]);
-    // After a failover the table may be behind the log. Its proof then holds for the logged row
-    // too.
-    if (version > loggedVersion) {
-      long heldVersion = proposedVersions[view] == loggedVersion ? loggedVersion : Copy.NO_VERSION;
+    if (version > loggedVersion || divergentViews.get(view)) {
+      long heldVersion =
+          version > loggedVersion && proposedVersions[view] == loggedVersion
+              ? loggedVersion
+              : Copy.NO_VERSION;
       if (!codec.addDelta(view, table, slots[view], heldVersion)) {
         // The fields that the input's version of the application lacks keep their logged values.
         views.readPublishedRow(view, row);
         table.readRow(slots[view], row);
         codec.addRow(view, version, row);
       }
-      proposedVersions[view] = version;
+      // An unchanged version could not show whether the entry was applied.
+      proposedVersions[view] = version == loggedVersion ? Copy.NO_VERSION : version;
     }
   }
 

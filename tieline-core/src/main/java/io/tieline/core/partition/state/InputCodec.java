@@ -39,7 +39,7 @@ public final class InputCodec {
     this.views = views;
   }
 
-  /** Adds a row in {@code RowLayout}, whose {@code version} is above the logged one. */
+  /** Adds a row in {@code RowLayout}. */
   public void addRow(int view, long version, long[] row) {
     long[] rows = views.working;
     int offset = views.getOffset(view) + ROW;
@@ -62,6 +62,10 @@ public final class InputCodec {
       addHeader(view, KIND_ROW);
     }
     return written;
+  }
+
+  public boolean isLoggedRow(int view, long[] row) {
+    return views.compareRow(view, row, 0) == 0;
   }
 
   public void addFresh(int view) {

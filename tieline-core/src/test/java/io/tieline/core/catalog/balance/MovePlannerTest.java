@@ -130,7 +130,8 @@ class MovePlannerTest {
                       "",
                       "",
                       0,
-                      eventCounts[group.id()]))
+                      eventCounts[group.id()],
+                      0))
               .toList();
       statuses.put(
           node.name(),
