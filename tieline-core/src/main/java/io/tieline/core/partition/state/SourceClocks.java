@@ -22,7 +22,7 @@ import java.util.Arrays;
  * and otherwise the first event since which the offset has been steady.
  */
 final class SourceClocks {
-  static final int RECORD_LENGTH = 3;
+  private static final int RECORD_LENGTH = 3;
 
   private static final int BASELINE_MS = 0;
   private static final int REFERENCE_TIME_MS = 1;
@@ -62,6 +62,7 @@ final class SourceClocks {
   private long timeMs;
   private long wallClockMs;
   private boolean backfill;
+  private long commonLagMs;
 
   SourceClocks(SourceTable sources) {
     this.sources = sources;
@@ -78,13 +79,13 @@ final class SourceClocks {
    * source must have no record.
    */
   boolean isCommonEvent(SourceCursor source, EventCursor event) {
-    long lagMs = source.computeLagMs(timeMs, event.getTimestampMs());
-    return lagMs >= MIN_COMMON_LAG_MS && lagMs <= MAX_COMMON_LAG_MS && !isTooOld(event);
+    commonLagMs = source.computeLagMs(timeMs, event.getTimestampMs());
+    return commonLagMs >= MIN_COMMON_LAG_MS && commonLagMs <= MAX_COMMON_LAG_MS && !isTooOld(event);
   }
 
-  /** Records an event that passed {@link #isCommonEvent}, before the sequence tracker does. */
-  void recordCommonEvent(SourceCursor source, EventCursor event) {
-    source.setActivity(timeMs, source.computeLagMs(timeMs, event.getTimestampMs()));
+  /** Records the event that has just passed {@link #isCommonEvent}. */
+  void recordCommonEvent(SourceCursor source) {
+    source.setActivity(timeMs, commonLagMs);
   }
 
   /**
@@ -151,7 +152,7 @@ final class SourceClocks {
   }
 
   private boolean isTooOld(EventCursor event) {
-    return !event.hasSequence() && event.getTimestampMs() < wallClockMs - MAX_AGE_MS;
+    return event.getTimestampMs() < wallClockMs - MAX_AGE_MS && !event.hasSequence();
   }
 
   /** Returns the baseline of a source without a record. */

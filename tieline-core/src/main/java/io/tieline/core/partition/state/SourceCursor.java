@@ -87,13 +87,17 @@ sealed class SourceCursor implements Input, MutableRow {
 
   @Override
   public boolean isHeld() {
-    long flags = getMetadata() & (SILENT | FEED_LOST | NOT_CURRENT);
-    return flags != 0 && (flags != SILENT || getType().isHeldWhileSilent());
+    return !isHealthy() && ((getMetadata() & (FEED_LOST | NOT_CURRENT)) != 0 || getType().isHeldWhileSilent());
   }
 
   @Override
   public boolean isStale() {
     return isUnreachable();
+  }
+
+  /** Returns whether {@link Healthy} may show this source. */
+  final boolean isHealthy() {
+    return (getMetadata() & (SILENT | FEED_LOST | NOT_CURRENT)) == 0;
   }
 
   /** Returns whether a confirmed feed vouches that the row's announced silence continues. */

@@ -193,7 +193,7 @@ final class SourceUpdater {
   }
 
   private void recordCommonEvent(SourceCursor cursor) {
-    clocks.recordCommonEvent(cursor, event);
+    clocks.recordCommonEvent(cursor);
     sources.sequences.recordNextEvent(
         sources.rows,
         cursor.getSequenceOffset(),

@@ -23,6 +23,8 @@ final class ViewCursor implements Accumulator {
   static final int ADD = 1;
   static final int RETRACT = -1;
 
+  private static final long COUNT_MASK = (1L << RowLayout.FIRST_FIELD) - (1L << RowLayout.SOURCE_COUNT);
+
   private final ViewTable views;
 
   @SuppressWarnings("NullAway.Init") // Set by the first moveTo.
@@ -83,16 +85,31 @@ final class ViewCursor implements Accumulator {
     return this;
   }
 
-  /** Starts the contribution of a linked view. */
+  /** Starts the contribution of a linked view, apart from its counts and inherited fields. */
   ViewCursor startView(int sign, ViewInput input) {
     this.sign = sign;
     if (input.isCutOff()) {
       views.working[offset + ViewTable.STALE_COUNT] += sign;
     }
-    for (int index = RowLayout.SOURCE_COUNT; index < RowLayout.FIRST_FIELD; index++) {
-      addToCount(index, sign * input.getRowValue(index));
-    }
     return this;
+  }
+
+  /** Adds the engine's counts of a linked view. */
+  void addCounts(ViewInput input) {
+    for (int index = RowLayout.SOURCE_COUNT; index < RowLayout.FIRST_FIELD; index++) {
+      addToCount(index, input.getRowValue(index));
+    }
+  }
+
+  /**
+   * Replaces the engine's counts of a linked view that are in {@code changedMask}. Its old row in
+   * {@link RowLayout} starts at {@code oldOffset} of {@code oldRows}.
+   */
+  void replaceCounts(long changedMask, long[] oldRows, int oldOffset, ViewInput input) {
+    for (long mask = changedMask & COUNT_MASK; mask != 0; mask &= mask - 1) {
+      int index = Long.numberOfTrailingZeros(mask);
+      addToCount(index, input.getRowValue(index) - oldRows[oldOffset + index]);
+    }
   }
 
   /** Adds to the engine's count at {@code index} in {@link RowLayout}. */

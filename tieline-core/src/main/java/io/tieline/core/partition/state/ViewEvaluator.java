@@ -28,6 +28,7 @@ final class ViewEvaluator {
   private final DerivedChanges derivedChanges;
   private final ViewCursor cursor;
   private final SourceCursor scannedSource;
+  private final SourceCursor.Healthy healthySource;
   private final ViewInput oldInput;
   private final ViewInput newInput;
   private final ViewInput scannedInput;
@@ -50,6 +51,7 @@ final class ViewEvaluator {
     links = new LinkIndex(views);
     cursor = new ViewCursor(views);
     scannedSource = new SourceCursor(sources, types);
+    healthySource = new SourceCursor.Healthy(sources, types);
     oldInput = new ViewInput(views);
     newInput = new ViewInput(views);
     scannedInput = new ViewInput(views);
@@ -181,6 +183,7 @@ final class ViewEvaluator {
     for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
       ViewType type = cursor.moveTo(links.getParent(link)).type();
       type.addInput(newInput, cursor.startView(ADD, newInput));
+      cursor.replaceCounts(changedMask, oldRows, oldOffset, newInput);
       cursor.replaceInheritedFields(
           changedFields, oldRows, oldOffset + RowLayout.FIRST_FIELD, newInput);
     }
@@ -271,7 +274,12 @@ final class ViewEvaluator {
     ViewNode node = views.getNode(view);
     IntArrayList handles = node.sources();
     cursor.clearExtremes();
-    for (int index = 0; index < handles.size(); index++) {
+    int index = 0;
+    // This loop has none of the application's code for held sources.
+    for (; index < handles.size() && healthySource.moveTo(handles.getInt(index)).isHealthy(); index++) {
+      type.addInput(healthySource, extremeAccumulator);
+    }
+    for (; index < handles.size(); index++) {
       type.addInput(scannedSource.moveTo(handles.getInt(index)), extremeAccumulator);
     }
     if (!node.inputs().isEmpty()) {
@@ -302,6 +310,7 @@ final class ViewEvaluator {
     for (int index = 0; index < node.inputs().size(); index++) {
       scannedInput.moveToPublishedRow(node.inputs().getInt(index));
       type.addInput(scannedInput, cursor.startView(ADD, scannedInput));
+      cursor.addCounts(scannedInput);
       cursor.addInheritedFields(scannedInput, cursor.getLayout().fieldMask());
     }
   }
