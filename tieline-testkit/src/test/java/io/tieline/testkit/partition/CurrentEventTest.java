@@ -65,6 +65,17 @@ class CurrentEventTest {
   }
 
   @Test
+  void briefRestartOfAllReplicasDelaysNoReading() {
+    reportLive(3, timeMs -> timeMs - DAY_MS);
+    partition.deposeLeader();
+    partition.restartReplicas();
+    partition.electLeader();
+    cluster.runForMs(100);
+    assertThat(cluster.read(VIEW).status()).isEqualTo(DEGRADED);
+    reportLive(3, timeMs -> timeMs - DAY_MS);
+  }
+
+  @Test
   void gatewayThatFallsBehindGraduallyIsHeld() {
     long timestampMs = reportLive(3, timeMs -> timeMs);
     for (int index = 0; index < 40; index++) {

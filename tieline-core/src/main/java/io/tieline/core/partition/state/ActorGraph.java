@@ -24,6 +24,9 @@ public final class ActorGraph {
   /** Silence is evaluated whenever the owner time enters a new interval of this length. */
   private static final long SILENCE_RESOLUTION_MS = 100;
 
+  /** A step of the owner time that exceeds that of the wall clock by more is artificial. */
+  private static final long MAX_TIME_ERROR_MS = 250;
+
   final ActorTypes types;
   final ViewEvaluator evaluator;
   final SourceStatuses statuses;
@@ -287,8 +290,7 @@ public final class ActorGraph {
   void applyEntry(EntryType type, long index, WireReader input) {
     long version = index + versionOffset;
     long previousTimeMs = timeMs;
-    timeMs = Math.max(timeMs, input.readVarLong());
-    wallClockMs = input.readVarLong();
+    advanceTime(input.readVarLong(), input.readVarLong());
     switch (type) {
       case EVENTS, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
       case INPUTS, INPUTS_V1 -> inputCodec.applyBlocks(type, input, evaluator, version);
@@ -300,6 +302,21 @@ public final class ActorGraph {
     if (evaluator.publishesEachEntry()) {
       publishViews();
     }
+  }
+
+  /** Returns the least step of the owner time over an outage of unknown length. */
+  public long getMinUnknownOutageMs() {
+    return 2 * settings.silentAfterMs();
+  }
+
+  private void advanceTime(long newTimeMs, long newWallClockMs) {
+    long stepMs = Math.max(0, newTimeMs - timeMs);
+    long excessMs = stepMs - (newWallClockMs - wallClockMs);
+    if (stepMs >= getMinUnknownOutageMs() && excessMs > MAX_TIME_ERROR_MS && excessMs <= getMinUnknownOutageMs()) {
+      sources.clocks.shiftBaselines(new SourceCursor(sources, types), excessMs);
+    }
+    timeMs += stepMs;
+    wallClockMs = newWallClockMs;
   }
 
   /** Writes one record of a {@link EntryType#TICK} entry. */

@@ -59,6 +59,13 @@ final class SourceClocks {
 
   private final SourceTable sources;
   private long[] records = new long[0];
+
+  /**
+   * False while only entries of format version 1 have been applied. Those must create no record,
+   * because a replica that restored a snapshot of that version has none.
+   */
+  private boolean tracking;
+
   private long timeMs;
   private long wallClockMs;
   private boolean backfill;
@@ -72,6 +79,25 @@ final class SourceClocks {
     this.timeMs = timeMs;
     this.wallClockMs = wallClockMs;
     this.backfill = backfill;
+    tracking = true;
+  }
+
+  /**
+   * Moves every baseline, because the owner time has jumped by {@code excessMs} more than the time
+   * that has passed. Otherwise the jump would look like a delay of every source.
+   */
+  void shiftBaselines(SourceCursor source, long excessMs) {
+    for (int handle = 0; tracking && handle < sources.getCount(); handle++) {
+      if (!hasRecord(handle) && !sources.isRemoved(handle)) {
+        long timestampMs = source.moveTo(handle).getHeadTimestampMs();
+        sources.rows[handle * sources.stride + SourceTable.METADATA] |=
+            storeRecord(handle, computeBaselineMs(source, timestampMs), source.getActivityMs(), timestampMs);
+      }
+      if (hasRecord(handle) && records[handle * RECORD_LENGTH + BASELINE_MS] != NO_BASELINE) {
+        records[handle * RECORD_LENGTH + BASELINE_MS] += excessMs;
+        records[handle * RECORD_LENGTH + REFERENCE_TIME_MS] += excessMs;
+      }
+    }
   }
 
   /**
@@ -237,6 +263,7 @@ final class SourceClocks {
   }
 
   void writeSnapshot(WireWriter output) {
+    output.writeBoolean(tracking);
     for (int handle = 0; records.length > 0 && handle < sources.getCount(); handle++) {
       if (hasRecord(handle)) {
         writeRecord(output, exportRecord(handle), 0);
@@ -246,6 +273,7 @@ final class SourceClocks {
 
   /** Call this once the sources' rows are restored. */
   void restoreSnapshot(WireReader input, int formatVersion) {
+    tracking = formatVersion > 1 && input.readBoolean();
     for (int handle = 0; handle < sources.getCount(); handle++) {
       if (formatVersion == 1) {
         sources.rows[handle * sources.stride + SourceTable.ACTIVITY] <<= SourceTable.LAG_BITS;

@@ -55,13 +55,13 @@ final class SourceUpdater {
   void startBatch(long status, long version, boolean backfill, boolean legacy) {
     this.backfill = backfill;
     this.legacy = legacy;
-    clocks.startBatch(graph.getTimeMs(), graph.getWallClockMs(), backfill);
     this.status = status;
     this.version = version;
     selectedView = NO_VIEW;
     if (legacy) {
       sources.sequences.startVersion1Batch();
     } else {
+      clocks.startBatch(graph.getTimeMs(), graph.getWallClockMs(), backfill);
       sources.sequences.startBatch(graph.getWallClockMs(), backfill);
     }
   }
