@@ -29,8 +29,8 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private static final long NS_PER_MS = 1_000_000;
   private static final int MAX_PENDING_COMMAND_COUNT = 32;
 
-  /** The largest difference between two nodes' wall clocks that is not taken for an outage. */
-  private static final long WALL_CLOCK_TOLERANCE_MS = 60_000;
+  /** The largest difference between two median wall clocks that is not taken for an outage. */
+  private static final long WALL_CLOCK_TOLERANCE_MS = 3_000;
 
   private final PartitionHost host;
   private final EventLoop loop;
@@ -356,7 +356,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     long silentAfterMs = graph.getSettings().silentAfterMs();
     long wallClockElapsedMs =
         graph.getWallClockMs() == 0 ? 0 : replica.getMedianWallClockMs() - graph.getWallClockMs();
-    long fallbackMs = Math.max(2 * silentAfterMs, wallClockElapsedMs);
+    long fallbackMs = Math.max(graph.getMinUnknownOutageMs(), wallClockElapsedMs);
     long contactNs = resuming || serving ? lastApplyNs : replica.getPreviousLeaderContactNs();
     if (contactNs == Replica.NO_TIME) {
       return fallbackMs;
@@ -364,12 +364,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     // The previous leader may have logged no time. If this process has not followed the owner time
     // for a while either, only the wall clock can show that the last entry is old.
     boolean followed = lastApplyNs - firstApplyNs >= silentAfterMs * NS_PER_MS;
-    if (!followed
-        && replica.getMedianWallClockMs() - graph.getWallClockMs() > WALL_CLOCK_TOLERANCE_MS) {
-      return fallbackMs;
-    }
     long sinceNs = lastApplyNs == Replica.NO_TIME ? contactNs : Math.min(contactNs, lastApplyNs);
-    return (loop.getNowNs() - sinceNs) / NS_PER_MS;
+    long elapsedMs = (loop.getNowNs() - sinceNs) / NS_PER_MS;
+    return !followed && wallClockElapsedMs > elapsedMs + WALL_CLOCK_TOLERANCE_MS
+        ? wallClockElapsedMs
+        : elapsedMs;
   }
 
   private void closeOwner() {

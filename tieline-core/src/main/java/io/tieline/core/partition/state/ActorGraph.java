@@ -3,7 +3,6 @@ package io.tieline.core.partition.state;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
 import io.tieline.api.Application;
-import io.tieline.core.partition.state.FeedTable.Feed;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.ingest.EventColumns;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class ActorGraph {
   /** Silence is evaluated whenever the owner time enters a new interval of this length. */
   private static final long SILENCE_RESOLUTION_MS = 100;
-
-  /** A step of the owner time that exceeds that of the wall clock by more is artificial. */
-  private static final long MAX_TIME_ERROR_MS = 250;
 
   final ActorTypes types;
   final ViewEvaluator evaluator;
@@ -290,11 +286,11 @@ public final class ActorGraph {
   void applyEntry(EntryType type, long index, WireReader input) {
     long version = index + versionOffset;
     long previousTimeMs = timeMs;
-    advanceTime(input.readVarLong(), input.readVarLong());
+    setClocks(input.readVarLong(), input.readVarLong());
     switch (type) {
       case EVENTS, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
       case INPUTS, INPUTS_V1 -> inputCodec.applyBlocks(type, input, evaluator, version);
-      default -> applyFeedStatuses(input, version);
+      default -> statuses.applyFeedStatuses(input, version);
     }
     if (timeMs / SILENCE_RESOLUTION_MS != previousTimeMs / SILENCE_RESOLUTION_MS) {
       statuses.markSilentSources(timeMs, version);
@@ -309,12 +305,9 @@ public final class ActorGraph {
     return 2 * settings.silentAfterMs();
   }
 
-  private void advanceTime(long newTimeMs, long newWallClockMs) {
+  private void setClocks(long newTimeMs, long newWallClockMs) {
     long stepMs = Math.max(0, newTimeMs - timeMs);
-    long excessMs = stepMs - (newWallClockMs - wallClockMs);
-    if (stepMs >= getMinUnknownOutageMs() && excessMs > MAX_TIME_ERROR_MS && excessMs <= getMinUnknownOutageMs()) {
-      sources.clocks.shiftBaselines(new SourceCursor(sources, types), excessMs);
-    }
+    statuses.onTimeAdvanced(stepMs, newWallClockMs - wallClockMs);
     timeMs += stepMs;
     wallClockMs = newWallClockMs;
   }
@@ -323,17 +316,6 @@ public final class ActorGraph {
   public static void writeFeedStatus(
       WireWriter output, String name, FeedStatus status, long proofWallClockMs) {
     output.writeString(name).writeByte(status.ordinal()).writeVarLong(proofWallClockMs);
-  }
-
-  private void applyFeedStatuses(WireReader input, long version) {
-    while (input.hasRemaining()) {
-      Feed feed = feeds.findFeed(input.readString());
-      FeedStatus status = input.readEnum(FeedStatus.VALUES);
-      long proofWallClockMs = input.readVarLong();
-      if (feed != null) {
-        statuses.applyFeedStatus(feed, status, proofWallClockMs, version);
-      }
-    }
   }
 
   /**
@@ -374,8 +356,7 @@ public final class ActorGraph {
   }
 
   void advanceTime(long newTimeMs, long newWallClockMs, long index) {
-    wallClockMs = newWallClockMs;
-    timeMs = Math.max(timeMs, newTimeMs);
+    setClocks(newTimeMs, newWallClockMs);
     statuses.markSilentSources(timeMs, getVersion(index));
   }
 

@@ -24,13 +24,14 @@ final class RowLoader {
     rangeEnd = end;
   }
 
-  /** Reads from each cache line of the first 25 values of a row. */
+  /** Reads from each cache line of a row of up to 32 values. */
   void loadRow(long[] rows, int offset, int length) {
     int last = offset + length - 1;
     loadedSum +=
         rows[offset]
             + rows[Math.min(last, offset + 8)]
             + rows[Math.min(last, offset + 16)]
-            + rows[Math.min(last, offset + 24)];
+            + rows[Math.min(last, offset + 24)]
+            + rows[last];
   }
 }

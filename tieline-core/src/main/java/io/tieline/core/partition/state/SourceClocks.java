@@ -91,7 +91,11 @@ final class SourceClocks {
       if (!hasRecord(handle) && !sources.isRemoved(handle)) {
         long timestampMs = source.moveTo(handle).getHeadTimestampMs();
         sources.rows[handle * sources.stride + SourceTable.METADATA] |=
-            storeRecord(handle, computeBaselineMs(source, timestampMs), source.getActivityMs(), timestampMs);
+            storeRecord(
+                handle,
+                computeBaselineMs(source, timestampMs),
+                source.getActivityMs(),
+                timestampMs);
       }
       if (hasRecord(handle) && records[handle * RECORD_LENGTH + BASELINE_MS] != NO_BASELINE) {
         records[handle * RECORD_LENGTH + BASELINE_MS] += excessMs;

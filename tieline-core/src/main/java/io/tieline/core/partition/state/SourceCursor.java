@@ -87,7 +87,8 @@ sealed class SourceCursor implements Input, MutableRow {
 
   @Override
   public boolean isHeld() {
-    return !isHealthy() && ((getMetadata() & (FEED_LOST | NOT_CURRENT)) != 0 || getType().isHeldWhileSilent());
+    return !isHealthy()
+        && ((getMetadata() & (FEED_LOST | NOT_CURRENT)) != 0 || getType().isHeldWhileSilent());
   }
 
   @Override

@@ -6,6 +6,7 @@ import static io.tieline.core.partition.state.SourceTable.SILENT;
 import static io.tieline.core.partition.state.SourceTable.STATUS_MASK;
 
 import io.tieline.core.partition.state.FeedTable.Feed;
+import io.tieline.protocol.wire.WireReader;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * thus read once in 4 s.
  */
 final class SourceStatuses {
+  /** Reading this many rows in order costs less than following and sorting one link of a list. */
+  private static final int MAX_SCANNED_ROWS_PER_MEMBER = 16;
+
+  /** A step of the owner time that exceeds that of the wall clock by more is artificial. */
+  private static final long MAX_TIME_ERROR_MS = 250;
+
   private final ActorGraph graph;
   private final SourceTable sources;
   private final ViewTable views;
@@ -107,8 +114,28 @@ final class SourceStatuses {
     return nextDeadlineMs;
   }
 
-  /** Applies a record of a {@link EntryType#TICK} entry. It reads only the feed's own sources. */
-  void applyFeedStatus(Feed feed, FeedStatus status, long proofWallClockMs, long version) {
+  /** Keeps a jump of the owner time after an outage from looking like a delay of every source. */
+  void onTimeAdvanced(long stepMs, long wallClockStepMs) {
+    long excessMs = stepMs - wallClockStepMs;
+    long jumpMs = graph.getMinUnknownOutageMs();
+    if (stepMs >= jumpMs && excessMs > MAX_TIME_ERROR_MS && excessMs <= jumpMs) {
+      sources.clocks.shiftBaselines(source, excessMs);
+    }
+  }
+
+  /** Applies the records of a {@link EntryType#TICK} entry. */
+  void applyFeedStatuses(WireReader input, long version) {
+    while (input.hasRemaining()) {
+      Feed feed = graph.getFeeds().findFeed(input.readString());
+      FeedStatus status = input.readEnum(FeedStatus.VALUES);
+      long proofWallClockMs = input.readVarLong();
+      if (feed != null) {
+        applyFeedStatus(feed, status, proofWallClockMs, version);
+      }
+    }
+  }
+
+  private void applyFeedStatus(Feed feed, FeedStatus status, long proofWallClockMs, long version) {
     if (status == FeedStatus.RETIRED || status == FeedStatus.CLOSED) {
       replaceFeedStatus(feed, status == FeedStatus.RETIRED || feed.isLost() ? SILENT : 0, version);
     } else if (feed.isLost() != (status == FeedStatus.LOST)) {
@@ -133,9 +160,18 @@ final class SourceStatuses {
     return feeds.findOrAddFeed(name);
   }
 
+  /** Changes the feed's sources in the order of their handles. */
   private void replaceFeedStatus(Feed feed, long status, long version) {
-    for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
-      changeStatus(handle, FEED_MASK | FEED_LOST, status, version);
+    if (feed.getSourceCount() < sources.getCount() / MAX_SCANNED_ROWS_PER_MEMBER) {
+      for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
+        changeStatus(handle, FEED_MASK | FEED_LOST, status, version);
+      }
+      return;
+    }
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      if (sources.getFeedId(handle) == feed.getId()) {
+        changeStatus(handle, FEED_MASK | FEED_LOST, status, version);
+      }
     }
   }
 

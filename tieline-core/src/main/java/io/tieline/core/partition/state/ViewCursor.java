@@ -23,7 +23,8 @@ final class ViewCursor implements Accumulator {
   static final int ADD = 1;
   static final int RETRACT = -1;
 
-  private static final long COUNT_MASK = (1L << RowLayout.FIRST_FIELD) - (1L << RowLayout.SOURCE_COUNT);
+  private static final long COUNT_MASK =
+      (1L << RowLayout.FIRST_FIELD) - (1L << RowLayout.SOURCE_COUNT);
 
   private final ViewTable views;
 

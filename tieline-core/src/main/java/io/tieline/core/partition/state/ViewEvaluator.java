@@ -276,7 +276,9 @@ final class ViewEvaluator {
     cursor.clearExtremes();
     int index = 0;
     // This loop has none of the application's code for held sources.
-    for (; index < handles.size() && healthySource.moveTo(handles.getInt(index)).isHealthy(); index++) {
+    for (;
+        index < handles.size() && healthySource.moveTo(handles.getInt(index)).isHealthy();
+        index++) {
       type.addInput(healthySource, extremeAccumulator);
     }
     for (; index < handles.size(); index++) {
