@@ -169,32 +169,38 @@ final class Hold {
   }
 
   /**
-   * Returns whether the condition was met throughout some {@code holdMs}, at each time without the
-   * sources that nothing has confirmed since that time. Call {@link #subtractHeldSources} first.
+   * Returns whether the condition was met throughout some {@code holdMs} without the sources that
+   * nothing has confirmed since its end. Call {@link #subtractHeldSources} first.
    */
   boolean isConfirmed(FrozenValues values, long scanMs, long holdMs) {
-    if (samples.isEmpty()) {
-      return false;
-    }
-    long endMs = Math.max(startMs + pausedMs + holdMs, samples.getFirst().startMs);
+    // A hold starts with a small margin, so a later start can need fewer confirmations.
+    long candidateMs = startMs;
     for (Sample sample : samples) {
-      if (sample.startMs > endMs) {
-        break;
+      long endMs = Math.max(sample.startMs, candidateMs + holdMs + (candidateMs < resumedMs ? pausedMs : 0));
+      if (endMs <= provenMs && isConfirmedBetween(values, scanMs, candidateMs, endMs)) {
+        return true;
       }
-      long weight = sample.heldWeight;
-      long sourceCount = sample.heldCount;
-      for (Interval interval : values.getIntervals()) {
-        if (interval.heldAgeMs == FrozenValues.LIVE
-            && scanMs - interval.frozenAgeMs < Math.min(sample.endMs, endMs)) {
-          weight = FrozenValues.addWeights(weight, interval.weight);
-          sourceCount += interval.sourceCount;
-        }
-      }
-      if (weight > sample.weightMargin || sourceCount > sample.countMargin) {
-        endMs = sample.endMs + holdMs + (sample.endMs < resumedMs ? pausedMs : 0);
+      candidateMs = sample.endMs;
+    }
+    return false;
+  }
+
+  private boolean isConfirmedBetween(FrozenValues values, long scanMs, long fromMs, long endMs) {
+    long weight = 0;
+    long sourceCount = 0;
+    for (Interval interval : values.getIntervals()) {
+      if (interval.heldAgeMs == FrozenValues.LIVE && scanMs - interval.frozenAgeMs < endMs) {
+        weight = FrozenValues.addWeights(weight, interval.weight);
+        sourceCount += interval.sourceCount;
       }
     }
-    return provenMs >= endMs;
+    for (Sample sample : samples) {
+      if ((sample.endMs > fromMs || sample.startMs == fromMs) && sample.startMs <= endMs
+          && (weight > sample.weightMargin - sample.heldWeight || sourceCount > sample.countMargin - sample.heldCount)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Writes the hold with times relative to {@code baseMs}. It is read as paused. */
