@@ -63,6 +63,15 @@ class Scenario:
                 lambda source: source.get_last_reading_ms(now_ms) < time_ms
                 and (not held_only or source.get_held_ms() <= now_ms))]
 
+    def is_confirmed_after(self, end_ms, now_ms):
+        def is_excluded(source, time_ms):
+            required_ms = time_ms if source.get_held_ms() <= now_ms else end_ms
+            return source.get_last_reading_ms(now_ms) < required_ms
+
+        return all(
+            self.exceeds_threshold(time_ms, lambda source: is_excluded(source, time_ms))
+            for time_ms in range(end_ms - self.hold_ms, end_ms + 1, STEP_MS))
+
     def is_confirmed(self, confirmation, start_ms, now_ms):
         end_ms = start_ms + self.hold_ms
         if confirmation == "timeout":
@@ -70,6 +79,10 @@ class Scenario:
         if confirmation == "present":
             return self.exceeds_threshold(
                 now_ms, lambda source: source.get_last_reading_ms(now_ms) < end_ms)
+        if confirmation == "end":
+            return any(
+                self.is_confirmed_after(candidate_ms, now_ms)
+                for candidate_ms in range(end_ms, now_ms + 1, STEP_MS))
         if confirmation == "sliding":
             for failure_ms in self.list_failures(start_ms, now_ms, now_ms, False):
                 if failure_ms <= end_ms:
@@ -128,7 +141,7 @@ def main():
         scenarios = [(scenario, scenario.find_justified_ms()) for scenario in scenarios]
         for policy in [("none", "never"), ("timeout", "never"), ("present", "now"),
                        ("history", "always"), ("history", "now"), ("history", "failure"),
-                       ("sliding", "failure")]:
+                       ("sliding", "failure"), ("end", "failure")]:
             print_policy(scenarios, *policy)
 
 

@@ -176,7 +176,8 @@ final class Hold {
     // A hold starts with a small margin, so a later start can need fewer confirmations.
     long candidateMs = startMs;
     for (Sample sample : samples) {
-      long endMs = Math.max(sample.startMs, candidateMs + holdMs + (candidateMs < resumedMs ? pausedMs : 0));
+      long endMs =
+          Math.max(sample.startMs, candidateMs + holdMs + (candidateMs < resumedMs ? pausedMs : 0));
       if (endMs <= provenMs && isConfirmedBetween(values, scanMs, candidateMs, endMs)) {
         return true;
       }
@@ -195,8 +196,10 @@ final class Hold {
       }
     }
     for (Sample sample : samples) {
-      if ((sample.endMs > fromMs || sample.startMs == fromMs) && sample.startMs <= endMs
-          && (weight > sample.weightMargin - sample.heldWeight || sourceCount > sample.countMargin - sample.heldCount)) {
+      if ((sample.endMs > fromMs || sample.startMs == fromMs)
+          && sample.startMs <= endMs
+          && (weight > sample.weightMargin - sample.heldWeight
+              || sourceCount > sample.countMargin - sample.heldCount)) {
         return false;
       }
     }

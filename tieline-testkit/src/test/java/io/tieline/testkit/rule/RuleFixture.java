@@ -2,24 +2,29 @@ package io.tieline.testkit.rule;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
+import io.tieline.api.Application;
 import io.tieline.api.Graph;
+import io.tieline.core.replication.ReplicationLimits;
 import io.tieline.core.rule.Action;
 import io.tieline.core.rule.Decision;
 import io.tieline.core.rule.Rule;
 import io.tieline.core.rule.RuleAdministration;
 import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestRequest;
+import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -100,7 +105,19 @@ final class RuleFixture {
   }
 
   RuleFixture() {
-    cluster = SimulatedCluster.start(Long.getLong("rule.seed", 1), buildGraph());
+    this(new GridApplication());
+  }
+
+  /** {@code application} must have the grid's type names and events. */
+  RuleFixture(Application application) {
+    cluster =
+        new SimulatedCluster(
+            new SimulatedWorld(Long.getLong("rule.seed", 1)),
+            application,
+            16 << 10,
+            ReplicationLimits.DEFAULT);
+    List.of("a", "b").forEach(site -> cluster.addNodes(site, 3));
+    cluster.initialize(buildGraph(), Map.of(), definition -> definition);
     cluster.addNodeStartListener(node ->
         node.getNode()
             .getPartitionHost()
