@@ -17,6 +17,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Old routes](old-routes.md) | Finding a moved meter whose former owner is cut off |
 | | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence were kept in 0.1.0 |
 | | [Event identity](event-identity.md) | Timestamps as sequences, gaps by age, and contradictions |
+| | [Held values](held-values.md) | Telling a delay from a wrong clock, no-data values, and the cost of losing a feed |
 | | [Feeds](feeds.md) | Extending a view's age to the gateway |
 | | [Broker sources](broker-sources.md) | What Kafka and MQTT let a feed prove |
 | | [Saved files](saved-files.md) | Column names, titles, line breaks and damaged ids |
