@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation;
 
+import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.api.Graph;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -50,10 +51,15 @@ final class GroundTruthSimulation implements SeedRun {
       clusterFaults.scheduleFaults(
           scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
     }
-    world.runFor(phaseNs);
+    try {
+world.runFor(phaseNs);
     long healNs = world.getTimeNs();
     world.runFor(Disruptions.RECOVERY_NS + UNEXEMPTED_NS);
     workload.checkResults(healNs);
+} catch (Violation violation) {
+workload.logReadings();
+throw violation;
+}
     return 0;
   }
 

@@ -128,6 +128,11 @@ public final class GroundTruthWorkload {
     }
   }
 
+  /** Writes every reading of every meter to the log. */
+  public void logReadings() {
+    devices.forEach((id, device) -> device.getTruth().getMeasurements().forEach(reading -> world.writeLog(id, reading.toString())));
+  }
+
   List<Gateway> getGateways() {
     return gateways;
   }

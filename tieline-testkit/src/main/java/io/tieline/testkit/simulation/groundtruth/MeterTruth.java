@@ -25,10 +25,11 @@ final class MeterTruth implements ReadingHistory {
   /** A reading that is acknowledged within this time of its measurement has no relevant delay. */
   private static final long TIMELY_NS = SECOND_NS;
 
-  /** After a delay above this, an owner may wait for {@link #SETTLING_NS} of timely readings. */
+  /** If a delay above this has become the usual one, its end is a change of the offset. */
   private static final long LONG_DELAY_NS = 5 * SECOND_NS;
 
-  private static final long SETTLING_NS = 8 * SECOND_NS;
+  /** A new offset is steady after 10 s, which the next reading but one shows at the latest. */
+private static final long SETTLING_NS = 14 * SECOND_NS;
 
   /** The limit of a timestamp that serves as a sequence, in either direction. */
   private static final long MAX_CLOCK_ERROR_NS = 60 * SECOND_NS;
@@ -90,14 +91,14 @@ final class MeterTruth implements ReadingHistory {
     isClassified = false;
     if (result.isAcknowledged()) {
       if (result == EventResult.SAVED && reading.isSaved && !reading.mayBeLost) {
-        throw new Violation("SAVED_TWICE", "reading " + reading + "; " + describeReadings());
+        throw new Violation("SAVED_TWICE", id + " " + reading);
       }
       reading.isSaved |= result == EventResult.SAVED;
       reading.acknowledgedNs = Math.min(reading.acknowledgedNs, nowNs);
     } else if (!result.isRetryable()) {
       if (!mayBeRejected(reading, result)) {
         throw new Violation(
-            "REJECTED_READING", result + " for reading " + reading + "; " + describeReadings());
+            "REJECTED_READING", result + " for " + id + " " + reading);
       }
       reading.rejectedNs = Math.min(reading.rejectedNs, nowNs);
     }
@@ -310,7 +311,8 @@ final class MeterTruth implements ReadingHistory {
                   || Math.min(previous.acknowledgedNs, reading.measuredNs + TIMELY_NS)
                           - previous.measuredNs
                       <= TIMELY_NS);
-      if (delayNs > LONG_DELAY_NS && (reading.acknowledgedNs != NEVER || reading.mayBeLost)) {
+      boolean interruptsSettling = reading.measuredNs <= settledNs && (delayNs > TIMELY_NS || reading.mayBeLost);
+if ((interruptsSettling || (hidesDelay && delayNs > LONG_DELAY_NS)) && (reading.acknowledgedNs != NEVER || reading.mayBeLost)) {
         settledNs = NEVER;
       }
       previous = reading;
@@ -325,17 +327,5 @@ final class MeterTruth implements ReadingHistory {
         || (reading.acknowledgedNs != NEVER
             && Math.abs(reading.acknowledgedNs - previous.acknowledgedNs - intervalNs)
                 < intervalNs * 2 / 3);
-  }
-
-  /** Lists the latest readings that were sent, one per line. */
-  String describeReadings() {
-    return "the latest sent readings of "
-        + id
-        + ":"
-        + measurements.reversed().stream()
-            .filter(reading -> reading.sentNs != NEVER)
-            .limit(8)
-            .map(reading -> "\n    " + reading)
-            .collect(Collectors.joining());
   }
 }

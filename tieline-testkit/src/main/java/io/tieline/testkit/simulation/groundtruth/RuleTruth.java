@@ -212,19 +212,14 @@ final class RuleTruth {
     return "FROZEN_HOLD";
   }
 
-  /** Counts only the meters that a current reading between the sample and the decision confirms. */
+  /** A meter's value is frozen, and does not count, from its last reading before the decision on. */
   private boolean mayEndHold(Action action, int endIndex, long decidedNs) {
-    long endNs = samples.get(endIndex).timeNs();
-    List<Boolean> confirmations =
-        view.getMeters().stream()
-            .map(meter -> meter.mayBeConfirmed(endNs - SAMPLE_INTERVAL_NS, decidedNs))
-            .toList();
     // The hold may begin and end between samples.
     long remainingNs = holdNs - 2 * SAMPLE_INTERVAL_NS;
     long pausedNs = 0;
     for (int index = endIndex; index >= 0 && remainingNs > 0; index--) {
       Sample sample = samples.get(index);
-      if (mayHoldCondition(action, sample.bounds(), confirmations::get)) {
+      if (mayHoldCondition(action, sample.bounds(), meterIndex -> view.getMeters().get(meterIndex).mayBeConfirmed(sample.timeNs() - SAMPLE_INTERVAL_NS, decidedNs))) {
         remainingNs -= SAMPLE_INTERVAL_NS;
       } else {
         pausedNs += SAMPLE_INTERVAL_NS;

@@ -1,5 +1,7 @@
 package io.tieline.testkit.simulation.groundtruth;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.grid.actors.GridTypes;
@@ -166,8 +168,7 @@ final class ViewTruth {
       reportViolation(
           "WRONG_READING_COUNT",
           read,
-          "reading_count is " + count + "; expected " + minCount + " to " + maxCount,
-          meter -> meters.size() <= 4);
+          "reading_count is " + count + "; expected " + minCount + " to " + maxCount);
     }
   }
 
@@ -265,31 +266,31 @@ final class ViewTruth {
     }
     long sum = read.getSum(field);
     if (sum < minSum || sum > maxSum) {
-      boolean isTooLow = sum < minSum;
+      
       reportViolation(
           check,
           read,
-          field + " is " + sum + "; expected " + minSum + " to " + maxSum,
-          meter -> meters.size() <= 4 || (isTooLow && minimum.applyAsLong(meter) != 0));
+          field + " is " + sum + "; expected " + minSum + " to " + maxSum + " from" + describeMeters(read, meter -> minimum.applyAsLong(meter) == 0 && maximum.applyAsLong(meter) == 0 ? null : "=" + minimum.applyAsLong(meter) + ".." + maximum.applyAsLong(meter)));
     }
   }
 
-  /** Throws a violation that lists the readings of the first meters that match {@code suspects}. */
-  private void reportViolation(
-      String check, Read read, String problem, Predicate<MeterBounds> suspects) {
-    throw new Violation(
-        check,
-        read.snapshot()
-            + " on "
-            + read.reader()
-            + " reads "
-            + read.freshness()
-            + ", but "
-            + problem
-            + IntStream.range(0, meters.size())
-                .filter(index -> suspects.test(read.bounds().get(index)))
-                .limit(4)
-                .mapToObj(index -> "\n  " + meters.get(index).describeReadings())
-                .collect(Collectors.joining()));
+  private void reportViolation(String check, Read read, String problem, Predicate<MeterBounds> suspects) {
+    reportViolation(check, read, problem + ":" + describeMeters(read, meter -> suspects.test(meter) ? "" : null));
+  }
+
+  private static void reportViolation(String check, Read read, String problem) {
+    throw new Violation(check, read.snapshot() + " on " + read.reader() + " reads " + read.freshness() + ", but " + problem);
+  }
+
+  /** Lists the meters for which {@code formatter} does not return null. */
+  private String describeMeters(Read read, Function<MeterBounds, @Nullable String> formatter) {
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < meters.size(); index++) {
+      String details = formatter.apply(read.bounds().get(index));
+      if (details != null) {
+        text.append(' ').append(meters.get(index).getId()).append(details);
+      }
+    }
+    return text.toString();
   }
 }
