@@ -1,5 +1,9 @@
 package io.tieline.testkit.simulation.groundtruth;
 
+import io.tieline.protocol.control.ControlClient;
+import io.tieline.core.partition.explain.FeedAdministration;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 
 import io.tieline.testkit.runtime.SimulatedWorld;
@@ -49,6 +53,15 @@ final class Gateway {
   private final Disruptions disruptions;
   private final List<QueuedReading> queue = new ArrayList<>();
   private final List<Interruption> interruptions = new ArrayList<>();
+  private long stopEndNs;
+
+  /** The latest time at which a request to retire the feed may take effect. */
+  private long retirementDeadlineNs = -1;
+
+  /** When the feed was last known to be retired, and when the gateway started again after that. */
+  private long retiredNs = -1;
+
+  private long retiredUntilNs = -1;
 
   Gateway(
       SimulatedWorld world,
@@ -100,7 +113,8 @@ final class Gateway {
 
   void stopFor(long durationNs, Recovery recovery) {
     long startNs = beginInterruption();
-    writer.setStopped(true);
+    stopEndNs = startNs + durationNs;
+writer.setStopped(true);
     world.schedule(
         durationNs,
         () -> {
@@ -160,6 +174,35 @@ final class Gateway {
     world.writeLog("fault", name + " has caught up");
   }
 
+  /** Retires the feed if it is stopped and lost, and its site has no fault. */
+  void retireFeed(SimulatedCluster cluster) {
+    long nowNs = world.getTimeNs();
+    if (nowNs >= stopEndNs || !mustBeLost(nowNs) || disruptions.isSiteExempt(site, nowNs - LOSS_LIMIT_NS)) {
+      return;
+    }
+    world.writeLog("fault", "retiring " + name);
+    retirementDeadlineNs = NEVER;
+    long restartNs = stopEndNs;
+    SimulatedClient client = cluster.addClient(site);
+    new FeedAdministration(client.getDirectory(), new ControlClient(client.getLoop()))
+        .retireFeed(cluster.getNewestMap(site), name, report -> {
+          world.writeLog("fault", "retired: " + report);
+          if (!report.unreachableSites().contains(site) && !disruptions.isSiteExempt(site, nowNs)) {
+            retirementDeadlineNs = world.getTimeNs();
+            retiredNs = retirementDeadlineNs < restartNs ? retirementDeadlineNs : -1;
+            retiredUntilNs = restartNs;
+          }
+        });
+  }
+
+  boolean mayBeRetiredSince(long timeNs) {
+    return retirementDeadlineNs >= timeNs;
+  }
+
+  boolean wasRetiredBetween(long fromNs, long toNs) {
+    return fromNs < retiredNs && retiredNs < toNs;
+  }
+
   boolean hasExpiredProof(long nowNs) {
     return isFeedInterrupted(nowNs - PROOF_EXPIRY_NS, nowNs);
   }
@@ -179,6 +222,9 @@ final class Gateway {
 
   /** Returns whether the feed may count as lagging or lost at any time between the two. */
   boolean mayBeLost(long fromNs, long toNs) {
+if (wasRetiredBetween(0, fromNs) && toNs < retiredUntilNs) {
+return false;
+}
     for (Interruption interruption : interruptions) {
       if (toNs >= interruption.startNs() + MIN_LOSS_NS
           && fromNs <= interruption.endNs() + Disruptions.CLIENT_START_NS) {

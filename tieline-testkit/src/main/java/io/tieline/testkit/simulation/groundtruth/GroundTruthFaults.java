@@ -16,9 +16,11 @@ public final class GroundTruthFaults {
     SLOW_GATEWAY,
     GATEWAY_RESEND,
     GATEWAY_TAKEOVER,
+FEED_RETIREMENT,
     DARK_METERS,
     LAST_GASPS,
     SPIKE,
+TWO_SPIKES,
     NO_DATA_VALUE,
     IDENTITY_FAULT,
     WRONG_NODE_CLOCK,
@@ -29,6 +31,8 @@ public final class GroundTruthFaults {
 
   private static final long NS_PER_MS = 1_000_000;
   private static final long SLOW_INTERVAL_NS = 2_000 * NS_PER_MS;
+
+  private static final long MAX_SPIKE_W = 100_000;
 
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
@@ -48,8 +52,8 @@ public final class GroundTruthFaults {
     random = world.getRandom().split();
     endNs = world.getTimeNs() + phaseNs;
     List<Kind> allKinds = new ArrayList<>(List.of(Kind.values()));
-    // A rollback in the middle of a topology change needs a restore, which is an operator's task.
-    allKinds.remove(random.nextBoolean() ? Kind.SITE_ROLLBACK : Kind.VIEW_MOVE);
+    // A rollback may undo an operator's command, or half of it, so a seed has only one of the two.
+    allKinds.removeAll(random.nextBoolean() ? List.of(Kind.SITE_ROLLBACK) : List.of(Kind.VIEW_MOVE, Kind.FEED_RETIREMENT));
     Collections.shuffle(allKinds, random);
     List<Kind> kinds = allKinds.subList(0, random.nextInt(1, 7));
     for (int count = random.nextInt(2, 12); count > 0; count--) {
@@ -91,7 +95,11 @@ public final class GroundTruthFaults {
             .forEach(member -> member.resendReadings(world.getTimeNs() - durationNs, backfill));
       }
       case GATEWAY_TAKEOVER -> takeOverGateway(gateway, durationNs);
-      case DARK_METERS, LAST_GASPS -> {
+      case FEED_RETIREMENT -> {
+stopGateway(gateway, durationNs);
+world.schedule(random.nextLong(durationNs), () -> gateway.retireFeed(cluster));
+}
+case DARK_METERS, LAST_GASPS -> {
         List<MeterDevice> devices = workload.listDevices();
         int firstIndex = random.nextInt(devices.size());
         int count = random.nextInt(1, random.nextInt(4) == 0 ? devices.size() : 6);
@@ -107,14 +115,24 @@ public final class GroundTruthFaults {
         logFault(
             kind + " of " + device.getTruth().getId() + ", then dark",
             choice == 0 ? durationNs : 0);
-        device.reportSpike(random.nextLong(20_000, 100_000) * (random.nextInt(3) == 0 ? -1 : 1));
+        device.reportSpike(random.nextLong(MAX_SPIKE_W / 5, MAX_SPIKE_W) * (random.nextInt(3) == 0 ? -1 : 1));
         if (choice == 0) {
           device.goDark(durationNs, false);
         } else if (choice == 1) {
           world.schedule(250 * NS_PER_MS, () -> stopGateway(device.getGateway(), durationNs));
         }
       }
-      case NO_DATA_VALUE -> {
+      case TWO_SPIKES -> {
+MeterDevice other = pickElement(workload.listDevices());
+logFault(kind + " of " + device.getTruth().getId() + " and " + other.getTruth().getId() + ", both then dark", durationNs);
+device.reportSpike(MAX_SPIKE_W);
+device.goDark(durationNs, false);
+world.schedule(random.nextLong(6_000) * NS_PER_MS, () -> {
+other.reportSpike(MAX_SPIKE_W);
+other.goDark(durationNs, false);
+});
+}
+case NO_DATA_VALUE -> {
         logFault(kind + " of " + device.getTruth().getId(), durationNs);
         device.reportNoDataFor(durationNs);
       }

@@ -274,7 +274,7 @@ public final class GroundTruthWorkload {
         HOLDS_MS[random.nextInt(HOLDS_MS.length)],
         true,
         "http://webhook",
-        EXPIRY_MS);
+        EXPIRY_MS, random.nextBoolean() ? Rule.DEFAULT_MAX_HELD_PERCENT : random.nextInt(30), "");
   }
 
   private long sumPower(ViewTruth view, boolean highLoad) {

@@ -164,8 +164,8 @@ private static final long SETTLING_NS = 14 * SECOND_NS;
         reading.isLastGasp && reading.gateway.isFeed() && !bounds.mustBeUnreachable;
     boolean mustBeCurrent = mustBeCurrent(reading, toNs);
     bounds.mayBeHeld |= !mustBeCurrent || reading.isLastGasp;
-    bounds.isKnownZero &= mustBeCurrent && reading.isLastGasp && reading.gateway.isFeed();
-    if (!bounds.mustBeUnreachable && mayPreventSilence(reading, fromNs)) {
+    bounds.isKnownZero &= mustBeCurrent && reading.isLastGasp && reading.gateway.isFeed() && !reading.gateway.mayBeRetiredSince(reading.sentNs);
+    if (!bounds.mustBeUnreachable && !reading.gateway.wasRetiredBetween(reading.acknowledgedNs, fromNs) && mayPreventSilence(reading, fromNs)) {
       bounds.mayBeLive |= reading.powerW != Measurement.NO_DATA_POWER_W;
       long powerW = reading.powerW == Measurement.NO_DATA_POWER_W ? 0 : reading.powerW;
       bounds.minLivePowerW = Math.min(bounds.minLivePowerW, powerW);
@@ -189,8 +189,9 @@ private static final long SETTLING_NS = 14 * SECOND_NS;
         mustBeUnreachable &= previous.mustBeLost(toNs);
       }
       if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
-        bounds.hasExpiredFeed = hasExpiredFeed;
-        bounds.mustBeUnreachable = mustBeUnreachable;
+        boolean isMember = !previous.mayBeRetiredSince(reading.sentNs);
+bounds.hasExpiredFeed = hasExpiredFeed && isMember;
+bounds.mustBeUnreachable = mustBeUnreachable && isMember;
         return;
       }
     }
@@ -204,7 +205,7 @@ private static final long SETTLING_NS = 14 * SECOND_NS;
         if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
           bounds.mayBeSilent =
               reading.measuredNs < toNs - silentAfterNs + SILENCE_TOLERANCE_NS
-                  || disruptions.mayHaveLostOwnerTime(site, reading.sentNs);
+                  || reading.gateway.mayBeRetiredSince(reading.sentNs) || disruptions.mayHaveLostOwnerTime(site, reading.sentNs);
           return;
         }
       }
@@ -216,8 +217,7 @@ private static final long SETTLING_NS = 14 * SECOND_NS;
         Math.max(
             reading.mayBeLost ? NEVER : reading.acknowledgedNs,
             disruptions.getOwnerTimeDelayEndNs(site));
-    return reading.currentUntilNs >= 0
-        && Math.min(appliedNs, reading.currentUntilNs)
+    return reading.currentUntilNs >= 0 && Math.min(appliedNs, reading.currentUntilNs)
             >= timeNs - silentAfterNs - SILENCE_TOLERANCE_NS;
   }
 
@@ -252,7 +252,7 @@ private static final long SETTLING_NS = 14 * SECOND_NS;
     Gateway gateway = measurements.get(shownNumber - 1).gateway;
     int number = 0;
     for (Measurement reading : measurements.subList(shownNumber, measurements.size())) {
-      if (reading.gateway != gateway || !gateway.isFeed()) {
+      if (reading.gateway != gateway || !gateway.isFeed() || gateway.mayBeRetiredSince(measurements.get(shownNumber - 1).sentNs)) {
         return 0;
       }
       if (reading.measuredNs < timeNs

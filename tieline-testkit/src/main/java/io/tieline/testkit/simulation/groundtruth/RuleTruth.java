@@ -32,7 +32,7 @@ final class RuleTruth {
   /** The time to save a confirming reading, publish it, log the decision and call the webhook. */
   private static final long DECISION_NS = 1_500 * NS_PER_MS;
 
-  private static final int MAX_HELD_PERCENT = 50;
+  
 
   /** The states that the rule's owner may have seen in the sample interval up to {@code timeNs}. */
   private record Sample(
@@ -83,7 +83,7 @@ final class RuleTruth {
             view.mayBeCutOff(view.getSite(), nowNs)
                 || exceedsPercent(bounds, 10, meter -> meter.mayBeUnreachable),
             exceedsPercent(
-                bounds, MAX_HELD_PERCENT, meter -> meter.mayBeHeld && !meter.isKnownZero)));
+                bounds, rule.maxHeldPercent(), meter -> meter.mayBeHeld && !meter.isKnownZero)));
     mayHaveMissedCommand |= disruptions.isSiteExempt(view.getSite(), nowNs);
     if (expectedAction == Action.NONE) {
       return;
@@ -192,7 +192,7 @@ final class RuleTruth {
     if (command.evidence().status() == ViewStatus.STALE
         || command.evidence().ageMs() * NS_PER_MS > MAX_AGE_NS
         || exceedsPercent(bounds, 10, meter -> meter.mustBeUnreachable)
-        || exceedsPercent(bounds, MAX_HELD_PERCENT, MeterBounds::mustBeHeld)) {
+        || exceedsPercent(bounds, rule.maxHeldPercent(), MeterBounds::mustBeHeld)) {
       return "COMMAND_WHILE_BLOCKED";
     }
     if (!mayHoldCondition(action, bounds, index -> true)) {
