@@ -1,6 +1,5 @@
 package io.tieline.testkit.simulation;
 
-import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.api.Graph;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -8,6 +7,7 @@ import io.tieline.testkit.simulation.fault.FaultInjector;
 import io.tieline.testkit.simulation.groundtruth.GroundTruthFaults;
 import io.tieline.testkit.simulation.groundtruth.GroundTruthWorkload;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.Violation;
 
 /**
  * A small cluster that runs long enough for silence timeouts, holds and backlogs to follow each
@@ -52,14 +52,14 @@ final class GroundTruthSimulation implements SeedRun {
           scenario.faultKinds(), scenario.meanFaultGapMs() * NS_PER_MS, phaseNs);
     }
     try {
-world.runFor(phaseNs);
-    long healNs = world.getTimeNs();
-    world.runFor(Disruptions.RECOVERY_NS + UNEXEMPTED_NS);
-    workload.checkResults(healNs);
-} catch (Violation violation) {
-workload.logReadings();
-throw violation;
-}
+      world.runFor(phaseNs);
+      long healNs = world.getTimeNs();
+      world.runFor(Disruptions.RECOVERY_NS + UNEXEMPTED_NS);
+      workload.checkResults(healNs);
+    } catch (Violation violation) {
+      workload.logReadings();
+      throw violation;
+    }
     return 0;
   }
 

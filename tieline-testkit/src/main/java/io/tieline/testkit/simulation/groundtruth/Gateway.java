@@ -1,12 +1,12 @@
 package io.tieline.testkit.simulation.groundtruth;
 
-import io.tieline.protocol.control.ControlClient;
-import io.tieline.core.partition.explain.FeedAdministration;
-import io.tieline.testkit.simulation.cluster.SimulatedClient;
-import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 
+import io.tieline.core.partition.explain.FeedAdministration;
+import io.tieline.protocol.control.ControlClient;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.workload.Reading;
 import io.tieline.testkit.simulation.workload.ReadingWriter;
@@ -114,7 +114,7 @@ final class Gateway {
   void stopFor(long durationNs, Recovery recovery) {
     long startNs = beginInterruption();
     stopEndNs = startNs + durationNs;
-writer.setStopped(true);
+    writer.setStopped(true);
     world.schedule(
         durationNs,
         () -> {
@@ -177,7 +177,9 @@ writer.setStopped(true);
   /** Retires the feed if it is stopped and lost, and its site has no fault. */
   void retireFeed(SimulatedCluster cluster) {
     long nowNs = world.getTimeNs();
-    if (nowNs >= stopEndNs || !mustBeLost(nowNs) || disruptions.isSiteExempt(site, nowNs - LOSS_LIMIT_NS)) {
+    if (nowNs >= stopEndNs
+        || !mustBeLost(nowNs)
+        || disruptions.isSiteExempt(site, nowNs - LOSS_LIMIT_NS)) {
       return;
     }
     world.writeLog("fault", "retiring " + name);
@@ -185,14 +187,18 @@ writer.setStopped(true);
     long restartNs = stopEndNs;
     SimulatedClient client = cluster.addClient(site);
     new FeedAdministration(client.getDirectory(), new ControlClient(client.getLoop()))
-        .retireFeed(cluster.getNewestMap(site), name, report -> {
-          world.writeLog("fault", "retired: " + report);
-          if (!report.unreachableSites().contains(site) && !disruptions.isSiteExempt(site, nowNs)) {
-            retirementDeadlineNs = world.getTimeNs();
-            retiredNs = retirementDeadlineNs < restartNs ? retirementDeadlineNs : -1;
-            retiredUntilNs = restartNs;
-          }
-        });
+        .retireFeed(
+            cluster.getNewestMap(site),
+            name,
+            report -> {
+              world.writeLog("fault", "retired: " + report);
+              if (!report.unreachableSites().contains(site)
+                  && !disruptions.isSiteExempt(site, nowNs)) {
+                retirementDeadlineNs = world.getTimeNs();
+                retiredNs = retirementDeadlineNs < restartNs ? retirementDeadlineNs : -1;
+                retiredUntilNs = restartNs;
+              }
+            });
   }
 
   boolean mayBeRetiredSince(long timeNs) {
@@ -222,9 +228,9 @@ writer.setStopped(true);
 
   /** Returns whether the feed may count as lagging or lost at any time between the two. */
   boolean mayBeLost(long fromNs, long toNs) {
-if (wasRetiredBetween(0, fromNs) && toNs < retiredUntilNs) {
-return false;
-}
+    if (wasRetiredBetween(0, fromNs) && toNs < retiredUntilNs) {
+      return false;
+    }
     for (Interruption interruption : interruptions) {
       if (toNs >= interruption.startNs() + MIN_LOSS_NS
           && fromNs <= interruption.endNs() + Disruptions.CLIENT_START_NS) {

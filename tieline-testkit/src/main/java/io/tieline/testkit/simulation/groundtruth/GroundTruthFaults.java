@@ -16,11 +16,11 @@ public final class GroundTruthFaults {
     SLOW_GATEWAY,
     GATEWAY_RESEND,
     GATEWAY_TAKEOVER,
-FEED_RETIREMENT,
+    FEED_RETIREMENT,
     DARK_METERS,
     LAST_GASPS,
     SPIKE,
-TWO_SPIKES,
+    TWO_SPIKES,
     NO_DATA_VALUE,
     IDENTITY_FAULT,
     WRONG_NODE_CLOCK,
@@ -53,7 +53,10 @@ TWO_SPIKES,
     endNs = world.getTimeNs() + phaseNs;
     List<Kind> allKinds = new ArrayList<>(List.of(Kind.values()));
     // A rollback may undo an operator's command, or half of it, so a seed has only one of the two.
-    allKinds.removeAll(random.nextBoolean() ? List.of(Kind.SITE_ROLLBACK) : List.of(Kind.VIEW_MOVE, Kind.FEED_RETIREMENT));
+    allKinds.removeAll(
+        random.nextBoolean()
+            ? List.of(Kind.SITE_ROLLBACK)
+            : List.of(Kind.VIEW_MOVE, Kind.FEED_RETIREMENT));
     Collections.shuffle(allKinds, random);
     List<Kind> kinds = allKinds.subList(0, random.nextInt(1, 7));
     for (int count = random.nextInt(2, 12); count > 0; count--) {
@@ -96,10 +99,10 @@ TWO_SPIKES,
       }
       case GATEWAY_TAKEOVER -> takeOverGateway(gateway, durationNs);
       case FEED_RETIREMENT -> {
-stopGateway(gateway, durationNs);
-world.schedule(random.nextLong(durationNs), () -> gateway.retireFeed(cluster));
-}
-case DARK_METERS, LAST_GASPS -> {
+        stopGateway(gateway, durationNs);
+        world.schedule(random.nextLong(durationNs), () -> gateway.retireFeed(cluster));
+      }
+      case DARK_METERS, LAST_GASPS -> {
         List<MeterDevice> devices = workload.listDevices();
         int firstIndex = random.nextInt(devices.size());
         int count = random.nextInt(1, random.nextInt(4) == 0 ? devices.size() : 6);
@@ -115,7 +118,8 @@ case DARK_METERS, LAST_GASPS -> {
         logFault(
             kind + " of " + device.getTruth().getId() + ", then dark",
             choice == 0 ? durationNs : 0);
-        device.reportSpike(random.nextLong(MAX_SPIKE_W / 5, MAX_SPIKE_W) * (random.nextInt(3) == 0 ? -1 : 1));
+        device.reportSpike(
+            random.nextLong(MAX_SPIKE_W / 5, MAX_SPIKE_W) * (random.nextInt(3) == 0 ? -1 : 1));
         if (choice == 0) {
           device.goDark(durationNs, false);
         } else if (choice == 1) {
@@ -123,16 +127,25 @@ case DARK_METERS, LAST_GASPS -> {
         }
       }
       case TWO_SPIKES -> {
-MeterDevice other = pickElement(workload.listDevices());
-logFault(kind + " of " + device.getTruth().getId() + " and " + other.getTruth().getId() + ", both then dark", durationNs);
-device.reportSpike(MAX_SPIKE_W);
-device.goDark(durationNs, false);
-world.schedule(random.nextLong(6_000) * NS_PER_MS, () -> {
-other.reportSpike(MAX_SPIKE_W);
-other.goDark(durationNs, false);
-});
-}
-case NO_DATA_VALUE -> {
+        MeterDevice other = pickElement(workload.listDevices());
+        logFault(
+            kind
+                + " of "
+                + device.getTruth().getId()
+                + " and "
+                + other.getTruth().getId()
+                + ", both then dark",
+            durationNs);
+        device.reportSpike(MAX_SPIKE_W);
+        device.goDark(durationNs, false);
+        world.schedule(
+            random.nextLong(6_000) * NS_PER_MS,
+            () -> {
+              other.reportSpike(MAX_SPIKE_W);
+              other.goDark(durationNs, false);
+            });
+      }
+      case NO_DATA_VALUE -> {
         logFault(kind + " of " + device.getTruth().getId(), durationNs);
         device.reportNoDataFor(durationNs);
       }

@@ -130,7 +130,11 @@ public final class GroundTruthWorkload {
 
   /** Writes every reading of every meter to the log. */
   public void logReadings() {
-    devices.forEach((id, device) -> device.getTruth().getMeasurements().forEach(reading -> world.writeLog(id, reading.toString())));
+    devices.forEach((id, device) ->
+        device
+            .getTruth()
+            .getMeasurements()
+            .forEach(reading -> world.writeLog(id, reading.toString())));
   }
 
   List<Gateway> getGateways() {
@@ -274,7 +278,9 @@ public final class GroundTruthWorkload {
         HOLDS_MS[random.nextInt(HOLDS_MS.length)],
         true,
         "http://webhook",
-        EXPIRY_MS, random.nextBoolean() ? Rule.DEFAULT_MAX_HELD_PERCENT : random.nextInt(30), "");
+        EXPIRY_MS,
+        random.nextBoolean() ? Rule.DEFAULT_MAX_HELD_PERCENT : random.nextInt(30),
+        "");
   }
 
   private long sumPower(ViewTruth view, boolean highLoad) {

@@ -10,7 +10,6 @@ import io.tieline.testkit.simulation.oracle.ReadingHistory;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** What one meter measured, and which states of its actor that justifies. */
 final class MeterTruth implements ReadingHistory {
@@ -29,7 +28,7 @@ final class MeterTruth implements ReadingHistory {
   private static final long LONG_DELAY_NS = 5 * SECOND_NS;
 
   /** A new offset is steady after 10 s, which the next reading but one shows at the latest. */
-private static final long SETTLING_NS = 14 * SECOND_NS;
+  private static final long SETTLING_NS = 14 * SECOND_NS;
 
   /** The limit of a timestamp that serves as a sequence, in either direction. */
   private static final long MAX_CLOCK_ERROR_NS = 60 * SECOND_NS;
@@ -97,8 +96,7 @@ private static final long SETTLING_NS = 14 * SECOND_NS;
       reading.acknowledgedNs = Math.min(reading.acknowledgedNs, nowNs);
     } else if (!result.isRetryable()) {
       if (!mayBeRejected(reading, result)) {
-        throw new Violation(
-            "REJECTED_READING", result + " for " + id + " " + reading);
+        throw new Violation("REJECTED_READING", result + " for " + id + " " + reading);
       }
       reading.rejectedNs = Math.min(reading.rejectedNs, nowNs);
     }
@@ -164,8 +162,14 @@ private static final long SETTLING_NS = 14 * SECOND_NS;
         reading.isLastGasp && reading.gateway.isFeed() && !bounds.mustBeUnreachable;
     boolean mustBeCurrent = mustBeCurrent(reading, toNs);
     bounds.mayBeHeld |= !mustBeCurrent || reading.isLastGasp;
-    bounds.isKnownZero &= mustBeCurrent && reading.isLastGasp && reading.gateway.isFeed() && !reading.gateway.mayBeRetiredSince(reading.sentNs);
-    if (!bounds.mustBeUnreachable && !reading.gateway.wasRetiredBetween(reading.acknowledgedNs, fromNs) && mayPreventSilence(reading, fromNs)) {
+    bounds.isKnownZero &=
+        mustBeCurrent
+            && reading.isLastGasp
+            && reading.gateway.isFeed()
+            && !reading.gateway.mayBeRetiredSince(reading.sentNs);
+    if (!bounds.mustBeUnreachable
+        && !reading.gateway.wasRetiredBetween(reading.acknowledgedNs, fromNs)
+        && mayPreventSilence(reading, fromNs)) {
       bounds.mayBeLive |= reading.powerW != Measurement.NO_DATA_POWER_W;
       long powerW = reading.powerW == Measurement.NO_DATA_POWER_W ? 0 : reading.powerW;
       bounds.minLivePowerW = Math.min(bounds.minLivePowerW, powerW);
@@ -190,8 +194,8 @@ private static final long SETTLING_NS = 14 * SECOND_NS;
       }
       if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
         boolean isMember = !previous.mayBeRetiredSince(reading.sentNs);
-bounds.hasExpiredFeed = hasExpiredFeed && isMember;
-bounds.mustBeUnreachable = mustBeUnreachable && isMember;
+        bounds.hasExpiredFeed = hasExpiredFeed && isMember;
+        bounds.mustBeUnreachable = mustBeUnreachable && isMember;
         return;
       }
     }
@@ -205,7 +209,8 @@ bounds.mustBeUnreachable = mustBeUnreachable && isMember;
         if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
           bounds.mayBeSilent =
               reading.measuredNs < toNs - silentAfterNs + SILENCE_TOLERANCE_NS
-                  || reading.gateway.mayBeRetiredSince(reading.sentNs) || disruptions.mayHaveLostOwnerTime(site, reading.sentNs);
+                  || reading.gateway.mayBeRetiredSince(reading.sentNs)
+                  || disruptions.mayHaveLostOwnerTime(site, reading.sentNs);
           return;
         }
       }
@@ -217,7 +222,8 @@ bounds.mustBeUnreachable = mustBeUnreachable && isMember;
         Math.max(
             reading.mayBeLost ? NEVER : reading.acknowledgedNs,
             disruptions.getOwnerTimeDelayEndNs(site));
-    return reading.currentUntilNs >= 0 && Math.min(appliedNs, reading.currentUntilNs)
+    return reading.currentUntilNs >= 0
+        && Math.min(appliedNs, reading.currentUntilNs)
             >= timeNs - silentAfterNs - SILENCE_TOLERANCE_NS;
   }
 
@@ -252,7 +258,9 @@ bounds.mustBeUnreachable = mustBeUnreachable && isMember;
     Gateway gateway = measurements.get(shownNumber - 1).gateway;
     int number = 0;
     for (Measurement reading : measurements.subList(shownNumber, measurements.size())) {
-      if (reading.gateway != gateway || !gateway.isFeed() || gateway.mayBeRetiredSince(measurements.get(shownNumber - 1).sentNs)) {
+      if (reading.gateway != gateway
+          || !gateway.isFeed()
+          || gateway.mayBeRetiredSince(measurements.get(shownNumber - 1).sentNs)) {
         return 0;
       }
       if (reading.measuredNs < timeNs
@@ -311,8 +319,10 @@ bounds.mustBeUnreachable = mustBeUnreachable && isMember;
                   || Math.min(previous.acknowledgedNs, reading.measuredNs + TIMELY_NS)
                           - previous.measuredNs
                       <= TIMELY_NS);
-      boolean interruptsSettling = reading.measuredNs <= settledNs && (delayNs > TIMELY_NS || reading.mayBeLost);
-if ((interruptsSettling || (hidesDelay && delayNs > LONG_DELAY_NS)) && (reading.acknowledgedNs != NEVER || reading.mayBeLost)) {
+      boolean interruptsSettling =
+          reading.measuredNs <= settledNs && (delayNs > TIMELY_NS || reading.mayBeLost);
+      if ((interruptsSettling || (hidesDelay && delayNs > LONG_DELAY_NS))
+          && (reading.acknowledgedNs != NEVER || reading.mayBeLost)) {
         settledNs = NEVER;
       }
       previous = reading;

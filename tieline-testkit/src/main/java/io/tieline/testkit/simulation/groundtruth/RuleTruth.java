@@ -32,8 +32,6 @@ final class RuleTruth {
   /** The time to save a confirming reading, publish it, log the decision and call the webhook. */
   private static final long DECISION_NS = 1_500 * NS_PER_MS;
 
-  
-
   /** The states that the rule's owner may have seen in the sample interval up to {@code timeNs}. */
   private record Sample(
       long timeNs, List<MeterBounds> bounds, boolean mayBeStale, boolean mayExceedHeldLimit) {}
@@ -212,14 +210,22 @@ final class RuleTruth {
     return "FROZEN_HOLD";
   }
 
-  /** A meter's value is frozen, and does not count, from its last reading before the decision on. */
+  /**
+   * A meter's value is frozen, and does not count, from its last reading before the decision on.
+   */
   private boolean mayEndHold(Action action, int endIndex, long decidedNs) {
     // The hold may begin and end between samples.
     long remainingNs = holdNs - 2 * SAMPLE_INTERVAL_NS;
     long pausedNs = 0;
     for (int index = endIndex; index >= 0 && remainingNs > 0; index--) {
       Sample sample = samples.get(index);
-      if (mayHoldCondition(action, sample.bounds(), meterIndex -> view.getMeters().get(meterIndex).mayBeConfirmed(sample.timeNs() - SAMPLE_INTERVAL_NS, decidedNs))) {
+      if (mayHoldCondition(
+          action,
+          sample.bounds(),
+          meterIndex ->
+              view.getMeters()
+                  .get(meterIndex)
+                  .mayBeConfirmed(sample.timeNs() - SAMPLE_INTERVAL_NS, decidedNs))) {
         remainingNs -= SAMPLE_INTERVAL_NS;
       } else {
         pausedNs += SAMPLE_INTERVAL_NS;

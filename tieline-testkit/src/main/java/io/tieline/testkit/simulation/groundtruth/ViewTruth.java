@@ -1,7 +1,5 @@
 package io.tieline.testkit.simulation.groundtruth;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.grid.actors.GridTypes;
@@ -19,10 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks every read of one actor against the states that its meters' readings justify. */
 final class ViewTruth {
@@ -266,20 +264,45 @@ final class ViewTruth {
     }
     long sum = read.getSum(field);
     if (sum < minSum || sum > maxSum) {
-      
+
       reportViolation(
           check,
           read,
-          field + " is " + sum + "; expected " + minSum + " to " + maxSum + " from" + describeMeters(read, meter -> minimum.applyAsLong(meter) == 0 && maximum.applyAsLong(meter) == 0 ? null : "=" + minimum.applyAsLong(meter) + ".." + maximum.applyAsLong(meter)));
+          field
+              + " is "
+              + sum
+              + "; expected "
+              + minSum
+              + " to "
+              + maxSum
+              + " from"
+              + describeMeters(
+                  read,
+                  meter ->
+                      minimum.applyAsLong(meter) == 0 && maximum.applyAsLong(meter) == 0
+                          ? null
+                          : "=" + minimum.applyAsLong(meter) + ".." + maximum.applyAsLong(meter)));
     }
   }
 
-  private void reportViolation(String check, Read read, String problem, Predicate<MeterBounds> suspects) {
-    reportViolation(check, read, problem + ":" + describeMeters(read, meter -> suspects.test(meter) ? "" : null));
+  private void reportViolation(
+      String check, Read read, String problem, Predicate<MeterBounds> suspects) {
+    reportViolation(
+        check,
+        read,
+        problem + ":" + describeMeters(read, meter -> suspects.test(meter) ? "" : null));
   }
 
   private static void reportViolation(String check, Read read, String problem) {
-    throw new Violation(check, read.snapshot() + " on " + read.reader() + " reads " + read.freshness() + ", but " + problem);
+    throw new Violation(
+        check,
+        read.snapshot()
+            + " on "
+            + read.reader()
+            + " reads "
+            + read.freshness()
+            + ", but "
+            + problem);
   }
 
   /** Lists the meters for which {@code formatter} does not return null. */
