@@ -270,7 +270,7 @@ final class RemoteInputs {
     RowTable table = groups[view].table.rows;
     long loggedVersion = views.getRemoteVersion(view);
     long version = groups[view].number < 0 ? Copy.NO_VERSION : table.getVersion(slots[view]);
-    if (version > loggedVersion || divergentViews.get(view)) {
+    if (version > loggedVersion || (version != Copy.NO_VERSION && divergentViews.get(view))) {
       long heldVersion =
           version > loggedVersion && proposedVersions[view] == loggedVersion
               ? loggedVersion
