@@ -7,6 +7,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 |---|---|---|
 | Ownership | [Site-local ownership](site-local-ownership.md) | Why a partition's replicas are all in one site, and what that costs |
 | | [Consensus](consensus.md) | Raft without a library, the join barrier and failover |
+| | [The round rule](round-rule.md) | Two forks of the join barrier, reproduced and closed |
+| | [Version histories](version-histories.md) | One rule for every discontinuity, and the median clock |
 | | [Failover](failover.md) | A timeline of the slow failovers, and their three causes |
 | | [Storage](storage.md) | One log per node, and the cost of a commit |
 | | [Replication rounds](round-pacing.md) | Paced rounds and the choice of garbage collector |

@@ -39,7 +39,7 @@ public final class EventErrors {
               + subject
               + " is more than "
               + EventValidator.MAX_FUTURE_MS
-              + " ms ahead of the owner's clock, and there is no sequence";
+              + " ms ahead of the cluster's clock, and there is no sequence";
       case SEQUENCE_CONFLICT ->
           subject
               + " has events that contradict this sequence, generation and timestamp; after a counter reset, raise generation";
