@@ -57,7 +57,11 @@ Over six simulated hours with jitter, the snapshot was 112, 165, 176, 177, 177 a
   then kept exact steps for ever: 460 to 850 ns per event and 650 B per source. The row now holds the recent offset.
 - Late events that landed in the ring pushed their predecessors into the inexact run, so a retry of a backfill's end expired.
 - The simulator found a counter that wraps under a stopped clock. Equal timestamps had counted as late.
-- Sources that start together fill their rings together, and each then learns its usual step: once, in a cycle of 1,400 to
-  2,000 ns per event, which includes compiling that path.
+- It also found a reset of counter and clock whose sequence fell into an old gap.
+- Sources that start together filled their rings together, and all learned their usual step in the 17th cycle. That looked
+  harmless on the tracker alone, but a profile of a loaded node with 2M meters showed half of its samples there for 15 s. A sentinel
+  in the ring now spreads the learning over eight cycles.
+- Steps that must stay exact left the ring one at a time, so every event of a backlog was a rare one: 370 to 730 ns. They now
+  leave a ring at a time: 200 to 370 ns, with compaction at the budget.
 - Irregular explicit sequences got slower and larger, because each step may hide a reading and is now kept up to the budget. Their
   timestamps could tell which steps are usual, at the price of a second ring.

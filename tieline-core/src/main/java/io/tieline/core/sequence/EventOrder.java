@@ -64,7 +64,7 @@ final class EventOrder {
         timestampMs > upper.maxMs
             && (timestampMs > history.getHeadTimestampMs() || headLeadMs > CLOCK_TOLERANCE_MS);
     if (sequence >= upper.first) {
-      return newest;
+      return newest || hasUnsetClock(sequence, timestampMs, upper);
     }
     if (index > 0 && history.bounds.getRange(index - 1).maxMs > upper.minMs) {
       // The clock stepped back inside this gap, so its readings may well have later timestamps.
@@ -74,7 +74,7 @@ final class EventOrder {
     }
     return newest
         || precedesFutureRange(timestampMs, upper)
-        || (index == 0 && hasUnsetClock(sequence, timestampMs, upper));
+        || hasUnsetClock(sequence, timestampMs, history.bounds.getRange(Math.max(0, index - 1)));
   }
 
   /**
@@ -140,14 +140,14 @@ final class EventOrder {
   }
 
   /**
-   * Returns whether an event below the {@code lowest} range looks like a restart of both the
-   * counter and the clock, which then starts at an epoch such as 1970 or 2000.
+   * Returns whether an event in or next to {@code range} looks like a restart of both the counter
+   * and the clock, which then starts at an epoch such as 1970 or 2000.
    */
-  private boolean hasUnsetClock(long sequence, long timestampMs, Range lowest) {
+  private boolean hasUnsetClock(long sequence, long timestampMs, Range range) {
     return !backfill
         && sequence != timestampMs
         && timestampMs < History.MIN_TIME_SEQUENCE
-        && lowest.minMs - History.MIN_TIME_SEQUENCE > MAX_ZONE_ERROR_MS;
+        && range.minMs - History.MIN_TIME_SEQUENCE > MAX_ZONE_ERROR_MS;
   }
 
   private boolean isCurrent(long timestampMs, long toleranceMs) {

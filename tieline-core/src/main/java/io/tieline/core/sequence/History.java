@@ -19,7 +19,7 @@ final class History {
 
   private static final int TIME_DOMAIN = 1;
   private static final int HAS_USUAL_STEP = 2;
-  private static final int HAS_TIMES = 4;
+  private static final int HAS_SLOWER_STEPS = 4;
   private static final int TIMESTAMP_SEQUENCES = 8;
   private static final int FLAG_BITS = 4;
 
@@ -43,9 +43,6 @@ final class History {
   /** The source's recent clock offset, in {@link TailTable}'s encoding. It is stored in the row. */
   int clockOffset;
 
-  /** Steps stay exact until the tail starts above this timestamp, because events were delayed. */
-  long exactThroughMs;
-
   /**
    * When another history replaced this one as the active one, or 0. Never below the head's
    * timestamp then.
@@ -66,7 +63,6 @@ final class History {
     usualStepMs = 0;
     clockOffset = 0;
     slowerSinceMs = 0;
-    exactThroughMs = 0;
     deactivatedMs = 0;
     bounds.reset(sequence, sequence, timestampMs, timestampMs);
   }
@@ -108,20 +104,19 @@ final class History {
    * Omits the generation and the head of the {@code active} history, which are in the source's row.
    */
   void encode(boolean active, WireWriter output) {
-    boolean hasTimes = (slowerSinceMs | exactThroughMs) != 0;
     output.writeVarLong(
         pageCount << FLAG_BITS
             | (timeDomain ? TIME_DOMAIN : 0)
             | (usualStepMs != 0 ? HAS_USUAL_STEP : 0)
             | (timestampSequences ? TIMESTAMP_SEQUENCES : 0)
-            | (hasTimes ? HAS_TIMES : 0));
+            | (slowerSinceMs != 0 ? HAS_SLOWER_STEPS : 0));
     bounds.encode(output);
     output.writeVarLong(tailStart - bounds.getRange(0).first);
     if (usualStepMs != 0) {
       output.writeVarLong(usualStepMs);
     }
-    if (hasTimes) {
-      output.writeVarLong(slowerSinceMs).writeVarLong(exactThroughMs);
+    if (slowerSinceMs != 0) {
+      output.writeVarLong(slowerSinceMs);
     }
     if (!active) {
       output
@@ -140,8 +135,7 @@ final class History {
     bounds.decode(input);
     tailStart = bounds.getRange(0).first + input.readVarLong();
     usualStepMs = (flags & HAS_USUAL_STEP) != 0 ? input.readVarInt() : 0;
-    slowerSinceMs = (flags & HAS_TIMES) != 0 ? input.readVarLong() : 0;
-    exactThroughMs = (flags & HAS_TIMES) != 0 ? input.readVarLong() : 0;
+    slowerSinceMs = (flags & HAS_SLOWER_STEPS) != 0 ? input.readVarLong() : 0;
     if (!active) {
       generation = input.readVarLong();
       setHead(tailStart, input.readVarLong());

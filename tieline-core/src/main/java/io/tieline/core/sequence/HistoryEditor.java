@@ -48,7 +48,14 @@ final class HistoryEditor {
       outcome = recordInSource(generation, sequence, timestampMs);
     }
     if (outcome == SequenceOutcome.NEWEST || outcome == SequenceOutcome.LATE) {
-      tails.storeTail(row, offset, handle, source.getActiveHistory(), tail);
+      History active = source.getActiveHistory();
+      tails.storeTail(
+          row,
+          offset,
+          handle,
+          active,
+          tail,
+          sequence >= tail.getFirst() ? timestampMs : active.getHeadTimestampMs());
       moveToPages(source.getActiveIndex(), tail);
       source.storeHeader();
     }
@@ -98,9 +105,7 @@ final class HistoryEditor {
     }
     steps.insertSequence(sequence, sequence == timestampMs ? StepList.EXACT : StepList.LONG_GAP);
     history.addEvent(sequence, timestampMs);
-    if (inTail) {
-      tails.recordLateEvent(history, timestampMs);
-    } else {
+    if (!inTail) {
       pages.writePage(pageIndex, page, stamp);
     }
     return SequenceOutcome.LATE;

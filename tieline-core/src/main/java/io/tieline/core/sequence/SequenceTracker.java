@@ -191,7 +191,7 @@ public final class SequenceTracker {
 
   private void writeSource(int handle, WireWriter output) {
     int headerLength = headers.getLength(handle);
-    boolean hasRing = tails.hasRingSteps(handle);
+    boolean hasRing = tails.hasRing(handle);
     output.writeVarLong(headerLength << 1 | (hasRing ? 1 : 0));
     if (headerLength > 0) {
       output.writeRaw(headers.getArray(handle), headers.getOffset(handle), headerLength);

@@ -91,6 +91,23 @@ final class StepList {
     return shortestStep;
   }
 
+  /**
+   * Copies the last {@link #EXACT} steps of at most {@code maxStep}, newest first, and counts them.
+   */
+  int copyLastSteps(int maxStep, int[] destination) {
+    int stepCount = 0;
+    for (int index = count - 1;
+        index >= 0 && kinds[index] == EXACT && steps[index] <= maxStep;
+        index--) {
+      for (long repeat = 0;
+          repeat < repeatCounts[index] && stepCount < destination.length;
+          repeat++) {
+        destination[stepCount++] = (int) steps[index];
+      }
+    }
+    return stepCount;
+  }
+
   /** Adds steps above the last sequence. Only {@link #EXACT} steps may be repeated. */
   void appendSteps(int kind, long step, long repeatCount) {
     if (step == 0 || repeatCount == 0) {

@@ -12,6 +12,8 @@ import java.util.Arrays;
  * common event shifts its step into the ring, and the oldest step into the run. That run is exact
  * if its step is constant. With jitter it takes every step of the usual length, and only its ends
  * stay known. Any other step leaves the ring for the pages, as a gap.
+ *
+ * <p>Irregular steps that must stay exact, as in a backlog, move to the pages a ring at a time.
  */
 final class TailTable {
   static final int ROW_LENGTH = 3;
@@ -47,6 +49,18 @@ final class TailTable {
 
   /** A ring is a shift register of unsigned 16-bit steps, newest lowest. Unused steps are 0. */
   private static final int RING_STEP_COUNT = 16;
+
+  /**
+   * Marks an unused position of a ring that is still too short to judge. No run takes it, so the
+   * event that would shift it out is a rare one. Its position varies by handle, which spreads those
+   * events over eight cycles when all sources start together.
+   */
+  private static final int SENTINEL = Character.MAX_VALUE;
+
+  private static final int MAX_STEP = SENTINEL - 1;
+
+  /** The fewest steps from which the usual one is learned and the kind of run is chosen. */
+  private static final int MIN_SAMPLE_COUNT = 9;
 
   private static final int STEPS_PER_WORD = Long.SIZE / Character.SIZE;
   private static final int RING_LENGTH = RING_STEP_COUNT / STEPS_PER_WORD;
@@ -172,10 +186,10 @@ final class TailTable {
       return;
     }
     history.clockOffset = extractClockOffset(control);
-    ensureCapacity(handle);
     for (int index = 0; index < RING_STEP_COUNT; index++) {
       long word = rings[handle * RING_LENGTH + index / STEPS_PER_WORD];
-      ringSteps[index] = (char) (word >>> (index % STEPS_PER_WORD * Character.SIZE));
+      int step = (char) (word >>> (index % STEPS_PER_WORD * Character.SIZE));
+      ringSteps[index] = step == SENTINEL ? 0 : step;
       runSpan -= ringSteps[index];
     }
     int minStep = (char) control;
@@ -192,13 +206,16 @@ final class TailTable {
   /**
    * Moves the newest steps from {@code tail} to the row and the ring, and sets the tail's start in
    * the active {@code history}. The steps that remain in {@code tail} belong in the pages.
+   *
+   * @param timestampMs that of the event that changed the tail
    */
-  void storeTail(long[] row, int offset, int handle, History history, StepList tail) {
+  void storeTail(
+      long[] row, int offset, int handle, History history, StepList tail, long timestampMs) {
     row[offset + GENERATION] = history.generation;
     row[offset + HEAD_TIMESTAMP_MS] = history.getHeadTimestampMs();
     clearRing(handle);
     if (history.hasTimestampHead()) {
-      row[offset + CONTROL] = storeTimestampTail(handle, history, tail);
+      row[offset + CONTROL] = storeTimestampTail(handle, history, tail, timestampMs);
     } else {
       removeExactRun(tail, 1);
       row[offset + CONTROL] = history.getHeadSequence() + 1;
@@ -207,95 +224,93 @@ final class TailTable {
   }
 
   /** Returns the row's control value. */
-  private long storeTimestampTail(int handle, History history, StepList tail) {
-    int stepCount = fillRing(handle, tail, getMaxRingStep(history));
-    if (stepCount == RING_STEP_COUNT) {
-      estimator.updateUsualStep(history, ringSteps, wallClockMs);
-    } else if (stepCount == 0 && tail.getCount() == 1) {
-      UsualStepEstimator.recordSlowerSteps(history, wallClockMs);
-    }
-    long minStep = history.getMinUsualStepMs();
-    long maxStep = Math.min(history.getMaxUsualStepMs(), Character.MAX_VALUE);
-    boolean delayed =
-        updateDelay(history, tail, history.usualStepMs == 0 ? MIN_LOSSY_STEP_MS : maxStep);
-    if (stepCount == RING_STEP_COUNT
-        && history.usualStepMs >= MIN_LOSSY_STEP_MS
-        && hasJitter(history)
-        && !delayed) {
-      tail.dropSteps(minStep, maxStep, MAX_JITTER_REPEAT_COUNT);
-      if (tail.getCount() > 0 && tail.getKind(tail.getCount() - 1) == StepList.UNKNOWN) {
-        tail.removeLastEntry();
+  private long storeTimestampTail(int handle, History history, StepList tail, long timestampMs) {
+    int stepCount = tail.copyLastSteps(getMaxRingStep(history), ringSteps);
+    if (stepCount < MIN_SAMPLE_COUNT) {
+      if (stepCount == 0 && tail.getCount() == 1) {
+        UsualStepEstimator.recordSlowerSteps(history, wallClockMs);
       }
-    } else {
-      minStep = stepCount == 0 ? 0 : ringSteps[stepCount - 1];
-      maxStep = minStep;
-      removeExactRun(tail, minStep);
+      return startSample(handle, history, tail, stepCount);
     }
-    // An empty ring is not exported, so a restored table may have no room for it yet.
-    long maxRingStep = stepCount == 0 ? 0 : getMaxRingStep(history);
+    boolean firstSample = history.usualStepMs == 0;
+    estimator.updateUsualStep(history, ringSteps, stepCount, wallClockMs);
+    if (countChanges(stepCount, MAX_STEP) == 0) {
+      fillRing(handle, tail, stepCount);
+      removeExactRun(tail, ringSteps[0]);
+      return createControl(history, ringSteps[0], ringSteps[0]);
+    }
+    int maxStep = Math.min(history.getMaxUsualStepMs(), MAX_STEP);
+    // The gaps of a common start leave now, rather than in the same cycle for all sources.
+    int keptCount = firstSample ? tail.copyLastSteps(maxStep, ringSteps) : stepCount;
+    // Skipped readings and a few irregular ones among constant steps are no jitter.
+    if (keptCount == 0
+        || history.usualStepMs < MIN_LOSSY_STEP_MS
+        || countChanges(stepCount, history.usualStepMs / 2) <= stepCount / 4
+        || isDelayed(timestampMs, history.clockOffset, maxStep)
+        || isDelayed(history.getHeadTimestampMs(), history.clockOffset, maxStep)) {
+      return startSample(handle, history, tail, 0);
+    }
+    fillRing(handle, tail, keptCount);
+    if (keptCount == RING_STEP_COUNT) {
+      tail.dropSteps(history.getMinUsualStepMs(), maxStep, MAX_JITTER_REPEAT_COUNT);
+    }
+    if (tail.getCount() > 0 && tail.getKind(tail.getCount() - 1) == StepList.UNKNOWN) {
+      tail.removeLastEntry();
+    }
+    return createControl(history, history.getMinUsualStepMs(), maxStep);
+  }
+
+  /**
+   * Keeps {@code stepCount} steps in a ring without a run, which collects more before it is judged.
+   */
+  private long startSample(int handle, History history, StepList tail, int stepCount) {
+    fillRing(handle, tail, stepCount);
+    setRingStep(handle, stepCount + handle % (RING_STEP_COUNT + 1 - MIN_SAMPLE_COUNT), SENTINEL);
+    if (stepCount == 0) {
+      history.clockOffset = computeClockOffset(history.getHeadTimestampMs());
+    }
+    return createControl(history, 0, 0);
+  }
+
+  private static long createControl(History history, long minRunStep, long maxRunStep) {
     return HAS_RING
         | (long) history.clockOffset << CLOCK_OFFSET_SHIFT
-        | maxRingStep << MAX_RING_STEP_SHIFT
-        | maxStep << MAX_RUN_STEP_SHIFT
-        | minStep;
+        | (long) getMaxRingStep(history) << MAX_RING_STEP_SHIFT
+        | maxRunStep << MAX_RUN_STEP_SHIFT
+        | minRunStep;
   }
 
-  private static long getMaxRingStep(History history) {
+  private static int getMaxRingStep(History history) {
     return history.usualStepMs == 0
-        ? Character.MAX_VALUE
-        : Math.min(MAX_RING_STEP_FACTOR * history.usualStepMs, Character.MAX_VALUE);
+        ? MAX_STEP
+        : Math.min(MAX_RING_STEP_FACTOR * history.usualStepMs, MAX_STEP);
   }
 
   /**
-   * Moves the newest steps of {@code tail} to the empty ring and to {@link #ringSteps}, and counts
-   * them.
+   * Moves the last {@code stepCount} steps of {@code tail}, which are in {@link #ringSteps}, to the
+   * empty ring.
    */
-  private int fillRing(int handle, StepList tail, long maxStep) {
+  private void fillRing(int handle, StepList tail, int stepCount) {
     ensureCapacity(handle);
-    int stepCount = 0;
-    for (; stepCount < RING_STEP_COUNT && tail.getCount() > 0; stepCount++) {
-      long step = tail.getStep(tail.getCount() - 1);
-      if (step > maxStep || tail.getKind(tail.getCount() - 1) != StepList.EXACT) {
-        break;
-      }
+    for (int index = 0; index < stepCount; index++) {
       tail.removeLastStep();
-      ringSteps[stepCount] = (int) step;
-      rings[handle * RING_LENGTH + stepCount / STEPS_PER_WORD] |=
-          step << (stepCount % STEPS_PER_WORD * Character.SIZE);
+      setRingStep(handle, index, ringSteps[index]);
     }
-    return stepCount;
   }
 
-  /** Skipped readings and a few irregular ones among constant steps are no jitter. */
-  private boolean hasJitter(History history) {
+  private void setRingStep(int handle, int index, long step) {
+    rings[handle * RING_LENGTH + index / STEPS_PER_WORD] |=
+        step << (index % STEPS_PER_WORD * Character.SIZE);
+  }
+
+  /** Counts the steps that differ from their neighbour, by at most {@code maxChangeMs}. */
+  private int countChanges(int stepCount, int maxChangeMs) {
     int changeCount = 0;
-    for (int index = 1; index < RING_STEP_COUNT; index++) {
+    for (int index = 1; index < stepCount; index++) {
       int changeMs = Math.abs(ringSteps[index] - ringSteps[index - 1]);
-      changeCount += changeMs > 0 && changeMs < history.usualStepMs / 2 ? 1 : 0;
+      changeCount += changeMs > 0 && changeMs <= maxChangeMs ? 1 : 0;
     }
-    return changeCount > RING_STEP_COUNT / 4;
-  }
-
-  /** Returns whether {@code tail} may have steps between delayed events. */
-  private boolean updateDelay(History history, StepList tail, long maxStepMs) {
-    long headMs = history.getHeadTimestampMs();
-    if (isDelayed(headMs, history.clockOffset, maxStepMs)) {
-      history.clockOffset = computeClockOffset(headMs);
-      history.exactThroughMs = headMs;
-    } else if (tail.getFirst() > history.exactThroughMs) {
-      history.exactThroughMs = 0;
-    }
-    return history.exactThroughMs != 0;
-  }
-
-  /**
-   * Keeps the steps up to a late event in the tail exact if it is delayed, as those of any backlog.
-   */
-  void recordLateEvent(History history, long timestampMs) {
-    if (history.hasTimestampHead()
-        && isDelayed(timestampMs, history.clockOffset, history.getMaxUsualStepMs())) {
-      history.exactThroughMs = Math.max(history.exactThroughMs, timestampMs);
-    }
+    return changeCount;
   }
 
   private static void removeExactRun(StepList tail, long step) {
@@ -307,12 +322,14 @@ final class TailTable {
     }
   }
 
-  boolean hasRingSteps(int handle) {
-    return handle < rings.length / RING_LENGTH && rings[handle * RING_LENGTH] != 0;
+  boolean hasRing(int handle) {
+    // A ring is never empty: without a step, it has a sentinel in its first half.
+    return handle < rings.length / RING_LENGTH
+        && (rings[handle * RING_LENGTH] | rings[handle * RING_LENGTH + 1]) != 0;
   }
 
   void clearRing(int handle) {
-    if (hasRingSteps(handle)) {
+    if (hasRing(handle)) {
       Arrays.fill(rings, handle * RING_LENGTH, (handle + 1) * RING_LENGTH, 0);
     }
   }

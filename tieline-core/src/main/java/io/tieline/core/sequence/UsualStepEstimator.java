@@ -19,20 +19,21 @@ final class UsualStepEstimator {
     sortedSteps = new int[stepCount];
   }
 
-  void updateUsualStep(History history, int[] steps, long wallClockMs) {
+  void updateUsualStep(History history, int[] steps, int stepCount, long wallClockMs) {
     int shorterCount = 0;
     int longerCount = 0;
-    for (int step : steps) {
+    for (int index = 0; index < stepCount; index++) {
+      int step = steps[index];
       shorterCount += step < history.getMinUsualStepMs() ? 1 : 0;
       longerCount += step > history.getMaxUsualStepMs() ? 1 : 0;
     }
-    if (longerCount > steps.length * 3 / 4) {
+    if (longerCount > stepCount * 3 / 4) {
       recordSlowerSteps(history, wallClockMs);
     } else {
       history.slowerSinceMs = 0;
     }
-    if (history.usualStepMs == 0 || shorterCount >= steps.length / 2) {
-      history.usualStepMs = estimateStep(steps);
+    if (history.usualStepMs == 0 || shorterCount >= stepCount / 2) {
+      history.usualStepMs = estimateStep(steps, stepCount);
     }
   }
 
@@ -52,13 +53,14 @@ final class UsualStepEstimator {
   /**
    * Returns the mean of the steps near the lower quartile, which leaves out those that span a gap.
    */
-  private int estimateStep(int[] steps) {
-    System.arraycopy(steps, 0, sortedSteps, 0, steps.length);
-    Arrays.sort(sortedSteps);
-    int quartile = sortedSteps[steps.length / 4 - 1];
+  private int estimateStep(int[] steps, int stepCount) {
+    System.arraycopy(steps, 0, sortedSteps, 0, stepCount);
+    Arrays.sort(sortedSteps, 0, stepCount);
+    int quartile = sortedSteps[stepCount / 4 - 1];
     int sum = 0;
     int count = 0;
-    for (int step : sortedSteps) {
+    for (int index = 0; index < stepCount; index++) {
+      int step = sortedSteps[index];
       if (3 * step >= 2 * quartile && 2 * step <= 3 * quartile) {
         sum += step;
         count++;

@@ -37,13 +37,13 @@ final class Version1Converter {
         history.timeDomain = timeDomain;
         history.timestampSequences |= timeDomain;
         history.bounds.reset(steps.getFirst(), steps.getLast(), 0, state.maxTimestampMs());
-        if (source.findHistory(current.number(), headSequence) == index) {
-          source.setActiveIndex(index);
-          history.exactThroughMs = history.hasTimestampHead() ? headSequence : 0;
-          tails.storeTail(row, offset, handle, history, steps);
-        }
         pages.selectHistory(index);
         pages.appendSteps(steps, scratch, GapRetention.createStamp(wallClockMs));
+        if (source.findHistory(current.number(), headSequence) == index) {
+          source.setActiveIndex(index);
+          steps.reset(headSequence);
+          tails.storeTail(row, offset, handle, history, steps, state.maxTimestampMs());
+        }
       }
     }
     source.storeHeader();

@@ -220,9 +220,9 @@ class GapRetentionTest {
           recordReading(handle, index);
         }
       }
-      if (index > 20) {
-        assertThat(rareCount).as("rare events in cycle %d", index).isLessThan(SOURCE_COUNT / 10);
-      }
+      assertThat(rareCount)
+          .as("rare events in cycle %d", index)
+          .isLessThan(SOURCE_COUNT / (index > 20 ? 10 : 5));
       if (index % READINGS_PER_HOUR == 0) {
         bytesByHour.add(sources.writeSnapshot().length / SOURCE_COUNT);
       }

@@ -132,7 +132,10 @@ class SequenceTrackerTest {
   @ParameterizedTest
   @ValueSource(longs = {0, YEAR_2000_MS})
   void reportsAResetOfCounterAndClockAsAConflict(long epochMs) {
-    assertCurrentReadings(50, 100, 0, NEWEST);
+    assertCurrentReadings(50, 60, 0, NEWEST);
+    assertCurrentReadings(62, 70, 0, NEWEST);
+    sources.wallClockMs += HOUR_MS;
+    assertCurrentReadings(90, 100, 0, NEWEST);
     assertCurrentReadings(0, 100, epochMs - sources.wallClockMs, CONFLICT);
     sources.backfill = true;
     assertThat(recordEvent(0, 1, epochMs)).isEqualTo(LATE);
