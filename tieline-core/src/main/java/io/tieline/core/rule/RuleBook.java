@@ -203,6 +203,7 @@ public final class RuleBook {
       audit.endDelivery(state, Outcome.SUPERSEDED);
       state.startRevision(index);
       state.lastAction = action;
+ state.historyId = formatVersion > 1 ? graph.getHistory().getId() : 0;
       // A version 1 snapshot lacks the time, and replicas must agree wherever their snapshots end.
       state.lastActionUnixMs = formatVersion > 1 ? wallClockMs : 0;
       state.pendingSequence = rule.armed() ? sequence : 0;
@@ -240,6 +241,20 @@ public final class RuleBook {
       state.startRevision(index);
       state.lastAction = Action.NONE;
       state.lastActionUnixMs = formatVersion > 1 ? command.getExpiresUnixMs() : 0;
+    }
+  }
+
+  /**
+   * Lets either action follow after committed entries were lost, since they may have had commands.
+   * A rule that has decided in the current history, {@code historyId}, keeps its state.
+   */
+  public void forgetActions(long index, long historyId, long wallClockMs) {
+    for (RuleState state : rules.values()) {
+      if (state.historyId != historyId && state.lastAction != Action.NONE) {
+        state.startRevision(index);
+        state.lastAction = Action.NONE;
+        state.lastActionUnixMs = wallClockMs;
+      }
     }
   }
 

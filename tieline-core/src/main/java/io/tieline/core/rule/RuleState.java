@@ -11,11 +11,14 @@ final class RuleState {
   /** The log index of the last change of {@link #rule} or {@link #lastAction}. */
   long revision;
 
-  /** {@link Action#NONE} after a command expired, when the receiver may be in either state. */
+  /** {@link Action#NONE} if the receiver may be in either state. */
   Action lastAction = Action.RESTORE;
 
   /** When {@link #lastAction} was set; 0 before the first decision. */
   long lastActionUnixMs;
+
+  /** The id of the version history in which {@link #lastAction} was decided. */
+  long historyId;
 
   /** The command that is being delivered; 0 for none. */
   long pendingSequence;
@@ -40,7 +43,7 @@ final class RuleState {
   void write(WireWriter output, long baseMs) {
     rule.write(output);
     output.writeVarLong(revision).writeVarLong(lastAction.ordinal()).writeVarLong(pendingSequence);
-    output.writeVarLong(lastActionUnixMs).writeBoolean(moving).writeBoolean(hold != null);
+    output.writeLong(historyId).writeVarLong(lastActionUnixMs).writeBoolean(moving).writeBoolean(hold != null);
     if (hold != null) {
       hold.write(output, baseMs);
     }
@@ -51,6 +54,7 @@ final class RuleState {
     state.lastAction = input.readEnum(Action.values());
     state.pendingSequence = input.readVarLong();
     if (formatVersion > 1) {
+      state.historyId = input.readLong();
       state.lastActionUnixMs = input.readVarLong();
       state.moving = input.readBoolean();
       state.hold = input.readBoolean() ? Hold.read(input, baseMs) : null;

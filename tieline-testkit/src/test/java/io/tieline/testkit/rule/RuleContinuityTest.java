@@ -142,10 +142,11 @@ class RuleContinuityTest {
     assertThat(fixture.listActions()).containsExactly(Action.SHED);
   }
 
-  @Test
-  void sequencesRiseAndIdsDifferAfterASiteIsRolledBack() {
+  @ParameterizedTest
+ @ValueSource(ints = {0, 200})
+  void aNewCommandFollowsAShedThatARollbackLoses(int laterPowerW) {
     Gateway gateway = fixture.startGateway(0, 40, 0, "");
-    fixture.applyPowerRule(TRANSFORMER, 0);
+    fixture.applyPowerRule(REGION, 0);
     fixture.runFor(1_000);
     List<SimulatedNode> nodes = fixture.cluster.listNodes("a");
     List<Map<String, byte[]>> images =
@@ -157,8 +158,12 @@ class RuleContinuityTest {
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).getDisk().restoreImage(images.get(index));
     }
+    gateway.powerW = laterPowerW;
+    // Until the other site has the new readings, its current values justify another shed.
+    fixture.runFor(2_000);
     nodes.forEach(SimulatedNode::start);
-    fixture.waitForCommand();
+    fixture.runFor(10_000);
+ assertThat(fixture.listActions()).containsExactly(Action.SHED, laterPowerW == 0 ? Action.RESTORE : Action.SHED);
     assertThat(fixture.commands).extracting(Decision::sequence).isSorted().doesNotHaveDuplicates();
     assertThat(fixture.commands).extracting(Decision::id).doesNotHaveDuplicates();
   }

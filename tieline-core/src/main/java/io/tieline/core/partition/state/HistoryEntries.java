@@ -1,5 +1,6 @@
 package io.tieline.core.partition.state;
 
+import io.tieline.core.rule.RuleBook;
 import io.tieline.core.partition.change.ChangeStatus;
 import io.tieline.core.partition.change.PartitionEdit;
 import io.tieline.core.replication.Discontinuity;
@@ -52,11 +53,12 @@ public final class HistoryEntries {
     graph.getHistory().forgetFormerHistories();
   }
 
-  void applyHeldVersion(long index, WireReader input) {
+  void applyHeldVersion(long index, WireReader input, RuleBook rules) {
     Discontinuity discontinuity = Discontinuity.read(input);
     HeldVersion held = HeldVersion.read(input);
     if (graph.getHistory().revealsLoss(held)) {
       graph.getHistory().recordLoss(held, discontinuity.wallClockMs());
+ rules.forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());
     }
     if (needsJump(held)) {
       long minimumVersion = Math.max(held.version(), getClockFloor(discontinuity, 0));

@@ -139,7 +139,7 @@ public final class PartitionState {
       rules.applyDecision(
           index, graph.getVersion(index), input, type == EntryType.RULE_DECISION ? 2 : 1, graph);
     } else if (graph != null && type == EntryType.HELD_VERSION) {
-      new HistoryEntries(graph, change).applyHeldVersion(index, input);
+      new HistoryEntries(graph, change).applyHeldVersion(index, input, rules);
     } else if (graph != null && type == EntryType.CHANGE_ACTIVATION) {
       new HistoryEntries(graph, change).prepareActivation(index, input);
       graph = change.activateEdit(graph, rules, index);
