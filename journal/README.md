@@ -36,6 +36,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Changed fields](changed-fields.md) | Inherited fields, a 20 ms first hop, fan-in, and why rows still cost as much |
 | | [Slow subscribers](slow-subscribers.md) | How stalled subscribers delay the others, and a flaw in measuring it |
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
+| | [Confirming a hold](rule-confirmation.md) | Frozen values in a hold, pauses, and rules that move |
 | | [Timing](timing.md) | What made real processes late: TLS, the JIT compiler, redials, overload and failover |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |
 | | [Topology changes](topology-changes.md) | Moving actors without a wrong fresh view |

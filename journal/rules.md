@@ -11,8 +11,8 @@
 | At the owner, with the decision logged | Chosen. The entry carries the evidence, and the log index is the id |
 
 A decision names the revision of the rule that it was made for. Two owners that both propose for one revision
-get one decision. Hold timers are not replicated: a failover restarts them, which delays a command and never
-causes one.
+get one decision. In 0.1.0 hold timers were not replicated, and a failover restarted them. [Confirming a hold](rule-confirmation.md)
+replaced that, and the log index as the id.
 
 ## The last second of a hold
 

@@ -210,9 +210,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     }
     if (command[0] == EntryType.HELD_VERSION.ordinal()) {
       heldVersionPending = false;
- if (rules != null) {
- rules.onRulesChanged();
- }
+      if (rules != null) {
+        rules.onRulesChanged();
+      }
       return;
     }
     if (command[0] == EntryType.RULE_HOLDS.ordinal()) {
@@ -288,7 +288,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
           new HistoryEntries(graph, state.getChange())
               .applyForcedRecovery(
                   index, createDiscontinuity(), host.topologyVersionSupplier.getAsLong()));
- state.getRules().forgetActions(index, graph.getHistory().getId(), replica.getMedianWallClockMs());
+      state
+          .getRules()
+          .forgetActions(index, graph.getHistory().getId(), replica.getMedianWallClockMs());
     }
   }
 

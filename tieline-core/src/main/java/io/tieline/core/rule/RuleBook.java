@@ -203,7 +203,7 @@ public final class RuleBook {
       audit.endDelivery(state, Outcome.SUPERSEDED);
       state.startRevision(index);
       state.lastAction = action;
- state.historyId = formatVersion > 1 ? graph.getHistory().getId() : 0;
+      state.historyId = formatVersion > 1 ? graph.getHistory().getId() : 0;
       // A version 1 snapshot lacks the time, and replicas must agree wherever their snapshots end.
       state.lastActionUnixMs = formatVersion > 1 ? wallClockMs : 0;
       state.pendingSequence = rule.armed() ? sequence : 0;

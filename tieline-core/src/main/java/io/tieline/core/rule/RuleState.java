@@ -43,7 +43,11 @@ final class RuleState {
   void write(WireWriter output, long baseMs) {
     rule.write(output);
     output.writeVarLong(revision).writeVarLong(lastAction.ordinal()).writeVarLong(pendingSequence);
-    output.writeLong(historyId).writeVarLong(lastActionUnixMs).writeBoolean(moving).writeBoolean(hold != null);
+    output
+        .writeLong(historyId)
+        .writeVarLong(lastActionUnixMs)
+        .writeBoolean(moving)
+        .writeBoolean(hold != null);
     if (hold != null) {
       hold.write(output, baseMs);
     }

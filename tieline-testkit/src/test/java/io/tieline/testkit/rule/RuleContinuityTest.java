@@ -143,7 +143,7 @@ class RuleContinuityTest {
   }
 
   @ParameterizedTest
- @ValueSource(ints = {0, 200})
+  @ValueSource(ints = {0, 200})
   void aNewCommandFollowsAShedThatARollbackLoses(int laterPowerW) {
     Gateway gateway = fixture.startGateway(0, 40, 0, "");
     fixture.applyPowerRule(REGION, 0);
@@ -163,7 +163,8 @@ class RuleContinuityTest {
     fixture.runFor(2_000);
     nodes.forEach(SimulatedNode::start);
     fixture.runFor(10_000);
- assertThat(fixture.listActions()).containsExactly(Action.SHED, laterPowerW == 0 ? Action.RESTORE : Action.SHED);
+    assertThat(fixture.listActions())
+        .containsExactly(Action.SHED, laterPowerW == 0 ? Action.RESTORE : Action.SHED);
     assertThat(fixture.commands).extracting(Decision::sequence).isSorted().doesNotHaveDuplicates();
     assertThat(fixture.commands).extracting(Decision::id).doesNotHaveDuplicates();
   }

@@ -1,9 +1,9 @@
 package io.tieline.core.partition.state;
 
-import io.tieline.core.rule.RuleBook;
 import io.tieline.core.partition.change.ChangeStatus;
 import io.tieline.core.partition.change.PartitionEdit;
 import io.tieline.core.replication.Discontinuity;
+import io.tieline.core.rule.RuleBook;
 import io.tieline.protocol.link.HeldVersion;
 import io.tieline.protocol.wire.WireReader;
 import io.tieline.protocol.wire.WireWriter;
@@ -58,7 +58,7 @@ public final class HistoryEntries {
     HeldVersion held = HeldVersion.read(input);
     if (graph.getHistory().revealsLoss(held)) {
       graph.getHistory().recordLoss(held, discontinuity.wallClockMs());
- rules.forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());
+      rules.forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());
     }
     if (needsJump(held)) {
       long minimumVersion = Math.max(held.version(), getClockFloor(discontinuity, 0));

@@ -1,0 +1,62 @@
+# Confirming a hold
+
+**Problem.** In 0.1.0 a rule acted when its view was `fresh` for the hold. One reading that spiked before its gateway stopped
+stayed `fresh` for 6 s, and shed load after a hold of 4 s. In the other direction, 12.5% of silent meters blocked every command, and
+each topology edit or failover restarted the hold. Of the first 34 cases of `HeldValueRuleTest` and `RuleContinuityTest`, 29 fail on 0.1.0.
+
+## The policy
+
+`model/hold.py` runs 20,000 seeds in which sources spike and then freeze. The cells are false commands / justified commands / their mean
+delay in ms. No policy missed a command that the permanent load justified.
+
+| Confirmation at the hold's end | When a source turns held | 2 sources | 2 sources with feeds | 4 sources |
+|---|---|---|---|---|
+| None | Nothing | 2,210 / 8,449 / 0 | 547 / 8,589 / 0 | 3,106 / 9,590 / 0 |
+| Wait for the silence timeout | Nothing | 56 / 7,278 / 6,188 | 0 / 5,212 / 6,297 | 158 / 8,672 / 6,158 |
+| Confirmed sources suffice now | Restart if it was needed | 139 / 8,260 / 271 | 2 / 8,429 / 288 | 338 / 9,276 / 424 |
+| At each time, those confirmed since that time sufficed | Always restart | 0 / 7,954 / 497 | 0 / 7,631 / 933 | 0 / 8,237 / 783 |
+| The same | Restart if it was needed | 0 / 8,306 / 323 | 0 / 8,430 / 292 | 0 / 9,318 / 579 |
+| The same | Restart from when it was last needed | 0 / 8,450 / 294 | 0 / 8,448 / 276 | 0 / 9,677 / 491 |
+| The same, in any window | The same | 0 / 8,450 / 276 | 0 / 8,448 / 276 | 0 / 9,689 / 439 |
+| **Those confirmed after a window's end sufficed throughout it** | **The same** | 0 / 8,450 / 330 | 0 / 8,448 / 288 | 0 / 9,681 / 593 |
+
+The restart does not make the third row safe: one spike freezes, a second arrives at the hold's end and suffices alone, and the rule acts
+before the first turns held. So a hold keeps its lowest margin for each 100 ms of the last 12 s.
+
+Two wrong guesses:
+
+- The first code tested only the window at the hold's start. Readings arrive one by one, so that window begins with a margin near 0, and a
+  dead gateway that the overload did not need delayed a 2 s hold to 6.2 s.
+- The next counted a source at any time before its last reading. The model finds no false command in that, but it is weaker than
+  the promise, and the simulator's independent check failed 29 of about 700 seeds. With the last row it failed none of 590 of them.
+
+The code restarts a second later than the model, because the row that shows a source as held can be that late.
+
+## Finding the unconfirmed sources
+
+| Option | Verdict |
+|---|---|
+| Sums by age in every view's row | Each reading would move its value between two more fields, with or without rules. Not built |
+| Subtract each rise of the held sum from the last 6 s | A feed that posts every 2 s is lost three times in that window, and is subtracted three times. Not built |
+| Scan the partitions at a hold's end, and when its held sources change | Chosen. It reads the activity time that silence detection stores anyway |
+
+A scan follows the topology's links and no remote row. Each partition reads 8,192 sources per turn of its loop, runs the application's
+`addInput` on each alone, and replies with sums by (last confirmation, time of turning held). A minimum or maximum does not show
+how many sources are past the threshold, so those rules scan throughout the hold, and count them.
+
+On six local nodes in two sites, on a machine with a load average of 65 on 32 cores, a region of 330,000 meters that report every 2 s got its
+command 2,144, 2,171 and 2,194 ms after the hold's end with the threshold at 80% of the load, and after 1,249 and 1,482 ms at 20%. That was the
+policy of the second last row. A scan's own CPU time was not measured.
+
+A scan sees only present values. If backfill replaces a frozen value, the owner uses the margin that the view lost in that version
+instead. A frozen source that a topology change removes within the silence timeout is not subtracted.
+
+## Pauses and moves
+
+An owner logs its holds every 200 ms, with their margins merged into 8 samples, and a new owner resumes them. The entry does not make followers
+evaluate views. A topology edit passes the holds on in memory.
+
+A rule stops deciding when its view is frozen for export, and starts again at the activation in the new partition. `rules apply` used to send each
+partition its whole list. That would delete a rule which had just arrived, with its shed state, so it now names the rules to remove.
+
+A sequence is the highest of the entry's version, the median clock in 2^-20 s, and the last sequence plus 1. An id ends with 64 random bits.
