@@ -40,6 +40,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Timing](timing.md) | What made real processes late: TLS, the JIT compiler, redials, overload and failover |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |
 | | [Topology changes](topology-changes.md) | Moving actors without a wrong fresh view |
+| | [Upgrades](upgrades.md) | Changing an application's code and settings, and surviving its exceptions |
 | Evidence | [Simulation](simulation.md) | The simulator's oracle |
 | | [Promise check](promise-check.md) | The independent check on real processes, and each of its runs |
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |

@@ -31,22 +31,16 @@ public final class Subscription implements AutoCloseable {
   private final Runnable accessListener = this::callListener;
   private final ActorAddress address;
   private final Listener listener;
-  private final long staleAfterMs;
+
   private volatile @Nullable ViewSubscription link;
   private volatile boolean closed;
   private @Nullable Timer expiryTimer;
 
-  Subscription(
-      NettyLoop loop,
-      AccessMonitor access,
-      ActorAddress address,
-      Listener listener,
-      long staleAfterMs) {
+  Subscription(NettyLoop loop, AccessMonitor access, ActorAddress address, Listener listener) {
     this.loop = loop;
     this.access = access;
     this.address = address;
     this.listener = listener;
-    this.staleAfterMs = staleAfterMs;
   }
 
   /** Must be called on the loop. */
@@ -125,7 +119,8 @@ public final class Subscription implements AutoCloseable {
       expiryTimer.cancel();
       return false;
     }
-    expiryTimer.scheduleBy(loop.getNowNs() + (staleAfterMs - freshness.ageMs() + 1) * 1_000_000);
+    expiryTimer.scheduleBy(
+        loop.getNowNs() + (snapshot.getStaleAfterMs() - freshness.ageMs() + 1) * 1_000_000);
     return true;
   }
 

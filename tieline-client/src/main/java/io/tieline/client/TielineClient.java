@@ -102,9 +102,7 @@ public final class TielineClient implements AutoCloseable {
     if (!loop.isRunning()) {
       throw new IllegalStateException("the client is closed");
     }
-    Subscription subscription =
-        new Subscription(
-            loop.getLoop(), access, address, listener, map.getSettings().staleAfterMs());
+    Subscription subscription = new Subscription(loop.getLoop(), access, address, listener);
     loop.getLoop().execute(() -> subscription.openLink(links));
     return subscription;
   }

@@ -301,6 +301,7 @@ components:
         saved_count: {type: integer}
         duplicate_count: {type: integer}
         feed_token: {type: string}
+        detail: {type: string, description: "Why a partition is stopped, and how to recover; absent if none is."}
         ignored_columns: {type: array, items: {type: string}, description: The unknown columns or keys; absent without any.}
         errors:
           type: array

@@ -111,6 +111,10 @@ final class ClusterCommandTest {
     assertThat(runCommand("cluster", "remove-node", "a-1", "--url", url).errors())
         .contains("run 'cluster add-node' first");
     checkSuccess(runCommand("cluster", "add-node", spareUrl, "--url", url));
+    checkSuccess(
+        runCommand("cluster", "set", "degraded_percent=5", "silent_after_ms=7000", "--url", url));
+    assertThat(runCommand("cluster", "set", "color=red", "--url", url).errors())
+        .contains("unknown setting 'color'");
     CommandResult split = runCommand("cluster", "split", "--site", "a", "--url", url);
     checkSuccess(split);
     assertThat(split.output()).contains("partition 4 ").doesNotContain(" 0 sources");

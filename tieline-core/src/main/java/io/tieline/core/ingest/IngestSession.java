@@ -102,6 +102,10 @@ final class IngestSession implements ConnectionListener {
     if (target == null) {
       startReply(IngestMessage.NOT_OWNER, partitionId)
           .writeString(targets.getOwnerHint(partitionId));
+      String stopMessage = targets.findStopMessage(partitionId);
+      if (!stopMessage.isEmpty()) {
+        startReply(IngestMessage.STOPPED, partitionId).writeString(stopMessage);
+      }
     } else {
       startReply(IngestMessage.OWNER, partitionId)
           .writeString(feed)

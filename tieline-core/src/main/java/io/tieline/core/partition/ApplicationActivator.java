@@ -111,7 +111,9 @@ final class ApplicationActivator {
       return;
     }
     while (proposedBytes < checkpoint.getLength()) {
-      int length = Math.min(CHUNK_BYTES, checkpoint.getLength() - proposedBytes);
+      int length =
+          Math.min(
+              loop.varyConstant(CHUNK_BYTES, 64, 1024), checkpoint.getLength() - proposedBytes);
       if (replica.getPendingBytes() >= MAX_PENDING_BYTES
           || replica.propose(
                   VersionedState.encodeCheckpointChunk(checkpoint, proposedBytes, length))

@@ -314,6 +314,14 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   }
 
   @Override
+  public String findStopMessage(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition != null && partition.isStopped() && partition.getReplica().isLeader()
+        ? findApplicationProblem(partitionId)
+        : "";
+  }
+
+  @Override
   public String getOwnerHint(int partitionId) {
     Replica replica = findReplica(partitionId);
     return replica == null ? "" : replica.getLeaderName();

@@ -30,7 +30,9 @@ public enum IngestMessage {
    */
   CONFIRM_AFTER_BATCH,
   /** To a node: an unnamed feed whose writer has closed. There is no reply. */
-  CLOSE_FEED;
+  CLOSE_FEED,
+  /** To a client: why the partition's leader is stopped. It follows a {@link #NOT_OWNER}. */
+  STOPPED;
 
   private static final IngestMessage[] VALUES = values();
 

@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param results an {@link EventResult} ordinal per event; never {@link EventResult#MOVED}
  * @param feedToken for the feed's next request; null for backfill and without a feed
+ * @param stopMessage why a partition of the events is stopped; empty if none is
  */
-public record IngestReply(byte[] results, @Nullable FeedToken feedToken) {
+public record IngestReply(byte[] results, @Nullable FeedToken feedToken, String stopMessage) {
   private static final EventResult[] RESULTS = EventResult.values();
 
   public EventResult getResult(int eventIndex) {

@@ -9,4 +9,12 @@ public interface IngestTargets {
 
   /** Returns the name of the partition's presumed owner; empty if unknown. */
   String getOwnerHint(int partitionId);
+
+  /**
+   * Returns which exception has stopped the partition that this node leads, and how to recover;
+   * otherwise empty.
+   */
+  default String findStopMessage(int partitionId) {
+    return "";
+  }
 }

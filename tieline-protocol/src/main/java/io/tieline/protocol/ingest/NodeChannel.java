@@ -120,7 +120,12 @@ final class NodeChannel implements ConnectionListener {
     while (input.hasRemaining() && source == connection) {
       IngestMessage type = IngestMessage.readType(input);
       unansweredCount -= type == IngestMessage.APPLIED || type == IngestMessage.REFUSED ? 1 : 0;
-      router.getRepliedQueue(input.readVarInt()).onMessage(this, type, input);
+      PartitionQueue queue = router.getRepliedQueue(input.readVarInt());
+      if (type == IngestMessage.STOPPED) {
+        queue.route.onStopped(input.readString());
+      } else {
+        queue.onMessage(this, type, input);
+      }
     }
     silentSinceNs = unansweredCount > 0 ? loop.getNowNs() : 0;
   }

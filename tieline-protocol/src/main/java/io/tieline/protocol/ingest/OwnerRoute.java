@@ -3,6 +3,7 @@ package io.tieline.protocol.ingest;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.runtime.ControlCharacters;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class OwnerRoute {
   private boolean unconfirmed;
 
   private String ownerHint = "";
+  private String stopMessage = "";
   private long nextQueryNs;
   private long nextVerificationNs;
 
@@ -90,6 +92,24 @@ final class OwnerRoute {
     waitingSinceNs = moreExpected ? router.loop.getNowNs() : 0;
   }
 
+  /**
+   * Returns why the partition is stopped; empty if no node has said so since an owner last
+   * answered.
+   */
+  String getStopMessage() {
+    return stopMessage;
+  }
+
+  void onStopped(String message) {
+    if (stopMessage.isEmpty()) {
+      router
+          .loop
+          .getLog()
+          .logWarning("events are not being saved: " + ControlCharacters.replaceAll(message));
+    }
+    stopMessage = message;
+  }
+
   /** Stops sending until a node claims the partition. */
   void suspendRoute() {
     usable = false;
@@ -131,6 +151,7 @@ final class OwnerRoute {
 
   /** Handles a node's claim, and returns whether the route moved to it. */
   boolean onOwner(NodeChannel source) {
+    stopMessage = "";
     boolean moved = source != channel && isSearching();
     if (moved) {
       if (channel != null) {

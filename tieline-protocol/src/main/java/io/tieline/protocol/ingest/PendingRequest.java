@@ -139,7 +139,13 @@ final class PendingRequest {
     timer.cancel();
     Arrays.fill(results, offeredCount, results.length, (byte) EventResult.OVERLOADED.ordinal());
     FeedToken token = feed == null ? null : feed.createToken();
+    String stopMessage =
+        stream.getLanes().stream()
+            .map(lane -> lane.queue.route.getStopMessage())
+            .filter(message -> !message.isEmpty())
+            .findFirst()
+            .orElse("");
     stream.close();
-    callback.accept(new IngestReply(results, token));
+    callback.accept(new IngestReply(results, token, stopMessage));
   }
 }

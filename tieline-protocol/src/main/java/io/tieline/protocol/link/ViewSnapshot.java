@@ -80,6 +80,11 @@ public final class ViewSnapshot {
     return schema;
   }
 
+  /** Returns the age above which this copy is stale. */
+  public long getStaleAfterMs() {
+    return timedProof.staleAfterMs();
+  }
+
   public long getVersion() {
     return version;
   }

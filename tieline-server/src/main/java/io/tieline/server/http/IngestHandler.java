@@ -240,6 +240,6 @@ final class IngestHandler {
   static IngestReply createOverloadedReply(ParsedEvents events) {
     byte[] results = new byte[events.getValidEvents().getCount()];
     Arrays.fill(results, (byte) EventResult.OVERLOADED.ordinal());
-    return new IngestReply(results, null);
+    return new IngestReply(results, null, "");
   }
 }

@@ -71,6 +71,9 @@ final class IngestResponse {
     json.writeStartObject()
         .writeNumberProperty("saved_count", getCount(EventResult.SAVED))
         .writeNumberProperty("duplicate_count", getCount(EventResult.DUPLICATE));
+    if (!reply.stopMessage().isEmpty()) {
+      json.writeStringProperty("detail", reply.stopMessage());
+    }
     FeedToken feedToken = reply.feedToken();
     if (feedToken != null) {
       json.writeStringProperty("feed_token", feedToken.toString());

@@ -9,7 +9,11 @@ import io.tieline.protocol.runtime.HeapShare;
 import io.tieline.protocol.runtime.MemoryBudget;
 import io.vertx.core.Handler;
 import io.vertx.core.http.ServerWebSocket;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -27,11 +31,35 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
           SMALL_BUFFER_BYTES);
   private final RowJsonCache rows = new RowJsonCache();
 
+  /**
+   * The sockets whose greeting stated {@link #staleAfterMs}. Both are used only on {@link
+   * #nodeLoop}.
+   */
+  private final Set<ServerWebSocket> greetedSockets =
+      Collections.newSetFromMap(new WeakHashMap<>());
+
+  private long staleAfterMs;
+
   /** Creates a handler; {@code links} and {@code directory} are used only on {@code nodeLoop}. */
   public LinkSocketHandler(Executor nodeLoop, LinkService links, Directory directory) {
     this.nodeLoop = nodeLoop;
     this.links = links;
     this.directory = directory;
+    nodeLoop.execute(() -> directory.addMapListener(this::closeOutdatedSockets));
+  }
+
+  /**
+   * A client decides staleness with the threshold of its greeting, so it must reconnect for a new
+   * one.
+   */
+  private void closeOutdatedSockets() {
+    long currentMs = Objects.requireNonNull(directory.getMap()).getSettings().staleAfterMs();
+    if (currentMs != staleAfterMs) {
+      staleAfterMs = currentMs;
+      greetedSockets.forEach(
+          socket -> socket.close(LinkSocket.TRY_AGAIN_LATER, "stale_after_ms has changed"));
+      greetedSockets.clear();
+    }
   }
 
   @Override
@@ -52,6 +80,8 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
       if (map == null) {
         socket.close(LinkSocket.TRY_AGAIN_LATER, "the node has not joined a cluster");
       } else {
+        closeOutdatedSockets();
+        greetedSockets.add(socket);
         JsonEncoder encoder = new JsonEncoder(linkSocket, rows, map.getSettings());
         AddressSession session = links.getServer().openSession(encoder);
         session.setSweepInterval(TimeUnit.MILLISECONDS.toNanos(Integer.parseInt(intervalMs)));

@@ -16,7 +16,10 @@ import io.tieline.core.topology.TopologyEditor;
 import io.tieline.core.topology.TopologyPlanner;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestReply;
+import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.runtime.SimulatedWorld;
@@ -201,6 +204,36 @@ final class ApplicationUpgradeTest {
         .explain(ActorAddress.parse("group/b"), explanation::complete);
     assertThat(cluster.waitForResult(explanation).message())
         .contains(cause, "with a corrected application");
+
+    EventBuffer events = new EventBuffer(1);
+    events.addEvent("b", 0, ++sequence, client.getWallClockMs(), new long[] {0}, 0);
+    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
+    node.getIngestRouter()
+        .submit(new IngestRequest(0, events, "", false, null, SECOND_NS), reply::complete);
+    assertThat(cluster.waitForResult(reply).getResult(0)).isEqualTo(EventResult.OWNER_UNREACHABLE);
+    assertThat(reply.join().stopMessage()).contains(cause, "with a corrected application");
+  }
+
+  @Test
+  void followerThatStopsAloneKeepsVotingAndRecovers() {
+    List<SimulatedNode> nodes = cluster.listNodes("b");
+    restartNodes(nodes.subList(0, 1), new SensorApplication(1, false, Defect.APPLY_EVENT));
+    saveAmount("b", FAILING_VALUE);
+    nodes.get(1).kill();
+    for (int count = 0; count < 200; count++) {
+      saveAmount("b", 1);
+    }
+    restartNodes(nodes.subList(1, 2), ORIGINAL);
+    assertThat(getGroup(collectStatus()).problems())
+        .singleElement()
+        .asString()
+        .contains("b-1", "is stopped");
+
+    restartNodes(nodes.subList(0, 1), ORIGINAL);
+    transferOwnership(nodes.getFirst());
+    assertThat(cluster.findOwner(getPartitionId())).isEqualTo(nodes.getFirst());
+    saveAmount("b", 1);
+    waitForAmount("total/all", FAILING_VALUE + 201);
   }
 
   @Test

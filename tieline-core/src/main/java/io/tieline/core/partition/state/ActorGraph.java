@@ -336,7 +336,11 @@ public final class ActorGraph {
    */
   ActorGraph withSettings(Application application, ClusterSettings newSettings, long index) {
     entries.catchUp();
-    adaptRows();
+    boolean changesSchemas = !newSettings.schemas().equals(settings.schemas());
+    if (changesSchemas) {
+      adaptRows();
+    }
+    publishViews();
     WireWriter snapshot = new WireWriter();
     writeActors(MapCodec.writeSettings(snapshot, newSettings));
     ActorGraph graph =
@@ -349,7 +353,7 @@ public final class ActorGraph {
     graph.adaptRows();
     graph.evaluator.deriveAllViews();
     Arrays.fill(graph.views.silenceDeadlinesMs, 0);
-    if (!newSettings.schemas().equals(settings.schemas())) {
+    if (changesSchemas) {
       graph.views.requestRemoteRows();
     }
     return graph;
