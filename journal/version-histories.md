@@ -23,5 +23,9 @@ cluster's highest version, so an edit every 8 s would have passed 2^53 within 20
 
 - Adding the detected sleep to the monotonic clock, for suspended machines. A forward step of the wall clock counts as sleep, so
   one node's step moved all three estimates by 120 s. Servers are assumed not to be suspended.
+- Keeping a copy's proof for the row that replaces it, as after a failover. A site that came back from old disks within a second
+  showed an old region as fresh. Dropping it at every new history would make views stale at each topology change.
+- The first handling of logged inputs also logged the row of a table that was merely behind. The simulator found views going
+  back in 19 of 400 seeds.
 - Reporting only versions that block a row. With correct clocks the jump already passes them, and the loss would go unreported.
   The owner now keeps the last version of 64 former histories, and nodes report each version that another history replaces.

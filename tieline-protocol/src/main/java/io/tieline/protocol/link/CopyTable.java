@@ -185,10 +185,17 @@ final class CopyTable extends ObservableRowTable {
     }
   }
 
-  /** Call this before a row of {@code historyId} replaces the copy's. */
+  /**
+   * Call this before a row of {@code historyId} replaces the copy's. The caller then joins a
+   * source.
+   */
   void setHistory(Copy copy, long historyId) {
     if (copy.historyId != historyId) {
       heldVersions.addReport(copy.getHeldVersion());
+      if (!HeldVersion.sharesLineage(copy.historyId, historyId)) {
+        // The new row may lack events that the retained proof vouches for.
+        groups.leaveGroup(copy);
+      }
       copy.historyId = historyId;
       rows.clearDelta(copy.slot);
       for (PublishedLink link = firstLinks[copy.slot]; link != null; link = link.nextOfCopy) {

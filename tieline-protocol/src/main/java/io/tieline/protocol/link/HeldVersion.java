@@ -15,6 +15,19 @@ public record HeldVersion(long historyId, long version, boolean moved) {
 
   public static final HeldVersion NONE = new HeldVersion(UNKNOWN_HISTORY, Copy.NO_VERSION, false);
 
+  /** The bits of a history id that a successor keeps if it has every event of its predecessor. */
+  private static final long LINEAGE_MASK = -1L << Integer.SIZE;
+
+  /** Returns the id of a history that follows {@code historyId} without a possible loss. */
+  public static long createLosslessSuccessorId(long historyId, long randomId) {
+    return (historyId & LINEAGE_MASK) | (randomId & ~LINEAGE_MASK);
+  }
+
+  /** Returns whether a proof from one of the histories also holds for later rows of the other. */
+  static boolean sharesLineage(long historyId, long otherHistoryId) {
+    return ((historyId ^ otherHistoryId) & LINEAGE_MASK) == 0;
+  }
+
   public static HeldVersion read(WireReader input) {
     return new HeldVersion(input.readLong(), input.readVarLong(), input.readBoolean());
   }

@@ -255,6 +255,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     }
     table.heldVersions.removeConflict(copy);
     table.setHistory(copy, historyId);
+    setGroup(slot, null);
     uncheckedSlots.clear(slot);
     return true;
   }

@@ -3,6 +3,7 @@ package io.tieline.testkit.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.TopologyGenerator;
@@ -28,7 +29,7 @@ class SlowClockTest {
     cluster.waitUntil("a map", 5_000_000_000L, () -> gateway.getDirectory().getMap() != null);
     long timestampMs = gateway.getLoop().getWallClockMs();
     EventBuffer events = new EventBuffer(3);
-    events.addEvent("M1", 0, timestampMs, timestampMs, new long[] {100, 230_000, 5}, 0);
+    events.addEvent("M1", 0, ActorSchema.NULL, timestampMs, new long[] {100, 230_000, 5}, 0);
     CompletableFuture<EventResult> reply = new CompletableFuture<>();
 
     int acceptedCount =

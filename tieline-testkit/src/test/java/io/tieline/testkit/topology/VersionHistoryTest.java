@@ -97,6 +97,27 @@ class VersionHistoryTest {
   }
 
   @Test
+  void rolledBackRowDoesNotInheritTheProofOfTheRowThatItReplaces() {
+    String site =
+        Objects.requireNonNull(cluster.findOwner(cluster.locatePartition(REGION))).getSite();
+    List<Map<String, byte[]>> images = captureImages(site);
+    SimulatedClient reader = cluster.addClient("c");
+    ViewSubscription region = subscribe(reader, REGION);
+    powerW = 200;
+    world.runFor(3_000 * MS);
+
+    // Without its inputs from site b, the region keeps their old rows and gets no new proof.
+    isolateSite("b");
+    restartSite(site, images, 0);
+    cluster.waitUntil(
+        "the old row",
+        700 * MS,
+        () -> Objects.requireNonNull(region.getSnapshot()).getField("power_w") == 300);
+
+    assertThat(isStale(reader, region)).isTrue();
+  }
+
+  @Test
   void restartWithIntactDisksReportsNoLoss() {
     ViewSubscription subscription = subscribe(cluster.addClient("c"), TRANSFORMER);
     for (int count = 0; count < 2; count++) {

@@ -53,6 +53,10 @@ public final class HistoryEntries {
     graph.getHistory().forgetFormerHistories();
   }
 
+  void applyApplicationChange(long index, Discontinuity discontinuity) {
+    startLosslessHistory(index, discontinuity, getClockFloor(discontinuity, 0));
+  }
+
   void applyHeldVersion(long index, WireReader input, RuleBook rules) {
     Discontinuity discontinuity = Discontinuity.read(input);
     HeldVersion held = HeldVersion.read(input);
@@ -79,8 +83,15 @@ public final class HistoryEntries {
     long minimumVersion = change.getMinimumVersion(PartitionEdit.VERSION_MARGIN);
     if (minimumVersion > 0) {
       long clockFloor = VersionHistory.getClockFloor(discontinuity, change.getStatus().version());
-      graph.startHistory(index, discontinuity.historyId(), Math.max(minimumVersion, clockFloor));
+      startLosslessHistory(index, discontinuity, Math.max(minimumVersion, clockFloor));
     }
+  }
+
+  private void startLosslessHistory(long index, Discontinuity discontinuity, long minimumVersion) {
+    long historyId =
+        HeldVersion.createLosslessSuccessorId(
+            graph.getHistory().getId(), discontinuity.historyId());
+    graph.startHistory(index, historyId, minimumVersion);
   }
 
   private boolean needsJump(HeldVersion held) {

@@ -152,7 +152,7 @@ public final class PartitionState {
   void activateApplication(long index, ApplicationActivation activation) {
     graph = Objects.requireNonNull(graph).withSettings(application, activation.settings(), index);
     graph.advanceTime(activation.timeMs(), activation.discontinuity().wallClockMs(), index);
-    new HistoryEntries(graph, change).applyDiscontinuity(index, activation.discontinuity());
+    new HistoryEntries(graph, change).applyApplicationChange(index, activation.discontinuity());
   }
 
   private void applyTopologyCommand(EntryType type, long index, WireReader input) {
