@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
@@ -46,7 +47,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def test_copy_turns_stale_while_the_node_is_frozen(self):
         async with Client(self.nodes[0]["http_url"]) as client:
             subscription = client.subscribe("region/R2")
-            reading = {"meter_id": "M2", "timestamp_ms": 1000, "power_w": 21}
+            reading = {"meter_id": "M2", "timestamp_ms": time.time_ns() // 1_000_000, "power_w": 21}
             await post_until_decided(client, reading)
             self.assertEqual(await post_until_decided(client, reading), IngestResult(0, 1, []))
             fresh = await wait_until(subscription, lambda view: view.status != "stale" and view.value["power_w"])

@@ -392,7 +392,7 @@ class HttpApiTest {
   @Order(LAST - 2)
   void aFeedIsStaleWithoutItsTokens() throws Exception {
     String[] token = {""};
-    int[] timestampMs = {5000};
+    int[] postCount = {0};
     await()
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofMillis(50))
@@ -402,11 +402,11 @@ class HttpApiTest {
                   .post(
                       READINGS + "?feed=gateway&feed_token=" + token[0],
                       CSV,
-                      HEADER + "A900," + timestampMs[0]++ + ",1")
+                      HEADER + "A900," + System.currentTimeMillis() + ",1")
                   .parseJson()
                   .path("feed_token")
                   .asString("");
-          return timestampMs[0] > 5025
+          return ++postCount[0] > 25
               && nodes
                   .get("/v1/views/meter/A900")
                   .parseJson()

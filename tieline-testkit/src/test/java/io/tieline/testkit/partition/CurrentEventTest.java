@@ -144,6 +144,14 @@ class CurrentEventTest {
   }
 
   @Test
+  void coarseClockStaysLiveAfterMissingReadings() {
+    LongUnaryOperator clock = timeMs -> timeMs - timeMs % 60_000;
+    reportLive(35, clock);
+    cluster.runForMs(100_000 - getNowMs() % 60_000);
+    reportLive(15, clock);
+  }
+
+  @Test
   void clockThatStopsOrIsSetForwardStaysLive() {
     reportLive(3, timeMs -> timeMs);
     reportLive(1, timeMs -> timeMs + 365 * DAY_MS);

@@ -57,6 +57,8 @@ final class SourceClocks {
 
   private static final long MAX_STOPPED_STEP_MS = 64;
 
+  private static final long[] COARSE_TICKS_MS = {10_000, 60_000};
+
   private final SourceTable sources;
   private long[] records = new long[0];
 
@@ -151,7 +153,7 @@ final class SourceClocks {
       baselineMs += computeDriftMs(lagMs, elapsedMs);
     } else if (wasCurrent && lagMs > 0) {
       // The baseline stays, because a coarse clock returns to it with its next step.
-      current = isStopped(stepMs, elapsedMs);
+      current = isStopped(stepMs, elapsedMs) || isWithinCoarseTick(timestampMs, stepMs, lagMs);
     } else if (wasCurrent) {
       // A clock that is set forward lowers the offset once, and a backlog with every event.
       long previousLagMs = lagMs + stepMs - elapsedMs;
@@ -209,6 +211,16 @@ final class SourceClocks {
     return stepMs >= 0
         && stepMs
             <= Math.min(MIN_STOPPED_STEP_MS + elapsedMs / DRIFT_RATE_DIVISOR, MAX_STOPPED_STEP_MS);
+  }
+
+  /** Returns whether a clock counts in long ticks, and can still be in the tick that it shows. */
+  private static boolean isWithinCoarseTick(long timestampMs, long stepMs, long lagMs) {
+    for (long tickMs : COARSE_TICKS_MS) {
+      if (lagMs < tickMs + MAX_COMMON_LAG_MS && timestampMs % tickMs == 0 && stepMs % tickMs == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isSteady(long stepMs, long elapsedMs, long toleranceMs) {
