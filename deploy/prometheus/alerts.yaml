@@ -14,6 +14,41 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Views owned in {{ $labels.owner_site }} are stale in {{ $labels.site }}. Run 'tieline explain' on one."
+      - alert: TielineIngestStopped
+        expr: sum by (site) (rate(tieline_owner_events_total{result="saved"}[1m])) == 0 and sum by (site) (tieline_sources) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} has saved no event for a minute. Check its gateways and brokers."
+      - alert: TielineFeedLost
+        expr: sum by (site) (tieline_unreachable_sources) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} sources in {{ $labels.site }} are behind lost feeds. 'tieline feeds list' names them."
+      - alert: TielineFeedLagging
+        expr: max by (site) (quantile_over_time(0.5, tieline_feed_max_lag_seconds[1m])) > 0.7
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "A gateway or broker source of {{ $labels.site }} is {{ $value | humanizeDuration }} behind."
+      - alert: TielineViewsDegraded
+        expr: sum by (site) (tieline_owned_views{status="degraded"}) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} pinned views of {{ $labels.site }} are degraded. Run 'tieline explain' on one."
+      - alert: TielineRuleBlocked
+        expr: sum by (site) (tieline_rules{phase="blocked"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Rules in {{ $labels.site }} cannot act. 'tieline rules list' says why."
+      - alert: TielineCommandExpired
+        expr: time() - max by (site) (tieline_command_last_expiry_timestamp_seconds) < 600
+        labels: {severity: critical}
+        annotations:
+          summary: "A webhook did not acknowledge a command from {{ $labels.site }}. See 'tieline rules decisions'."
       - alert: TielineReplicaWaiting
         expr: tieline_replicas{state="waiting"} > 0
         for: 1m

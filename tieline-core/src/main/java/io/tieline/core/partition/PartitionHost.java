@@ -195,8 +195,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
         RuleAdministration.LIST_METHOD,
         Role.VIEWER,
         (request, reply) -> {
-          Partition partition = partitions.get(request.readVarInt());
-          RuleEvaluator evaluator = partition == null ? null : partition.findRuleEvaluator();
+          RuleEvaluator evaluator = findRuleEvaluator(request.readVarInt());
           if (evaluator == null) {
             reply.onFailure("not the owner");
           } else {
@@ -330,6 +329,12 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   @Override
   public void addOwnershipListener(IntConsumer listener) {
     ownershipListeners.add(listener);
+  }
+
+  /** Returns the rules of a partition, if this node owns it. */
+  public @Nullable RuleEvaluator findRuleEvaluator(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.findRuleEvaluator();
   }
 
   /** Returns the serving owner of a partition, if this node has it. */

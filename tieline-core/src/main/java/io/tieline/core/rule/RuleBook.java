@@ -336,6 +336,14 @@ public final class RuleBook {
     return audit.findPendingCommand(state);
   }
 
+  long getLastExpiryUnixMs() {
+    return audit.listNewestDecisions(Integer.MAX_VALUE).stream()
+        .filter(decision -> decision.outcome() == Decision.Outcome.EXPIRED)
+        .mapToLong(Decision::getExpiresUnixMs)
+        .max()
+        .orElse(0);
+  }
+
   /** Writes the number of rules and the newest {@code limit} decisions. */
   public WireWriter writeAudit(WireWriter output, int limit) {
     return output

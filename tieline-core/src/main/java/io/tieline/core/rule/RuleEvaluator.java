@@ -106,8 +106,18 @@ public final class RuleEvaluator implements RowTable.Listener {
     context.owner().getTable().removeListener(this);
   }
 
-  /** Writes a list with the {@link RuleStatus} of each rule, including the arriving ones. */
+  /** Returns when the newest undelivered command in the audit log expired; 0 if there is none. */
+  public long getLastExpiryUnixMs() {
+    return book.getLastExpiryUnixMs();
+  }
+
+  /** Writes {@link #listStatuses}. */
   public WireWriter writeStatuses(WireWriter output) {
+    return output.writeList(listStatuses(), (writer, status) -> status.write(writer));
+  }
+
+  /** Returns the status of each rule, including the arriving ones. */
+  public List<RuleStatus> listStatuses() {
     List<RuleStatus> statuses = new ArrayList<>();
     watches.values().forEach(watch -> statuses.add(watch.getStatus()));
     for (RuleState state : book.listArrivingRules()) {
@@ -124,7 +134,7 @@ public final class RuleEvaluator implements RowTable.Listener {
               0,
               0));
     }
-    return output.writeList(statuses, (writer, status) -> status.write(writer));
+    return statuses;
   }
 
   private void evaluateRules() {

@@ -26,7 +26,8 @@ record NodeSample(
     int subscriberCount,
     long sentRowCount,
     int clientConnectionCount,
-    Map<String, ViewCounts> pinnedViews) {
+    Map<String, ViewCounts> pinnedViews,
+    OwnerSample owners) {
 
   /** {@code maxAgeNs} covers only the copies that have a proof. */
   record ViewCounts(int count, int staleCount, long maxAgeNs) {
@@ -61,6 +62,7 @@ record NodeSample(
         node.getLinkService().getServer().getSubscriberCount(),
         node.getLinkService().getServer().getSentRowCount(),
         loop.getClientConnectionCount(),
-        pinnedViews);
+        pinnedViews,
+        new OwnerSample(loop, node.getPartitionHost()));
   }
 }

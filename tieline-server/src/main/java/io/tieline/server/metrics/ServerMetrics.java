@@ -26,8 +26,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,7 @@ public final class ServerMetrics {
   private final Node node;
   private final Map<RequestKind, Timer> requestTimers = new ConcurrentHashMap<>();
   private final Map<EventKind, Counter> eventCounters = new ConcurrentHashMap<>();
-  private final List<Consumer<NodeSample>> siteGauges = new ArrayList<>();
+  private final List<Consumer<NodeSample>> labelledGauges = new ArrayList<>();
   private volatile @Nullable NodeSample sample;
   private boolean scraped;
   private long probeDeadlineNs;
@@ -127,10 +129,11 @@ public final class ServerMetrics {
 
       ProcessMetrics.registerMeters(registry, configuration.dataDirectory());
       registerNodeMeters();
+      registerOwnerMeters();
     }
     NodeSample current = sample;
     if (current != null) {
-      siteGauges.forEach(gauge -> gauge.accept(current));
+      labelledGauges.forEach(gauge -> gauge.accept(current));
     }
     return registry.scrape();
   }
@@ -200,6 +203,41 @@ public final class ServerMetrics {
     }
   }
 
+  private void registerOwnerMeters() {
+    addGauge("tieline.sources", "Sources that this node owns", state -> state.owners().sourceCount);
+    addGauge(
+        "tieline.unreachable.sources",
+        "Those behind a lost feed",
+        state -> state.owners().unreachableSourceCount);
+    addGauge(
+        "tieline.lost.feeds",
+        "Lost feeds of those sources",
+        state -> state.owners().lostFeeds.size());
+    addGauge(
+        "tieline.feed.max.lag.seconds",
+        "The age of the oldest proof among the feeds of those sources",
+        state -> state.owners().maxFeedAgeMs / 1e3);
+    addLabelledGauge(
+        "tieline.feed.lag.seconds",
+        "The age of the expired feed proofs that are oldest",
+        "feed",
+        state -> state.owners().listLaggingFeeds());
+    addLabelledGauge(
+        "tieline.owned.views",
+        "Pinned views that this node owns, by their status here",
+        "status",
+        state -> state.owners().viewCountsByStatus);
+    addLabelledGauge(
+        "tieline.rules",
+        "Rules that this node evaluates, by phase",
+        "phase",
+        state -> state.owners().ruleCountsByPhase);
+    addGauge(
+        "tieline.command.last.expiry.timestamp.seconds",
+        "When a command of those rules last expired undelivered; 0 if none did",
+        state -> state.owners().lastCommandExpiryUnixMs / 1e3);
+  }
+
   private double readSample(ToDoubleFunction<NodeSample> reader) {
     NodeSample current = sample;
     return current == null ? Double.NaN : reader.applyAsDouble(current);
@@ -227,14 +265,29 @@ public final class ServerMetrics {
   }
 
   private void addSiteGauge(String name, String description, ToDoubleFunction<ViewCounts> reader) {
+    addLabelledGauge(
+        name,
+        description,
+        "owner_site",
+        state ->
+            state.pinnedViews().entrySet().stream()
+                .collect(
+                    Collectors.toMap(
+                        Map.Entry::getKey, entry -> reader.applyAsDouble(entry.getValue()))));
+  }
+
+  /** {@code reader} returns the gauge's value for each value of {@code label}. */
+  private void addLabelledGauge(
+      String name,
+      String description,
+      String label,
+      Function<NodeSample, Map<String, Double>> reader) {
     MultiGauge gauge = MultiGauge.builder(name).description(description).register(registry);
-    siteGauges.add(current ->
+    labelledGauges.add(current ->
         gauge.register(
-            current.pinnedViews().entrySet().stream()
-                .<MultiGauge.Row<?>>map(entry ->
-                    MultiGauge.Row.of(
-                        Tags.of("owner_site", entry.getKey()),
-                        reader.applyAsDouble(entry.getValue())))
+            reader.apply(current).entrySet().stream()
+                .<MultiGauge.Row<?>>map(
+                    entry -> MultiGauge.Row.of(Tags.of(label, entry.getKey()), entry.getValue()))
                 .toList(),
             true));
   }
