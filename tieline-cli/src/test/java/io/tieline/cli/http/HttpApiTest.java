@@ -465,7 +465,10 @@ class HttpApiTest {
     try {
       await()
           .atMost(TIMEOUT)
-          .until(() -> output.toString().matches("(?s).*(fresh|degraded)  age[^\n]*\n"));
+          .until(() ->
+              output
+                  .toString()
+                  .matches("(?s).*(fresh|degraded \\(sources_silent\\))  age[^\n]*\n"));
       int length = output.toString().length();
       process.sendSignal("STOP");
       await()
