@@ -26,11 +26,7 @@ import org.jspecify.annotations.Nullable;
  * replica leads an activated partition.
  */
 final class Partition implements StateMachine, ApplicationRunner.Leadership {
-  private static final long NS_PER_MS = 1_000_000;
   private static final int MAX_PENDING_COMMAND_COUNT = 32;
-
-  /** The largest difference between two median wall clocks that is not taken for an outage. */
-  private static final long WALL_CLOCK_TOLERANCE_MS = 3_000;
 
   private final PartitionHost host;
   private final EventLoop loop;
@@ -38,6 +34,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private final PartitionState state;
   private final ApplicationRunner runner;
   private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
+  private OwnerTimeEstimator ownerTime;
   private boolean leading;
   private @Nullable PartitionOwner owner;
   private @Nullable RuleEvaluator rules;
@@ -57,16 +54,12 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   private @Nullable RuleEvaluator closedRules;
 
-  /** When this process first and last applied an entry of an owner. */
-  private long firstApplyNs = Replica.NO_TIME;
-
-  private long lastApplyNs = Replica.NO_TIME;
-
   Partition(PartitionHost host, EventLoop loop, Replica replica, PartitionState state) {
     this.host = host;
     this.loop = loop;
     this.replica = replica;
     this.state = state;
+    ownerTime = new OwnerTimeEstimator(loop, replica);
     runner = new ApplicationRunner(host, loop, replica, state, this);
   }
 
@@ -231,10 +224,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       completeCommand(index, refusal);
       return;
     }
-    lastApplyNs = loop.getNowNs();
-    if (firstApplyNs == Replica.NO_TIME) {
-      firstApplyNs = lastApplyNs;
-    }
+    ownerTime.recordEntry();
     if (owner != null) {
       owner.onApplied(index);
     }
@@ -267,8 +257,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   @Override
   public void restoreSnapshot(long index, WireReader input) {
     runner.versioned.restoreSnapshot(index, input);
-    firstApplyNs = Replica.NO_TIME;
-    lastApplyNs = Replica.NO_TIME;
+    ownerTime = new OwnerTimeEstimator(loop, replica);
   }
 
   @Override
@@ -352,29 +341,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     }
   }
 
-  /**
-   * Returns the time since the last logged owner time, by this node's monotonic clock. If that is
-   * unknown, returns the time by the median wall clock, so that the delay of a backlog shows, but
-   * at least twice the silence timeout, so that every source becomes silent.
-   */
   @Override
   public long estimateElapsedMs(ActorGraph graph) {
-    long silentAfterMs = graph.getSettings().silentAfterMs();
-    long wallClockElapsedMs =
-        graph.getWallClockMs() == 0 ? 0 : replica.getMedianWallClockMs() - graph.getWallClockMs();
-    long fallbackMs = Math.max(graph.getMinUnknownOutageMs(), wallClockElapsedMs);
-    long contactNs = resuming || serving ? lastApplyNs : replica.getPreviousLeaderContactNs();
-    if (contactNs == Replica.NO_TIME) {
-      return fallbackMs;
-    }
-    // The previous leader may have logged no time. If this process has not followed the owner time
-    // for a while either, only the wall clock can show that the last entry is old.
-    boolean followed = lastApplyNs - firstApplyNs >= silentAfterMs * NS_PER_MS;
-    long sinceNs = lastApplyNs == Replica.NO_TIME ? contactNs : Math.min(contactNs, lastApplyNs);
-    long elapsedMs = (loop.getNowNs() - sinceNs) / NS_PER_MS;
-    return !followed && wallClockElapsedMs > elapsedMs + WALL_CLOCK_TOLERANCE_MS
-        ? wallClockElapsedMs
-        : elapsedMs;
+    return ownerTime.estimateElapsedMs(graph, resuming || serving);
   }
 
   private void closeOwner() {

@@ -375,7 +375,7 @@ public final class ActorGraph {
     output.writeVarLong(timeMs).writeVarLong(wallClockMs);
     history.writeSnapshot(output);
     feeds.writeSnapshot(output);
-    views.writeSnapshot(output);
+    new ViewTableCodec(views, types).writeSnapshot(output);
     sources.writeSnapshot(output);
   }
 
@@ -394,7 +394,7 @@ public final class ActorGraph {
       graph.history.restoreSnapshot(input);
     }
     graph.feeds.restoreSnapshot(input, formatVersion);
-    graph.views.restoreSnapshot(input, formatVersion);
+    new ViewTableCodec(graph.views, graph.types).restoreSnapshot(input, formatVersion);
     graph.sources.restoreSnapshot(input, formatVersion);
     graph.indexSources();
     return graph;

@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * The views and remote inputs of a partition, by view index.
@@ -40,9 +39,6 @@ public final class ViewTable {
 
   private static final int MAX_PARAMETER_COUNT = 48;
 
-  /** {@link #FIRST_FIELD} in a snapshot of format version 1. */
-  private static final int VERSION_1_FIRST_FIELD = 6;
-
   final int stride;
   long[] working = new long[0];
 
@@ -66,7 +62,7 @@ public final class ViewTable {
 
   private final ActorTypes types;
   private final RowLoader loader = new RowLoader();
-  private final int extremeCapacity;
+  final int extremeCapacity;
   private final List<ViewNode> nodes = new ArrayList<>();
   private final Map<ActorAddress, Integer> indexes = new HashMap<>();
 
@@ -343,87 +339,6 @@ public final class ViewTable {
     proofWallClocksMs = Arrays.copyOf(proofWallClocksMs, capacity);
     for (int parameter = 0; parameter < parameters.length; parameter++) {
       parameters[parameter] = Arrays.copyOf(parameters[parameter], capacity);
-    }
-  }
-
-  /** Writes the table. Every view must be published. */
-  void writeSnapshot(WireWriter output) {
-    int count = nodes.size();
-    output.writeVarLong(count).writeVarLong(stride).writeVarLong(extremeCapacity);
-
-    for (int view = 0; view < count; view++) {
-
-      ViewNode node = nodes.get(view);
-      writeDefinition(
-          output,
-          node.typeIndex(),
-          node.address().id(),
-          node.remotePartitionId(),
-          listParameters(view),
-          node.inputs());
-    }
-    output.writeLongs(working, 0, count * stride).writeLongs(silenceDeadlinesMs, 0, count);
-    output.writeLongs(remoteVersions, 0, count).writeLongs(proofWallClocksMs, 0, count);
-    output.writeLongs(topologyVersions, 0, count).writeBytes(unprovenViews.toByteArray());
-    output.writeBytes(arrivingViews.toByteArray());
-  }
-
-  /** Fills an empty table. The caller restores the lists of sources. */
-  void restoreSnapshot(WireReader input, int formatVersion) {
-    SnapshotRows stored = SnapshotRows.read(input, "view", VERSION_1_FIRST_FIELD);
-    int count = stored.count();
-    int storedExtremeCapacity =
-        formatVersion == 1
-            ? computeVersion1ExtremeCapacity(stored)
-            : input.readIndex(stored.stride());
-    ensureCapacity(count);
-    for (int view = 0; view < count; view++) {
-      addView(input);
-    }
-    restoreRows(
-        input,
-        stored,
-        storedExtremeCapacity,
-        formatVersion == 1 ? VERSION_1_FIRST_FIELD : FIRST_FIELD);
-
-    input.readLongs(silenceDeadlinesMs, 0, count);
-    input.readLongs(remoteVersions, 0, count);
-    input.readLongs(proofWallClocksMs, 0, count);
-    input.readLongs(topologyVersions, 0, count);
-    unprovenViews.or(BitSet.valueOf(input.readBytes()));
-    arrivingViews.or(BitSet.valueOf(input.readBytes()));
-  }
-
-  private int computeVersion1ExtremeCapacity(SnapshotRows stored) {
-    int fieldCapacity =
-        IntStream.range(0, types.getCount())
-            .filter(typeIndex -> !types.isSource(typeIndex))
-            .map(typeIndex -> types.getLoggedSchema(typeIndex).fields().size())
-            .max()
-            .orElse(0);
-    return stored.stride() - VERSION_1_FIRST_FIELD - fieldCapacity;
-  }
-
-  /** Copies the logged fields. Appended fields keep the values of a view without inputs. */
-  private void restoreRows(
-      WireReader input, SnapshotRows stored, int storedOffset, int storedFirstField) {
-    long[] row = new long[stored.count() == 0 ? 0 : stored.stride()];
-    int extremeCount = Math.min(extremeCapacity, storedOffset);
-    for (int view = 0; view < stored.count(); view++) {
-      int offset = getOffset(view);
-      input.readLongs(row, 0, row.length);
-      System.arraycopy(
-          row,
-          storedOffset - extremeCount,
-          working,
-          offset - extremeCount,
-          extremeCount + storedFirstField);
-      System.arraycopy(
-          row,
-          storedOffset + storedFirstField,
-          working,
-          offset + FIRST_FIELD,
-          types.getLoggedSchema(nodes.get(view).typeIndex()).fields().size());
     }
   }
 }
