@@ -74,6 +74,7 @@ public final class LoadCheck {
                     transformer -> Map.of("meter_count", (long) transformer.meterIds().size())));
     try (ViewChecker checker =
         ViewChecker.open(cluster, sites.subList(0, 1), transformerAddresses)) {
+      checker.allowLostFeeds();
       List<String> mismatches = checker.findMismatches(expected, name -> true, timeout);
       if (!mismatches.isEmpty()) {
         throw new IOException(

@@ -5,6 +5,7 @@ import io.tieline.client.Subscription;
 import io.tieline.client.TielineClient;
 import io.tieline.client.transport.NettyLoop;
 import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.process.Polling;
@@ -26,6 +27,8 @@ public final class ViewChecker implements AutoCloseable {
 
   private final List<TielineClient> clients = new ArrayList<>();
   private final Map<ActorAddress, List<Copy>> copies = new LinkedHashMap<>();
+
+  private boolean lostFeedsAllowed;
 
   private ViewChecker() {}
 
@@ -49,6 +52,11 @@ public final class ViewChecker implements AutoCloseable {
       checker.close();
       throw exception;
     }
+  }
+
+  /** Accepts copies that are stale only because of a feed, as after the end of an earlier load. */
+  void allowLostFeeds() {
+    lostFeedsAllowed = true;
   }
 
   /**
@@ -86,7 +94,7 @@ public final class ViewChecker implements AutoCloseable {
     return mismatches;
   }
 
-  private static @Nullable String describeDifference(
+  private @Nullable String describeDifference(
       Subscription subscription,
       Map<String, Long> expected,
       Predicate<String> isCompared,
@@ -107,6 +115,9 @@ public final class ViewChecker implements AutoCloseable {
     }
     long nowNs = NettyLoop.readClockNs();
     Freshness freshness = snapshot.getFreshness(nowNs, System.currentTimeMillis());
+    if (lostFeedsAllowed && freshness.reason() == StaleReason.FEED_BEHIND) {
+      return null;
+    }
     // An older copy can match only because it lacks an event that was counted twice.
     boolean current =
         freshness.status() != ViewStatus.STALE && freshness.ageMs() < (nowNs - startNs) / 1_000_000;
