@@ -47,7 +47,10 @@ final class EventOrder {
     if (sequence == timestampMs && history.hasTimestampHead()) {
       // The clock was ahead and is correct again: the event falls into its jump, or between
       // readings that are complete.
+      // Below several events there is no sign of a jump, so their clock may be constantly ahead.
+      long first = history.bounds.getRange(0).first;
       return step > 0
+          && (sequence > first || first == history.getHeadSequence())
           && headLeadMs > 2 * CLOCK_TOLERANCE_MS
           && isCurrent(timestampMs, CLOCK_TOLERANCE_MS)
           && (step >= headLeadMs || step <= history.getMaxUsualStepMs());
@@ -60,8 +63,9 @@ final class EventOrder {
     }
     int index = history.bounds.findRange(sequence);
     Range upper = history.bounds.getRange(index);
+    long maxSuccessorMs = sequence < upper.first && upper.exactEnds ? upper.minMs : upper.maxMs;
     boolean newest =
-        timestampMs > upper.maxMs
+        timestampMs > maxSuccessorMs
             && (timestampMs > history.getHeadTimestampMs() || headLeadMs > CLOCK_TOLERANCE_MS);
     if (sequence >= upper.first) {
       return newest || hasUnsetClock(sequence, timestampMs, upper);

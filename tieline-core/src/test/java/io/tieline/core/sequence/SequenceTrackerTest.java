@@ -172,6 +172,21 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void reportsACounterResetAfterTheClockSteppedBackAsAConflict() {
+    assertCurrentReadings(1, 16, 0, NEWEST);
+    assertCurrentReadings(17, 17, -9000, NEWEST);
+    assertCurrentReadings(0, 1, -9000, CONFLICT);
+  }
+
+  @Test
+  void savesTheLateFirstReadingOfAMeterWhoseClockIsAhead() {
+    for (int count = 0; count < 7; count++) {
+      recordTimestamp(advanceClock() + 14_000);
+    }
+    assertThat(recordTimestamp(START_MS + 14_000)).isEqualTo(LATE);
+  }
+
+  @Test
   void reportsAnOmittedGenerationAsAConflict() {
     assertCurrentReadings(1, 5, 0, NEWEST);
     assertThat(recordEvent(1, 6, advanceClock())).isEqualTo(NEWEST);
