@@ -34,7 +34,7 @@ final class Gateway {
   private static final long PROOF_EXPIRY_NS = 1_010_000_000L;
 
   /** P4's limit for flagging a view that is cut off. */
-  private static final long LOSS_LIMIT_NS = 2_000_000_000L;
+  static final long LOSS_LIMIT_NS = 2_000_000_000L;
 
   /** A feed's proof is up to two request intervals old when its gateway stops. */
   private static final long MIN_LOSS_NS = 300_000_000L;

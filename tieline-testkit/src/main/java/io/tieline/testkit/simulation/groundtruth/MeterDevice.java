@@ -24,7 +24,11 @@ final class MeterDevice {
   private static final long NS_PER_MS = 1_000_000;
   private static final long DAY_MS = 86_400_000;
   private static final long COUNTER_MODULUS = 65_536;
-  private static final long STOPPED_RESOLUTION_MS = 1_000_000_000_000L;
+  
+/** A counter that starts at or below this does not wrap within a run. */
+private static final long MAX_ORDINARY_COUNTER = 60_000;
+
+private static final long STOPPED_RESOLUTION_MS = 1_000_000_000_000L;
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -44,6 +48,7 @@ final class MeterDevice {
   private boolean hasHighLoad;
   private boolean hasContradiction;
   private boolean hasSteppedClock;
+private boolean wasClockSetBack;
   private long darkUntilNs;
   private long noDataUntilNs;
 
@@ -77,7 +82,7 @@ final class MeterDevice {
         switch (random.nextInt(80)) {
           case 0 -> COUNTER_MODULUS - random.nextInt(2, 30);
 
-          default -> random.nextInt(4) == 0 ? random.nextLong(60_000) : 1;
+          default -> random.nextInt(4) == 0 ? random.nextLong(MAX_ORDINARY_COUNTER) : 1;
         };
     counter = firstCounter;
     intervalNs = random.nextLong(silentAfterNs / 6, silentAfterNs / 3) / NS_PER_MS * NS_PER_MS;
@@ -133,7 +138,13 @@ final class MeterDevice {
 
   /** The fault takes effect once all earlier readings have their results. */
   void scheduleIdentityFault(IdentityFault fault) {
-    if (hasCounter ? clockResolutionMs == 1 : fault == IdentityFault.FUTURE_TIMESTAMP) {
+    // With its clock set back too, a meter can repeat both parts of a valid late event's identity.
+    boolean isUndecidable = switch (fault) {
+      case CLOCK_STEP -> hasContradiction || firstCounter > MAX_ORDINARY_COUNTER;
+      case COUNTER_RESET, COUNTER_AND_CLOCK_RESET, FUTURE_SEQUENCE -> wasClockSetBack;
+      default -> false;
+    };
+    if (hasCounter ? clockResolutionMs == 1 && !isUndecidable : fault == IdentityFault.FUTURE_TIMESTAMP) {
       nextFault = fault;
     }
   }
@@ -255,7 +266,11 @@ final class MeterDevice {
       }
       case FUTURE_SEQUENCE -> hasContradiction = true;
       case CLOCK_STEP ->
-          clockErrorMs += random.nextLong(-3_600_000, 3_600_000) >> random.nextInt(10);
+          {
+long stepMs = random.nextLong(-3_600_000, 3_600_000) >> random.nextInt(10);
+clockErrorMs += stepMs;
+wasClockSetBack |= stepMs < 0;
+}
       case OMITTED_SEQUENCE, FUTURE_TIMESTAMP -> {}
     }
   }

@@ -33,7 +33,10 @@ final class MeterTruth implements ReadingHistory {
   /** The limit of a timestamp that serves as a sequence, in either direction. */
   private static final long MAX_CLOCK_ERROR_NS = 60 * SECOND_NS;
 
-  private final String id;
+  /** An owner may forget whether it has saved a timestamp that is more steps old than this. */
+private static final int KEPT_STEP_COUNT = 16;
+
+private final String id;
   private final String site;
   private final boolean hasRunningClock;
   private final long silentAfterNs;
@@ -102,10 +105,10 @@ final class MeterTruth implements ReadingHistory {
     }
   }
 
-  private static boolean mayBeRejected(Measurement reading, EventResult result) {
+  private boolean mayBeRejected(Measurement reading, EventResult result) {
     return switch (result) {
       case SEQUENCE_CONFLICT -> reading.mayConflict;
-      case EXPIRED -> reading.mayConflict && (reading.isWithheld || reading.hasResult());
+      case EXPIRED -> reading.hasResult() ? reading.mayConflict || (reading.sequence == ActorSchema.NULL && measurements.size() - reading.number > KEPT_STEP_COUNT) : reading.mayConflict && reading.isWithheld;
       case TIMESTAMP_IN_FUTURE ->
           reading.sequence == ActorSchema.NULL && reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
       default -> reading.powerW == Measurement.NO_DATA_POWER_W;
@@ -190,7 +193,7 @@ final class MeterTruth implements ReadingHistory {
         previous = reading.gateway;
         bounds.mayBeUnreachable |= previous.mayBeLost(fromNs, toNs);
         hasExpiredFeed &= previous.hasExpiredProof(toNs);
-        mustBeUnreachable &= previous.mustBeLost(toNs);
+        mustBeUnreachable &= previous.mustBeLost(toNs) && findTakeoverNs(reading) < toNs - Gateway.LOSS_LIMIT_NS;
       }
       if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
         boolean isMember = !previous.mayBeRetiredSince(reading.sentNs);
@@ -199,6 +202,15 @@ final class MeterTruth implements ReadingHistory {
         return;
       }
     }
+  }
+
+  /** Returns when the meter joined the feed of {@code reading}, from which P4's limit counts. */
+  private long findTakeoverNs(Measurement reading) {
+    long timeNs = NEVER;
+    for (int index = reading.number - 1; index >= 0 && measurements.get(index).gateway == reading.gateway; index--) {
+      timeNs = Math.min(timeNs, measurements.get(index).acknowledgedNs);
+    }
+    return timeNs;
   }
 
   private void addSilenceBounds(MeterBounds bounds, long fromNs, long toNs) {
