@@ -42,6 +42,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Topology changes](topology-changes.md) | Moving actors without a wrong fresh view |
 | | [Upgrades](upgrades.md) | Changing an application's code and settings, and surviving its exceptions |
 | Evidence | [Simulation](simulation.md) | The simulator's oracle |
+| | [Ground truth](ground-truth.md) | Checking reads and commands against what the meters measured |
 | | [Promise check](promise-check.md) | The independent check on real processes, and each of its runs |
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |

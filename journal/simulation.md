@@ -94,3 +94,20 @@ The stale HTTP feed has its own [entry](feeds.md#the-age-at-a-change-of-owner).
 
 Most bugs needed thousands of seeds, so the 40 in the test suite only guard against gross mistakes.
 [checker-findings.md](checker-findings.md) has each cause.
+
+## Release 0.1.0
+
+Commit 1baa938 passed 160,000 seeds from 950000000, with 2.05 million faults. Some bugs had shown in fewer than one seed of
+100,000. It still had the faults that only [the ground-truth workload](ground-truth.md) finds.
+
+| Bug | Seeds that caught it, of 200 (commit 1baa938) |
+|---|---|
+| Acknowledgement before fsync | 11 |
+| No join barrier | 3 |
+| Publishing before commit | 18 |
+| Age from arrival time | 152 |
+| A proof before its rows | 17 |
+| A feed's proof before a deferred publication | 1 of 600 |
+| No deduplication | 200 |
+| No agreement on topology versions | 17 |
+| Adding a meter without a quorum of sites | 4 |
