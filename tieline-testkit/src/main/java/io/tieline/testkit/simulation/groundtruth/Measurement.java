@@ -42,6 +42,9 @@ final class Measurement {
   long acknowledgedNs = NEVER;
   long rejectedNs = NEVER;
 
+  /** When the first current reading through this gateway was acknowledged. */
+  long joinedNs = NEVER;
+
   /** The latest time at which an owner may apply it as current; negative if there is none. */
   long currentUntilNs = -1;
 

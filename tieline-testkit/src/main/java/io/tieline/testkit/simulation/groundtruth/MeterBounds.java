@@ -24,6 +24,11 @@ final class MeterBounds {
   /** The proof of the meter's feed has expired, although the owner may not have logged that yet. */
   boolean hasExpiredFeed;
 
+  /**
+   * The meter has just joined a feed, which may not have confirmed anything to its partition yet.
+   */
+  boolean mayHaveUnconfirmedFeed;
+
   boolean mayBeLastGasp;
 
   /** The meter shows a last gasp, and its feed is confirmed. */

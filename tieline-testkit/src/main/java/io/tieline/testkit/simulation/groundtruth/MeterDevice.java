@@ -24,11 +24,11 @@ final class MeterDevice {
   private static final long NS_PER_MS = 1_000_000;
   private static final long DAY_MS = 86_400_000;
   private static final long COUNTER_MODULUS = 65_536;
-  
-/** A counter that starts at or below this does not wrap within a run. */
-private static final long MAX_ORDINARY_COUNTER = 60_000;
 
-private static final long STOPPED_RESOLUTION_MS = 1_000_000_000_000L;
+  /** A counter that starts at or below this does not wrap within a run. */
+  private static final long MAX_ORDINARY_COUNTER = 60_000;
+
+  private static final long STOPPED_RESOLUTION_MS = 1_000_000_000_000L;
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -48,7 +48,7 @@ private static final long STOPPED_RESOLUTION_MS = 1_000_000_000_000L;
   private boolean hasHighLoad;
   private boolean hasContradiction;
   private boolean hasSteppedClock;
-private boolean wasClockSetBack;
+  private boolean wasClockSetBack;
   private long darkUntilNs;
   private long noDataUntilNs;
 
@@ -139,12 +139,15 @@ private boolean wasClockSetBack;
   /** The fault takes effect once all earlier readings have their results. */
   void scheduleIdentityFault(IdentityFault fault) {
     // With its clock set back too, a meter can repeat both parts of a valid late event's identity.
-    boolean isUndecidable = switch (fault) {
-      case CLOCK_STEP -> hasContradiction || firstCounter > MAX_ORDINARY_COUNTER;
-      case COUNTER_RESET, COUNTER_AND_CLOCK_RESET, FUTURE_SEQUENCE -> wasClockSetBack;
-      default -> false;
-    };
-    if (hasCounter ? clockResolutionMs == 1 && !isUndecidable : fault == IdentityFault.FUTURE_TIMESTAMP) {
+    boolean isUndecidable =
+        switch (fault) {
+          case CLOCK_STEP -> hasContradiction || firstCounter > MAX_ORDINARY_COUNTER;
+          case COUNTER_RESET, COUNTER_AND_CLOCK_RESET, FUTURE_SEQUENCE -> wasClockSetBack;
+          default -> false;
+        };
+    if (hasCounter
+        ? clockResolutionMs == 1 && !isUndecidable
+        : fault == IdentityFault.FUTURE_TIMESTAMP) {
       nextFault = fault;
     }
   }
@@ -197,7 +200,12 @@ private boolean wasClockSetBack;
       Measurement reading = lateReadings.remove();
       reading.gateway = gateway;
       reading.mayConflict |= hasContradiction;
-      gateway.sendReading(truth, reading, random.nextBoolean());
+      boolean backfill = random.nextBoolean();
+      // If the delay equals the clock's lead, the reading equals a current one of a corrected
+      // clock.
+      long leadMs = reading.timestampMs - SimulatedWorld.convertToWallClockMs(world.getTimeNs());
+      reading.mayConflict |= !backfill && clockErrorMs > 12_000 && Math.abs(leadMs) < 7_000;
+      gateway.sendReading(truth, reading, backfill);
     }
   }
 
@@ -265,12 +273,11 @@ private boolean wasClockSetBack;
         counter = 1;
       }
       case FUTURE_SEQUENCE -> hasContradiction = true;
-      case CLOCK_STEP ->
-          {
-long stepMs = random.nextLong(-3_600_000, 3_600_000) >> random.nextInt(10);
-clockErrorMs += stepMs;
-wasClockSetBack |= stepMs < 0;
-}
+      case CLOCK_STEP -> {
+        long stepMs = random.nextLong(-3_600_000, 3_600_000) >> random.nextInt(10);
+        clockErrorMs += stepMs;
+        wasClockSetBack |= stepMs < 0;
+      }
       case OMITTED_SEQUENCE, FUTURE_TIMESTAMP -> {}
     }
   }

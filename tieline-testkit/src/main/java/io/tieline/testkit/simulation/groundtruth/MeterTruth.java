@@ -34,9 +34,11 @@ final class MeterTruth implements ReadingHistory {
   private static final long MAX_CLOCK_ERROR_NS = 60 * SECOND_NS;
 
   /** An owner may forget whether it has saved a timestamp that is more steps old than this. */
-private static final int KEPT_STEP_COUNT = 16;
+  private static final int KEPT_STEP_COUNT = 16;
 
-private final String id;
+  private static final long FIRST_CONFIRMATION_NS = SECOND_NS;
+
+  private final String id;
   private final String site;
   private final boolean hasRunningClock;
   private final long silentAfterNs;
@@ -108,7 +110,12 @@ private final String id;
   private boolean mayBeRejected(Measurement reading, EventResult result) {
     return switch (result) {
       case SEQUENCE_CONFLICT -> reading.mayConflict;
-      case EXPIRED -> reading.hasResult() ? reading.mayConflict || (reading.sequence == ActorSchema.NULL && measurements.size() - reading.number > KEPT_STEP_COUNT) : reading.mayConflict && reading.isWithheld;
+      case EXPIRED ->
+          reading.hasResult()
+              ? reading.mayConflict
+                  || (reading.sequence == ActorSchema.NULL
+                      && measurements.size() - reading.number > KEPT_STEP_COUNT)
+              : reading.mayConflict && reading.isWithheld;
       case TIMESTAMP_IN_FUTURE ->
           reading.sequence == ActorSchema.NULL && reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
       default -> reading.powerW == Measurement.NO_DATA_POWER_W;
@@ -192,8 +199,11 @@ private final String id;
       if (reading.gateway != previous) {
         previous = reading.gateway;
         bounds.mayBeUnreachable |= previous.mayBeLost(fromNs, toNs);
+        bounds.mayHaveUnconfirmedFeed |=
+            previous.isFeed() && reading.joinedNs > fromNs - FIRST_CONFIRMATION_NS;
         hasExpiredFeed &= previous.hasExpiredProof(toNs);
-        mustBeUnreachable &= previous.mustBeLost(toNs) && findTakeoverNs(reading) < toNs - Gateway.LOSS_LIMIT_NS;
+        mustBeUnreachable &=
+            previous.mustBeLost(toNs) && reading.joinedNs < toNs - Gateway.LOSS_LIMIT_NS;
       }
       if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
         boolean isMember = !previous.mayBeRetiredSince(reading.sentNs);
@@ -202,15 +212,6 @@ private final String id;
         return;
       }
     }
-  }
-
-  /** Returns when the meter joined the feed of {@code reading}, from which P4's limit counts. */
-  private long findTakeoverNs(Measurement reading) {
-    long timeNs = NEVER;
-    for (int index = reading.number - 1; index >= 0 && measurements.get(index).gateway == reading.gateway; index--) {
-      timeNs = Math.min(timeNs, measurements.get(index).acknowledgedNs);
-    }
-    return timeNs;
   }
 
   private void addSilenceBounds(MeterBounds bounds, long fromNs, long toNs) {
@@ -299,7 +300,15 @@ private final String id;
     // The highest delay that an owner may take for this meter's usual one; negative if unknown.
     long usualDelayNs = -1;
     long settledNs = -1;
+    Gateway gateway = null;
+    long joinedNs = NEVER;
     for (Measurement reading : measurements) {
+      joinedNs =
+          Math.min(
+              reading.gateway == gateway ? joinedNs : NEVER,
+              reading.isSentAsCurrent && !reading.isWithheld ? reading.acknowledgedNs : NEVER);
+      gateway = reading.gateway;
+      reading.joinedNs = joinedNs;
       reading.currentUntilNs = -1;
       if (reading.followsClockStep) {
         usualDelayNs = -1;

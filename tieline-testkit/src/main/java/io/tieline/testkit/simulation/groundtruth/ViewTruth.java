@@ -4,6 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
@@ -134,12 +135,16 @@ final class ViewTruth {
     checkSum("HIDDEN_READING", read, "power_w", meter -> meter.minPowerW, meter -> meter.maxPowerW);
     checkReadingCount(read, provenNs, nowNs);
     checkStatus(read);
-    if (freshness.estimatedAgeMs() == Freshness.UNKNOWN) {
+    boolean lacksFeedProof =
+        freshness.degradedReason() == DegradedReason.FEED_BEHIND
+            && (freshness.feedAgeMs() == Freshness.UNKNOWN
+                || freshness.estimatedAgeMs() != Freshness.UNKNOWN);
+    if (!lacksFeedProof) {
       checkFeedAge(read, nowNs);
     }
     if (freshness.status() == ViewStatus.DEGRADED
         && !mayBeCutOff(reader.getSite(), nowNs)
-        && read.countMeters(meter -> meter.mayBeUnreachable) == 0
+        && read.countMeters(meter -> meter.mayBeUnreachable || meter.mayHaveUnconfirmedFeed) == 0
         && !read.exceedsTenPercent(meter -> meter.mayBeHeld)) {
       reportViolation(
           "FALSE_DEGRADED",
