@@ -4,7 +4,6 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -187,8 +186,8 @@ public record ClusterStatus(
     }
     if (lossWallClockMs != 0) {
       problems.add(
-          "lost acknowledged writes, detected at "
-              + Instant.ofEpochMilli(lossWallClockMs)
+          "lost acknowledged writes, detected at Unix time "
+              + lossWallClockMs / 1000
               + ": its disks were older than what readers had seen. Send the missing events again, then run 'tieline cluster acknowledge-loss'");
     }
     for (String name : group.replicas()) {
