@@ -154,7 +154,7 @@ final class Feed implements PartitionQueue.TokenListener {
     while (!pending.isEmpty() && pending.element().barrierNs != Long.MAX_VALUE) {
       boolean refused = false;
       for (IngestStream stream : streams) {
-        if (!stream.isAcknowledged(queue, pending.element().barrierNs)) {
+        if (!stream.isAcknowledged(queue, pending.element().value, pending.element().barrierNs)) {
           return;
         }
         Lane lane = stream.findLane(queue.queueIndex);

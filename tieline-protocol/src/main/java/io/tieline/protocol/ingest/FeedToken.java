@@ -25,6 +25,12 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
    */
   public static final String UNNAMED_FEED = "unnamed:";
 
+  /**
+   * The bit that is set in the tokens of an owner that has just gained sources. Their confirmation
+   * also waits for the events of moving sources, which may have arrived there.
+   */
+  public static final long NEW_SOURCES_FLAG = 1;
+
   private static final int VERSION = 1;
 
   public FeedToken {

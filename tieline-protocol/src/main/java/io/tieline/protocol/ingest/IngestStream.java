@@ -214,13 +214,29 @@ public final class IngestStream {
   }
 
   /**
-   * Returns whether every event for {@code queue} that was accepted up to {@code barrierNs} has a
-   * result.
+   * Returns whether {@code token} may be confirmed to {@code queue}: every event that was accepted
+   * up to {@code barrierNs}, and whose source may be in that partition, has a result.
    */
-  boolean isAcknowledged(PartitionQueue queue, long barrierNs) {
+  boolean isAcknowledged(PartitionQueue queue, long token, long barrierNs) {
     Lane lane = findLane(queue.queueIndex);
     return (lane == null || lane.findOldestFeedNs() > barrierNs)
-        && locator.findOldestNs(PartitionInfo.getSiteIndex(queue.partitionId)) > barrierNs;
+        && !hasUnroutedEvents(queue, token, barrierNs);
+  }
+
+  /** Returns whether such an event waits outside the lane of {@code queue}. */
+  boolean hasUnroutedEvents(PartitionQueue queue, long token, long barrierNs) {
+    int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
+    boolean hasNewSources = (token & FeedToken.NEW_SOURCES_FLAG) != 0;
+    if (locator.findOldestNs(siteIndex) <= barrierNs
+        || (hasNewSources && locator.findOldestMovingNs() <= barrierNs)) {
+      return true;
+    }
+    if (hasNewSources && lanes.stream().anyMatch(lane -> lane.findOldestMovingNs() <= barrierNs)) {
+      return true;
+    }
+    return verifier.getOutdatedRoutes().exist()
+        && lanes.stream()
+            .anyMatch(lane -> lane.queue != queue && lane.hasOutdatedRoute(siteIndex, barrierNs));
   }
 
   List<Lane> getLanes() {

@@ -29,7 +29,7 @@ public interface IngestTarget {
   /** Returns whether {@code feed} was the last to write some source of the partition. */
   boolean hasFeed(String feed);
 
-  /** Returns an opaque token for the present time at this owner. */
+  /** Returns this owner's clock in nanoseconds plus an offset, with {@link FeedToken#NEW_SOURCES_FLAG}. */
   long createFeedToken();
 
   /**

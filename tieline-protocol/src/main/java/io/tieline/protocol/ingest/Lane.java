@@ -98,6 +98,29 @@ final class Lane {
     return findMinimum(feedNs, Batch::feedNs);
   }
 
+  /** Like {@link #findOldestNs}, for the batches whose oldest event is of a moving source. */
+  long findOldestMovingNs() {
+    return findMinimum(
+        oldestNs < feedNs ? oldestNs : Long.MAX_VALUE,
+        batch -> batch.oldestNs() < batch.feedNs() ? batch.oldestNs() : Long.MAX_VALUE);
+  }
+
+  /** Returns whether an event from up to {@code barrierNs} may have its source in the site. */
+  boolean hasOutdatedRoute(int siteIndex, long barrierNs) {
+    OutdatedRoutes routes = stream.verifier.getOutdatedRoutes();
+    if (builder != null
+        && feedNs <= barrierNs
+        && routes.mayHaveMovedTo(siteIndex, builder.getSources(), builder.getCount())) {
+      return true;
+    }
+    for (Batch batch : batches.values()) {
+      if (batch.feedNs() <= barrierNs && routes.mayHaveMovedTo(siteIndex, batch)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private long findMinimum(long openNs, ToLongFunction<Batch> batchTime) {
     long resultNs = openNs;
     for (Batch batch : batches.values()) {
@@ -125,6 +148,9 @@ final class Lane {
       } else {
         stream.reportResult(batch.tags()[index], result);
       }
+    }
+    if (decoded == null) {
+      stream.verifier.getOutdatedRoutes().onBatchApplied(batch);
     }
   }
 
@@ -157,7 +183,7 @@ final class Lane {
                 0,
                 batch.tags()[index],
                 batch.oldestNs(),
-                stream.router.loop.getNowNs());
+                batch.feedNs());
       }
     }
     if (Arrays.stream(batch.sources()).allMatch(source -> source == Batch.REDIRECTED)) {

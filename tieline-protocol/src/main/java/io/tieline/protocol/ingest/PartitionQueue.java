@@ -111,10 +111,10 @@ final class PartitionQueue {
     addBufferedEvents(-batch.getCount(), batch.isBackfill());
   }
 
-  /** While the route is stalled, looks for waiting events whose source has moved. */
+  /** While the owner is slow or unknown, looks for waiting events whose source has moved. */
   void verifyRoutes(boolean routesChanged) {
     if (bufferedCount > 0
-        && route.isStalled()
+        && route.isSearching()
         && (routesChanged || route.tryStartVerification(bufferedCount))) {
       Set<Lane> lanes = new LinkedHashSet<>();
       sentBatches.values().forEach(batch -> lanes.add(batch.lane()));

@@ -89,7 +89,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
       PartitionQueue queue = entry.getKey();
       Lane lane = stream.findLane(queue.queueIndex);
       if ((lane == null || lane.refusalNs == Long.MIN_VALUE)
-          && stream.isAcknowledged(queue, Long.MAX_VALUE - 1)) {
+          && stream.isAcknowledged(queue, entry.getValue(), Long.MAX_VALUE - 1)) {
         queue.confirmFeed(stream.feed, entry.getValue());
         entries.remove();
       }
@@ -101,11 +101,11 @@ final class RequestFeed implements PartitionQueue.TokenListener {
    * FeedToken#NO_TOKEN}. Sending it with that batch saves the feed's proof a round trip.
    */
   long findTokenAfterBatch(Lane lane) {
-    int siteIndex = PartitionInfo.getSiteIndex(lane.queue.partitionId);
+    long token = unconfirmedTokens.getOrDefault(lane.queue, FeedToken.NO_TOKEN);
     return lane.hasSingleBatch()
             && lane.refusalNs == Long.MIN_VALUE
-            && stream.locator.findOldestNs(siteIndex) == Long.MAX_VALUE
-        ? unconfirmedTokens.getOrDefault(lane.queue, FeedToken.NO_TOKEN)
+            && !stream.hasUnroutedEvents(lane.queue, token, Long.MAX_VALUE - 1)
+        ? token
         : FeedToken.NO_TOKEN;
   }
 

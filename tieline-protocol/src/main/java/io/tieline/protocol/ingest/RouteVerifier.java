@@ -39,6 +39,7 @@ final class RouteVerifier {
   /** The sources whose look-up missed a site other than the stalled partition's. */
   private final BitSet inconclusiveSources = new BitSet();
 
+  private final OutdatedRoutes outdatedRoutes = new OutdatedRoutes();
   private final BitSet pendingSources = new BitSet();
   private final Map<Integer, Long> newLocations = new LinkedHashMap<>();
   private @Nullable ClusterMap map;
@@ -54,12 +55,18 @@ final class RouteVerifier {
     timer = router.loop.createTimer(this::runStep);
   }
 
+  OutdatedRoutes getOutdatedRoutes() {
+    detectTopologyChange();
+    return outdatedRoutes;
+  }
+
   /** Caches a location that a look-up has just returned. */
   void setLocation(int source, long location) {
     detectTopologyChange();
     int queueIndex = router.getQueue(Directory.getPartitionId(location)).queueIndex;
     sources.setRoute(source, (long) queueIndex << 32 | Directory.getHandle(location));
     verifiedSources.set(source);
+    outdatedRoutes.onLocated(source);
   }
 
   /**
@@ -101,6 +108,7 @@ final class RouteVerifier {
       if (!versions.equals(topologyVersions)) {
         topologyVersions = versions;
         verifiedSources.clear();
+        outdatedRoutes.onTopologyChanged(sources.getCount(), !versions.contains(0L), router.loop.getNowNs());
       }
     }
   }
@@ -131,6 +139,7 @@ final class RouteVerifier {
         batch.add(source);
       }
     }
+    List<Long> startVersions = topologyVersions;
     BitSet[] absences = new BitSet[topologyVersions.size()];
     Arrays.setAll(absences, siteIndex -> new BitSet());
     router.directory.locate(
@@ -140,6 +149,9 @@ final class RouteVerifier {
           @Override
           public void onAbsent(int idIndex, int siteIndex) {
             absences[siteIndex].set(idIndex);
+            if (startVersions.equals(topologyVersions)) {
+              outdatedRoutes.onAbsent(batch.get(idIndex), siteIndex);
+            }
           }
 
           @Override
@@ -160,6 +172,8 @@ final class RouteVerifier {
       if (Directory.getPartitionId(location) != partitionId) {
         newLocations.put(source, location);
         timer.scheduleBy(router.loop.getNowNs());
+      } else {
+        outdatedRoutes.onLocated(source);
       }
       return;
     }

@@ -149,15 +149,20 @@ final class SourceLocator {
   }
 
   /**
-   * Takes back an event whose source is frozen, moved or removed. It holds back no confirmation of
-   * a feed, because a move can wait for a cut site while the feed's other sources are current.
+   * Takes back an event whose source is frozen, moved or removed. On an outdated route the
+   * move is over, so the event holds back its feed like any that is being located. Otherwise it holds
+   * back only partitions with new sources, because a move can wait for a cut site while the feed's
+   * other sources are current.
    */
   void relocateEvent(int source, long[] row, long acceptedNs) {
     stream.sources.setRoute(source, SourceTable.NO_ROUTE);
-    Lookup lookup = getLookup(stream.sources.getId(source), true);
-    countLookup(lookup, -1);
-    lookup.absentSites = ALL_SITES;
-    countLookup(lookup, 1);
+    boolean moving = !stream.verifier.getOutdatedRoutes().precedesFinishedChange(source);
+    Lookup lookup = getLookup(stream.sources.getId(source), moving);
+    if (moving) {
+      countLookup(lookup, -1);
+      lookup.absentSites = ALL_SITES;
+      countLookup(lookup, 1);
+    }
     addEvent(lookup, row, 0, row[EventBuffer.TAG], acceptedNs);
     relocationListener.accept(row[EventBuffer.TAG]);
   }
@@ -165,6 +170,11 @@ final class SourceLocator {
   /** Returns when the oldest event was accepted whose source may be in the site. */
   long findOldestNs(int siteIndex) {
     return oldestTimes.findOldestNs(getSiteBit(siteIndex));
+  }
+
+  /** Returns when the oldest event of a moving source was accepted. */
+  long findOldestMovingNs() {
+    return oldestTimes.findOldestWithSitesNs(ALL_SITES);
   }
 
   private static long getSiteBit(int siteIndex) {

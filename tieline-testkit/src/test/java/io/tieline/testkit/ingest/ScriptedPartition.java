@@ -1,5 +1,6 @@
 package io.tieline.testkit.ingest;
 
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
@@ -63,7 +64,7 @@ final class ScriptedPartition {
 
       @Override
       public long createFeedToken() {
-        return world.getTimeNs();
+        return world.getTimeNs() & ~FeedToken.NEW_SOURCES_FLAG;
       }
 
       @Override

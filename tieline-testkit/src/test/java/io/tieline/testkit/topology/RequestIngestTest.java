@@ -1,5 +1,7 @@
 package io.tieline.testkit.topology;
 
+import io.tieline.protocol.link.ViewSnapshot;
+import io.tieline.protocol.link.Freshness;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -174,6 +176,32 @@ final class RequestIngestTest {
       IngestReply reply = postEvents(createEvents(List.of("M12", "M13"), sequence), "", false);
       assertThat(reply.getResult(0)).isEqualTo(EventResult.SAVED);
       assertThat(reply.getResult(1).isRetryable()).isTrue();
+    }
+  }
+
+  /** M12 moves from site b to T0, and its next reading takes the route to the isolated site. */
+  @Test
+  void aReadingOnAnOutdatedRouteHoldsBackItsFeed() {
+    cluster.waitUntil(
+        "the client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
+    IngestStream stream = client.getIngestRouter().openStream(0, "gateway", false, (tag, result) -> {});
+    stream.offer(createEvents(List.of("M12", "M13"), 1), 0);
+    cluster.waitUntil("both results", 5_000 * MS, () -> stream.getPendingCount() == 0);
+    draft.transformers[12] = 0;
+    cluster.waitForResult(startChange());
+    ViewSubscription view =
+        client.getLinkClient().subscribe(ActorAddress.parse("transformer/T0"), updated -> {});
+    cluster.getWorld().runFor(5_000 * MS);
+    cluster.getNetwork().isolate("b");
+
+    stream.offer(createEvents(List.of("M12", "M13"), 2), 0);
+    for (int elapsedMs = 0; elapsedMs < 3_000; elapsedMs += 10) {
+      ViewSnapshot snapshot = Objects.requireNonNull(view.getSnapshot());
+      Freshness freshness =
+          snapshot.getFreshness(client.getLoop().getNowNs(), client.getLoop().getWallClockMs());
+      boolean hasReading = snapshot.getField("reading_count") == 2;
+      assertThat(freshness.feedAgeMs()).isBetween(hasReading ? 0L : elapsedMs, 1_000L);
+      cluster.getWorld().runFor(10 * MS);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tieline.core.partition.owner;
 
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.core.partition.explain.FeedSummary;
 import io.tieline.core.partition.explain.FeedSummary.State;
 import io.tieline.core.partition.state.ActorGraph;
@@ -30,6 +31,9 @@ import java.util.Map;
  * failover changes no value, but not until the proofs that readers retain have expired.
  */
 final class FeedMonitor {
+  /** Longer than a look-up, so that each router has located the sources by its end. */
+  private static final long NEW_SOURCES_PERIOD_NS = 1_500_000_000L;
+
   // In percent of the staleness timeout.
 
   /** How far the owners' time may be ahead of the proof of a feed that is not logged as lost. */
@@ -71,6 +75,7 @@ final class FeedMonitor {
   private final List<TokenRange> formerRanges = new ArrayList<>();
   private long tokenOffset;
   private long firstTokenNs;
+  private long newSourcesUntilNs = Long.MIN_VALUE;
   private long publicationNumber;
 
   /**
@@ -88,7 +93,7 @@ final class FeedMonitor {
     this.log = log;
     this.feeds = feeds;
     this.tokenOffset = tokenOffset;
-    firstTokenNs = log.getStartNs();
+    firstTokenNs = log.getStartNs() - 2 * FeedToken.NEW_SOURCES_FLAG;
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
     // After a long outage the first tick marks the feeds as lost, since their values are old.
@@ -110,6 +115,7 @@ final class FeedMonitor {
   void continueFrom(FeedMonitor predecessor) {
     tokenOffset = predecessor.tokenOffset;
     firstTokenNs = predecessor.firstTokenNs;
+    newSourcesUntilNs = predecessor.newSourcesUntilNs;
     formerRanges.addAll(predecessor.formerRanges);
     predecessor.proofs.forEach((name, proof) -> {
       if (feeds.findFeed(name) != null) {
@@ -122,7 +128,8 @@ final class FeedMonitor {
   }
 
   TokenRange getTokenRange() {
-    return new TokenRange(firstTokenNs + tokenOffset, createToken(), createToken(), log.getNowNs());
+    long lastToken = log.getNowNs() + tokenOffset;
+    return new TokenRange(firstTokenNs + tokenOffset, lastToken, lastToken, log.getNowNs());
   }
 
   void addFormerRange(TokenRange range) {
@@ -143,8 +150,15 @@ final class FeedMonitor {
     return Proof.NO_TIME;
   }
 
+  /** Call this if the topology edit that created this owner has added sources. */
+  void onSourcesAdded() {
+    newSourcesUntilNs = log.getNowNs() + NEW_SOURCES_PERIOD_NS;
+  }
+
+  /** The flag replaces the lowest bit, and never makes the token later than the current time. */
   long createToken() {
-    return log.getNowNs() + tokenOffset;
+    long token = (log.getNowNs() + tokenOffset) & ~FeedToken.NEW_SOURCES_FLAG;
+    return log.getNowNs() < newSourcesUntilNs ? token - FeedToken.NEW_SOURCES_FLAG : token;
   }
 
   /** Records a confirmation, and returns whether it restores a feed that is logged as lost. */

@@ -64,6 +64,7 @@ public final class PartitionOwner implements IngestTarget {
   private final ActorGraph graph;
   private final ChangeState change;
   private final OwnerLog log;
+  private final int sourceHandleCount;
   private final FeedMonitor feeds;
   private final FeedRemovals feedRemovals;
   private final RemoteInputs inputs;
@@ -108,6 +109,7 @@ public final class PartitionOwner implements IngestTarget {
             loop, replica, graph.getEntries(), graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
+    sourceHandleCount = graph.getSources().getCount();
     feedRemovals = new FeedRemovals(log);
     inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
@@ -133,6 +135,9 @@ public final class PartitionOwner implements IngestTarget {
   /** Keeps the feeds' proofs of the owner that this leader closed for a topology edit. */
   public void continueFeedsFrom(PartitionOwner predecessor) {
     feeds.continueFrom(predecessor.feeds);
+    if (sourceHandleCount > predecessor.sourceHandleCount) {
+      feeds.onSourcesAdded();
+    }
   }
 
   /** Returns whether the first tick is applied and published, so that rows may be served. */

@@ -1,0 +1,88 @@
+package io.tieline.protocol.ingest;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The sources whose cached route predates the latest topology change. Such a source may be in any
+ * partition, so its events hold back their feed everywhere: until its partition applies one, it is
+ * located again, or a site denies having it.
+ */
+final class OutdatedRoutes {
+  static final int CACHED_SITE_COUNT = 8;
+
+  private final BitSet sources = new BitSet();
+  private final Map<Integer, BitSet> absentSourcesBySite = new HashMap<>();
+
+  /** The number of topology changes. Within an epoch, no route becomes outdated. */
+  private int epoch;
+
+  private long epochStartNs;
+  private boolean changeFinished;
+
+  /** Marks the routes of all {@code sourceCount} sources as outdated. */
+  void onTopologyChanged(int sourceCount, boolean finished, long nowNs) {
+    sources.set(0, sourceCount);
+    absentSourcesBySite.clear();
+    epoch++;
+    epochStartNs = nowNs;
+    changeFinished = finished;
+  }
+
+  boolean exist() {
+    return !sources.isEmpty();
+  }
+
+  /** Returns whether the route of {@code source} is outdated, and no change is in progress. */
+  boolean precedesFinishedChange(int source) {
+    return changeFinished && sources.get(source);
+  }
+
+  void onLocated(int source) {
+    sources.clear(source);
+  }
+
+  void onAbsent(int source, int siteIndex) {
+    getAbsentSources(siteIndex).set(source);
+  }
+
+  /** Call this for a batch whose partition had all of its sources. */
+  void onBatchApplied(Batch batch) {
+    if (exist() && batch.oldestNs() >= epochStartNs) {
+      for (int source : batch.sources()) {
+        if (source != Batch.REDIRECTED && sources.get(source)) {
+          sources.clear(source);
+        }
+      }
+    }
+  }
+
+  /** Returns whether a source of {@code batch} may be in the site. A negative result is cached. */
+  boolean mayHaveMovedTo(int siteIndex, Batch batch) {
+    boolean cacheable = siteIndex < CACHED_SITE_COUNT;
+    if (cacheable && batch.checkedEpochs()[siteIndex] == epoch) {
+      return false;
+    }
+    boolean mayHaveMoved = mayHaveMovedTo(siteIndex, batch.sources(), batch.getCount());
+    if (cacheable && !mayHaveMoved) {
+      batch.checkedEpochs()[siteIndex] = epoch;
+    }
+    return mayHaveMoved;
+  }
+
+  boolean mayHaveMovedTo(int siteIndex, int[] eventSources, int eventCount) {
+    BitSet absentSources = getAbsentSources(siteIndex);
+    for (int index = 0; index < eventCount; index++) {
+      int source = eventSources[index];
+      if (source != Batch.REDIRECTED && sources.get(source) && !absentSources.get(source)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private BitSet getAbsentSources(int siteIndex) {
+    return absentSourcesBySite.computeIfAbsent(siteIndex, key -> new BitSet());
+  }
+}
