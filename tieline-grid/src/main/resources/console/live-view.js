@@ -31,9 +31,9 @@ export class LiveView {
 
 /** Orders outages first, then overloads, then power. @param {LiveView} first @param {LiveView} second */
 export function compareSeverity(first, second) {
-  const [firstKeys, secondKeys] = [first, second].map(({ view: { value, status } }) => [
+  const [firstKeys, secondKeys] = [first, second].map(({ view: { value, degraded_reason } }) => [
     (value?.deenergized_meter_count ?? Number(value?.voltage_mv === 0)) +
-      (value?.silent_meter_count ?? Number(status === "degraded")) -
+      (value?.silent_meter_count ?? Number(degraded_reason === "sources_silent")) -
       (value?.unreachable_meter_count ?? 0),
     value?.overloaded_transformer_count ?? 0,
     Math.abs(value?.power_w ?? 0),

@@ -26,10 +26,13 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
   public static final String UNNAMED_FEED = "unnamed:";
 
   /**
-   * The bit that is set in the tokens of an owner that has just gained sources. Their confirmation
-   * also waits for the events of moving sources, which may have arrived there.
+   * The bits of an owner's token that are 0 unless a topology edit has just given it sources. They
+   * then count those edits from 1 to 3, cyclically, and tell a router before its map does.
    */
-  public static final long NEW_SOURCES_FLAG = 1;
+  public static final long IMPORT_MASK = 3;
+
+  /** How long tokens report an edit: longer than a look-up, and than the delay of a client's map. */
+  public static final long IMPORT_PERIOD_NS = 1_500_000_000L;
 
   private static final int VERSION = 1;
 

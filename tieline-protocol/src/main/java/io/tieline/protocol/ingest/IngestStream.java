@@ -226,7 +226,10 @@ public final class IngestStream {
   /** Returns whether such an event waits outside the lane of {@code queue}. */
   boolean hasUnroutedEvents(PartitionQueue queue, long token, long barrierNs) {
     int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
-    boolean hasNewSources = (token & FeedToken.NEW_SOURCES_FLAG) != 0;
+    boolean hasNewSources = (token & FeedToken.IMPORT_MASK) != 0;
+    if (hasNewSources) {
+      verifier.onImport(queue.partitionId, token);
+    }
     if (locator.findOldestNs(siteIndex) <= barrierNs
         || (hasNewSources && locator.findOldestMovingNs() <= barrierNs)) {
       return true;
@@ -234,7 +237,7 @@ public final class IngestStream {
     if (hasNewSources && lanes.stream().anyMatch(lane -> lane.findOldestMovingNs() <= barrierNs)) {
       return true;
     }
-    return verifier.getOutdatedRoutes().exist()
+    return verifier.getOutdatedRoutes().hasRoutes()
         && lanes.stream()
             .anyMatch(lane -> lane.queue != queue && lane.hasOutdatedRoute(siteIndex, barrierNs));
   }

@@ -30,7 +30,11 @@ final class OutdatedRoutes {
     changeFinished = finished;
   }
 
-  boolean exist() {
+  int getEpoch() {
+    return epoch;
+  }
+
+  boolean hasRoutes() {
     return !sources.isEmpty();
   }
 
@@ -49,7 +53,7 @@ final class OutdatedRoutes {
 
   /** Call this for a batch whose partition had all of its sources. */
   void onBatchApplied(Batch batch) {
-    if (exist() && batch.oldestNs() >= epochStartNs) {
+    if (hasRoutes() && batch.oldestNs() >= epochStartNs) {
       for (int source : batch.sources()) {
         if (source != Batch.REDIRECTED && sources.get(source)) {
           sources.clear(source);

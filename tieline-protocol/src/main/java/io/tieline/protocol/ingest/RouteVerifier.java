@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import java.util.HashMap;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
@@ -42,6 +43,7 @@ final class RouteVerifier {
   private final OutdatedRoutes outdatedRoutes = new OutdatedRoutes();
   private final BitSet pendingSources = new BitSet();
   private final Map<Integer, Long> newLocations = new LinkedHashMap<>();
+  private final Map<Integer, Long> firstImportTokens = new HashMap<>();
   private @Nullable ClusterMap map;
   private List<Long> topologyVersions = List.of();
   private int nextSource;
@@ -107,10 +109,26 @@ final class RouteVerifier {
       List<Long> versions = current.getSites().stream().map(SiteMap::getStableVersion).toList();
       if (!versions.equals(topologyVersions)) {
         topologyVersions = versions;
-        verifiedSources.clear();
-        outdatedRoutes.onTopologyChanged(sources.getCount(), !versions.contains(0L), router.loop.getNowNs());
+        invalidateRoutes();
       }
     }
+  }
+
+  /** Handles a token whose {@link FeedToken#IMPORT_MASK} says that its owner has new sources. */
+  void onImport(int partitionId, long token) {
+    Long first = firstImportTokens.get(partitionId);
+    if (first == null
+        || ((first ^ token) & FeedToken.IMPORT_MASK) != 0
+        || Math.abs(token - first) > FeedToken.IMPORT_PERIOD_NS) {
+      firstImportTokens.put(partitionId, token);
+      invalidateRoutes();
+    }
+  }
+
+  private void invalidateRoutes() {
+    verifiedSources.clear();
+    outdatedRoutes.onTopologyChanged(
+        sources.getCount(), !topologyVersions.contains(0L), router.loop.getNowNs());
   }
 
   private void runStep() {
@@ -139,7 +157,7 @@ final class RouteVerifier {
         batch.add(source);
       }
     }
-    List<Long> startVersions = topologyVersions;
+    int startEpoch = outdatedRoutes.getEpoch();
     BitSet[] absences = new BitSet[topologyVersions.size()];
     Arrays.setAll(absences, siteIndex -> new BitSet());
     router.directory.locate(
@@ -149,7 +167,7 @@ final class RouteVerifier {
           @Override
           public void onAbsent(int idIndex, int siteIndex) {
             absences[siteIndex].set(idIndex);
-            if (startVersions.equals(topologyVersions)) {
+            if (startEpoch == outdatedRoutes.getEpoch()) {
               outdatedRoutes.onAbsent(batch.get(idIndex), siteIndex);
             }
           }

@@ -64,7 +64,7 @@ final class ScriptedPartition {
 
       @Override
       public long createFeedToken() {
-        return world.getTimeNs() & ~FeedToken.NEW_SOURCES_FLAG;
+        return world.getTimeNs() & ~FeedToken.IMPORT_MASK;
       }
 
       @Override

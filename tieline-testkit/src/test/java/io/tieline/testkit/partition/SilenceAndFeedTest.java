@@ -185,6 +185,27 @@ class SilenceAndFeedTest {
   }
 
   @Test
+  void feedNearTheTimeoutIsRestoredOnlyOnceItsProofsStopExpiring() {
+    runFeed("gateway", "M1", 100);
+    cluster.runForMs(1_200);
+    for (int round = 0; round < 5; round++) {
+      confirmWithLag(600);
+      assertThat(cluster.read("transformer/T1").status()).isEqualTo(STALE);
+      cluster.runForMs(500);
+    }
+    for (int round = 0; round < 22; round++) {
+      confirmWithLag(600);
+    }
+    assertThat(cluster.read("transformer/T1").freshness().reason()).isNull();
+  }
+
+  private void confirmWithLag(long lagMs) {
+    long token = cluster.getTarget(0).createFeedToken() - lagMs * ScriptedCluster.NS_PER_MS;
+    cluster.getTarget(0).confirmFeed("gateway", token);
+    cluster.runForMs(100);
+  }
+
+  @Test
   void meterFollowsItsLastWriter() {
     runFeed("old", "M1", 100);
     runFeed("new", "M1", 2_000);

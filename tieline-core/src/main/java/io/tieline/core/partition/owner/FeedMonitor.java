@@ -31,8 +31,6 @@ import java.util.Map;
  * failover changes no value, but not until the proofs that readers retain have expired.
  */
 final class FeedMonitor {
-  /** Longer than a look-up, so that each router has located the sources by its end. */
-  private static final long NEW_SOURCES_PERIOD_NS = 1_500_000_000L;
 
   // In percent of the staleness timeout.
 
@@ -44,6 +42,15 @@ final class FeedMonitor {
 
   /** It waits at least this long after its own start, unless the views are already stale. */
   private static final int MIN_FAILOVER_WAIT_PERCENT = 30;
+
+  /** A lost feed is restored immediately by a proof of up to this age. */
+  private static final int RESTORE_AGE_PERCENT = 50;
+
+  /**
+   * Older proofs restore it once none has expired for this long. Each change of status updates all
+   * sources of the feed, so a feed near the timeout must not alternate.
+   */
+  private static final int RESTORE_DELAY_PERCENT = 200;
 
   private static final class FeedProof {
     /** {@link Proof#NO_TIME} for a feed that the partition had before this owner. */
@@ -62,6 +69,12 @@ final class FeedMonitor {
 
     private long publicationNumber = -1;
 
+    /** Since when {@link #confirmedNs} has not been expired. */
+    private long validSinceNs;
+
+    /** Whether the confirmations since {@link #validSinceNs} suffice to restore the feed. */
+    private boolean restorable;
+
     FeedProof(long firstSeenNs, long firstDeadlineNs) {
       this.firstDeadlineNs = firstDeadlineNs;
       this.firstSeenNs = firstSeenNs;
@@ -75,6 +88,7 @@ final class FeedMonitor {
   private final List<TokenRange> formerRanges = new ArrayList<>();
   private long tokenOffset;
   private long firstTokenNs;
+  private long importNumber;
   private long newSourcesUntilNs = Long.MIN_VALUE;
   private long publicationNumber;
 
@@ -93,7 +107,7 @@ final class FeedMonitor {
     this.log = log;
     this.feeds = feeds;
     this.tokenOffset = tokenOffset;
-    firstTokenNs = log.getStartNs() - 2 * FeedToken.NEW_SOURCES_FLAG;
+    firstTokenNs = log.getStartNs() - 2 * FeedToken.IMPORT_MASK;
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
     // After a long outage the first tick marks the feeds as lost, since their values are old.
@@ -115,12 +129,15 @@ final class FeedMonitor {
   void continueFrom(FeedMonitor predecessor) {
     tokenOffset = predecessor.tokenOffset;
     firstTokenNs = predecessor.firstTokenNs;
+    importNumber = predecessor.importNumber;
     newSourcesUntilNs = predecessor.newSourcesUntilNs;
     formerRanges.addAll(predecessor.formerRanges);
     predecessor.proofs.forEach((name, proof) -> {
       if (feeds.findFeed(name) != null) {
         FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
         continued.confirmedNs = proof.confirmedNs;
+        continued.validSinceNs = proof.validSinceNs;
+        continued.restorable = proof.restorable;
         continued.provenNs = proof.provenNs;
         proofs.put(name, continued);
       }
@@ -152,13 +169,14 @@ final class FeedMonitor {
 
   /** Call this if the topology edit that created this owner has added sources. */
   void onSourcesAdded() {
-    newSourcesUntilNs = log.getNowNs() + NEW_SOURCES_PERIOD_NS;
+    newSourcesUntilNs = log.getNowNs() + FeedToken.IMPORT_PERIOD_NS;
+    importNumber = importNumber % FeedToken.IMPORT_MASK + 1;
   }
 
-  /** The flag replaces the lowest bit, and never makes the token later than the current time. */
+  /** The import number replaces the lowest bits, and never makes the token later than now. */
   long createToken() {
-    long token = (log.getNowNs() + tokenOffset) & ~FeedToken.NEW_SOURCES_FLAG;
-    return log.getNowNs() < newSourcesUntilNs ? token - FeedToken.NEW_SOURCES_FLAG : token;
+    long token = (log.getNowNs() + tokenOffset - FeedToken.IMPORT_MASK) & ~FeedToken.IMPORT_MASK;
+    return log.getNowNs() < newSourcesUntilNs ? token | importNumber : token;
   }
 
   /** Records a confirmation, and returns whether it restores a feed that is logged as lost. */
@@ -171,8 +189,16 @@ final class FeedMonitor {
     FeedProof proof = getFeedProof(name);
     proof.publishedNs = getPublishedNs(proof);
     proof.publicationNumber = publicationNumber;
+    long nowNs = log.getNowNs();
+    if (proof.confirmedNs == Proof.NO_TIME || log.isExpired(proof.confirmedNs)) {
+      proof.validSinceNs = nowNs;
+      proof.restorable = false;
+    }
     proof.confirmedNs = Math.max(proof.confirmedNs, timeNs);
-    return feed != null && feed.isLost() && !log.isExpired(proof.confirmedNs);
+    proof.restorable |=
+        nowNs - proof.confirmedNs <= scaleTimeoutNs(RESTORE_AGE_PERCENT)
+            || nowNs - proof.validSinceNs >= scaleTimeoutNs(RESTORE_DELAY_PERCENT);
+    return feed != null && feed.isLost() && proof.restorable;
   }
 
   /**
@@ -249,7 +275,7 @@ final class FeedMonitor {
         continue;
       }
       FeedProof proof = getFeedProof(feed.getName());
-      boolean lost = isExpired(proof) || (feed.isLost() && proof.confirmedNs == Proof.NO_TIME);
+      boolean lost = isExpired(proof) || (feed.isLost() && !proof.restorable);
       if (lost != feed.isLost()) {
         ActorGraph.writeFeedStatus(
             output,

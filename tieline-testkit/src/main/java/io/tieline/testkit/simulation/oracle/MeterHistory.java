@@ -49,11 +49,7 @@ public final class MeterHistory implements ReadingHistory {
   private int createdCount;
   private final Set<String> sites = new TreeSet<>();
   private List<MeterHistory> feedDependencies = List.of();
-  private boolean hasSingleRouter;
   private long moveEndNs = Long.MIN_VALUE;
-
-  /** Since when the meter's writer has the route to its present partition. */
-  private long routedNs = Long.MIN_VALUE;
 
   /**
    * From reading {@code swapNumber} on, the meter has a new generation and its sequence restarts.
@@ -85,7 +81,6 @@ public final class MeterHistory implements ReadingHistory {
    */
   public void markAsStreamFed() {
     feedDependencies = List.of(this);
-    hasSingleRouter = true;
   }
 
   /** The same for an HTTP feed, whose replies wait for the readings of all {@code feedMeters}. */
@@ -100,7 +95,6 @@ public final class MeterHistory implements ReadingHistory {
 
   public void beginMove() {
     moveEndNs = NEVER;
-    routedNs = NEVER;
   }
 
   public void endMove(long nowNs) {
@@ -182,9 +176,6 @@ public final class MeterHistory implements ReadingHistory {
     }
     if (acknowledgementTimesNs[number] == NEVER) {
       acknowledgementTimesNs[number] = nowNs;
-      if (hasSingleRouter && sendTimesNs[number] > moveEndNs) {
-        routedNs = Math.min(routedNs, nowNs);
-      }
       int highestNumber = Math.max(number, getHighestNumber(acknowledgedCount));
       orderedTimesNs[acknowledgedCount] = nowNs;
       orderedHighestNumbers[acknowledgedCount++] = highestNumber;
@@ -206,9 +197,8 @@ public final class MeterHistory implements ReadingHistory {
     return acknowledgedCount;
   }
 
-  /** A reading that a router sends along an outdated route holds back no confirmation. */
-  boolean isInFeedProof(int number) {
-    return !feedDependencies.isEmpty() && getSendTimeNs(number) > routedNs;
+  boolean hasFeed() {
+    return !feedDependencies.isEmpty();
   }
 
   int decodeNumber(long powerW, long energyWh) {
