@@ -57,6 +57,10 @@ final class Feed implements PartitionQueue.TokenListener {
       this.value = value;
       this.receivedNs = receivedNs;
     }
+
+    boolean reportsImport() {
+      return (value & FeedToken.IMPORT_MASK) != 0;
+    }
   }
 
   final List<IngestStream> streams = new ArrayList<>();
@@ -152,16 +156,20 @@ final class Feed implements PartitionQueue.TokenListener {
 
   private void confirmTokens(PartitionQueue queue, ArrayDeque<Token> pending) {
     while (!pending.isEmpty() && pending.element().barrierNs != Long.MAX_VALUE) {
+      Token token = pending.element();
+      boolean acknowledged = true;
       boolean refused = false;
       for (IngestStream stream : streams) {
-        if (!stream.isAcknowledged(queue, pending.element().value, pending.element().barrierNs)) {
-          return;
-        }
+        acknowledged &= stream.isAcknowledged(queue, token.value, token.barrierNs);
         Lane lane = stream.findLane(queue.queueIndex);
-        refused |= lane != null && lane.refusalNs >= pending.element().receivedNs;
+        refused |= lane != null && lane.refusalNs >= token.receivedNs;
       }
-      Token token = pending.remove();
-      if (!refused) {
+      // A token that reports an import must not block later ones, which wait for fewer events.
+      if (!acknowledged && (!token.reportsImport() || pending.getLast().reportsImport())) {
+        return;
+      }
+      pending.remove();
+      if (acknowledged && !refused) {
         queue.confirmFeed(name, token.value);
       }
     }

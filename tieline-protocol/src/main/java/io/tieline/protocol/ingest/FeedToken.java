@@ -31,8 +31,11 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
    */
   public static final long IMPORT_MASK = 3;
 
-  /** How long tokens report an edit: longer than a look-up, and than the delay of a client's map. */
-  public static final long IMPORT_PERIOD_NS = 1_500_000_000L;
+  /**
+   * How long tokens report an edit: longer than a look-up in a reachable site, and short enough that
+   * a move which waits for a cut site does not make the feed expire.
+   */
+  public static final long IMPORT_PERIOD_NS = 400_000_000L;
 
   private static final int VERSION = 1;
 

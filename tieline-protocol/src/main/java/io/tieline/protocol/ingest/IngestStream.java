@@ -237,9 +237,14 @@ public final class IngestStream {
     if (hasNewSources && lanes.stream().anyMatch(lane -> lane.findOldestMovingNs() <= barrierNs)) {
       return true;
     }
-    return verifier.getOutdatedRoutes().hasRoutes()
-        && lanes.stream()
-            .anyMatch(lane -> lane.queue != queue && lane.hasOutdatedRoute(siteIndex, barrierNs));
+    if (!verifier.getOutdatedRoutes().hasRoutes()) {
+      return false;
+    }
+    // A site whose topology is changing denies no id, so it would wait for a cut site indefinitely.
+    boolean verifiable = verifier.isSiteStable(siteIndex);
+    return lanes.stream()
+        .filter(lane -> lane.queue != queue && (verifiable || !lane.queue.route.isSearching()))
+        .anyMatch(lane -> lane.hasOutdatedRoute(siteIndex, barrierNs));
   }
 
   List<Lane> getLanes() {

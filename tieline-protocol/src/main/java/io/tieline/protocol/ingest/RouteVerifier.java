@@ -62,6 +62,10 @@ final class RouteVerifier {
     return outdatedRoutes;
   }
 
+  boolean isSiteStable(int siteIndex) {
+    return siteIndex < topologyVersions.size() && topologyVersions.get(siteIndex) != 0;
+  }
+
   /** Caches a location that a look-up has just returned. */
   void setLocation(int source, long location) {
     detectTopologyChange();

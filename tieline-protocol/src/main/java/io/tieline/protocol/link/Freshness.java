@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param ageMs the proven age, rounded up: that of the owners' proof, or of the oldest feed's if
  *     {@code reason} is {@link StaleReason#FEED_BEHIND}; {@link #UNKNOWN} without that proof
  * @param feedAgeMs the age of the oldest feed's proof, or {@code estimatedAgeMs} without that
- *     proof; {@link #UNKNOWN} without feeds
+ *     proof; {@link #UNKNOWN} without feeds, and until a new feed's first confirmation
  * @param estimatedAgeMs if either proof is missing, an estimate from wall clocks; otherwise {@link
  *     #UNKNOWN}
  */

@@ -57,10 +57,10 @@ public record Proof(
 
   /**
    * Returns whether {@code earlier}, a proof of the same row, is newer or has the feed time that
-   * this one lacks. It never replaces a known feed time alone, since the row may have new feeds.
+   * this one lacks. Its feed time alone replaces only an estimate, since the row may have new feeds.
    */
   boolean isImprovedBy(Proof earlier) {
-    return earlier.timeNs > timeNs || (!hasFeedTime() && earlier.hasFeedTime());
+    return earlier.timeNs > timeNs || (estimatedWallClockMs != 0 && earlier.hasFeedTime());
   }
 
   /** Returns this proof, with the times of {@code earlier} if {@link #isImprovedBy} holds. */
@@ -68,11 +68,16 @@ public record Proof(
     return isImprovedBy(earlier)
         ? new Proof(
             Math.max(timeNs, earlier.timeNs),
-            earlier.feedTimeNs,
+            hasUnconfirmedFeed() ? NO_TIME : earlier.feedTimeNs,
             hasFeeds || earlier.hasFeeds,
             earlier.estimatedWallClockMs,
             reason)
         : this;
+  }
+
+  /** Returns whether the row has a new feed, which no earlier proof covers. */
+  private boolean hasUnconfirmedFeed() {
+    return hasTime() && !hasFeedTime() && estimatedWallClockMs == 0;
   }
 
   public Proof withReason(StaleReason newReason) {

@@ -1,5 +1,6 @@
 package io.tieline.testkit.ingest;
 
+import io.tieline.protocol.link.ViewSubscription;
 import static io.tieline.protocol.link.ViewStatus.DEGRADED;
 import static io.tieline.protocol.link.ViewStatus.FRESH;
 import static io.tieline.protocol.link.ViewStatus.STALE;
@@ -156,6 +157,19 @@ class FeedStatusTest {
     assertRegionStatus(FRESH);
     assertThat(fixture.readFreshness("a", "transformer/T12").feedAgeMs())
         .isEqualTo(Freshness.UNKNOWN);
+  }
+
+  @Test
+  void feedThatHasNeverConfirmedGetsNoProofFromItsPredecessor() {
+    ViewSubscription view = fixture.getSubscription("b", "meter/M12");
+    smallFeeds.getFirst().close();
+    fixture.runForMs(100);
+    long version = requireNonNull(view.getSnapshot()).getVersion();
+    fixture.startFeed("behind", 12, 13).setWatermark(() -> Long.MIN_VALUE);
+    fixture.cluster.waitUntil(
+        "the reading", 1_000_000_000L, () -> requireNonNull(view.getSnapshot()).getVersion() > version);
+    fixture.assertThroughout(
+        2_000, () -> assertThat(fixture.readFreshness("b", "meter/M12").status()).isNotEqualTo(FRESH));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tieline.testkit.partition;
 
+import io.tieline.protocol.ingest.FeedToken;
 import static io.tieline.protocol.link.ViewStatus.DEGRADED;
 import static io.tieline.protocol.link.ViewStatus.FRESH;
 import static io.tieline.protocol.link.ViewStatus.STALE;
@@ -60,12 +61,12 @@ class SilenceAndFeedTest {
     cluster.runForMs(1);
     ScriptedCluster.Read deferred = cluster.read("transformer/T1");
     assertThat(deferred.value()).containsEntry("power_w", 100L);
-    assertThat(deferred.proof().feedTimeNs()).isLessThan(tokenNs);
+    assertThat(deferred.proof().feedTimeNs()).isLessThan(tokenNs - 2 * FeedToken.IMPORT_MASK);
 
     cluster.runForMs(150);
     ScriptedCluster.Read published = cluster.read("transformer/T1");
     assertThat(published.value()).containsEntry("power_w", 200L);
-    assertThat(published.proof().feedTimeNs()).isEqualTo(tokenNs);
+    assertThat(published.proof().feedTimeNs()).isBetween(tokenNs - 2 * FeedToken.IMPORT_MASK, tokenNs);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tieline.core.partition.owner;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.core.partition.explain.FeedSummary;
 import io.tieline.core.partition.explain.FeedSummary.State;
@@ -85,6 +87,10 @@ final class FeedMonitor {
   private final FeedTable feeds;
   private final long inheritedProofWallClockMs;
   private final Map<String, FeedProof> proofs = new HashMap<>();
+
+  /** The feeds that were proposed as lost, until the published rows count their sources. */
+  private final Set<String> unpublishedLosses = new HashSet<>();
+
   private final List<TokenRange> formerRanges = new ArrayList<>();
   private long tokenOffset;
   private long firstTokenNs;
@@ -207,6 +213,10 @@ final class FeedMonitor {
    */
   void onViewsPublished() {
     publicationNumber++;
+    unpublishedLosses.removeIf(name -> {
+      Feed feed = feeds.findFeed(name);
+      return feed == null || feed.isLost();
+    });
   }
 
   private long getPublishedNs(FeedProof proof) {
@@ -228,11 +238,13 @@ final class FeedMonitor {
         referenceNs == Proof.NO_TIME
             ? Proof.NO_TIME
             : referenceNs + scaleTimeoutNs(MAX_LEAD_PERCENT);
+    // A new feed has no estimate, so that readers do not retain an earlier feed time for it.
+    long unconfirmedEstimateMs = proof.firstSeenNs == Proof.NO_TIME ? inheritedProofWallClockMs : 0;
     return new Proof(
-        feed.isLost() ? Long.MAX_VALUE : limitNs,
+        feed.isLost() && !unpublishedLosses.contains(feed.getName()) ? Long.MAX_VALUE : limitNs,
         proof.provenNs,
         true,
-        feed.isLost() ? feed.getProofWallClockMs() : estimateWallClockMs(proof),
+        feed.isLost() ? feed.getProofWallClockMs() : unconfirmedEstimateMs,
         StaleReason.FEED_BEHIND);
   }
 
@@ -277,6 +289,9 @@ final class FeedMonitor {
       FeedProof proof = getFeedProof(feed.getName());
       boolean lost = isExpired(proof) || (feed.isLost() && !proof.restorable);
       if (lost != feed.isLost()) {
+        if (lost) {
+          unpublishedLosses.add(feed.getName());
+        }
         ActorGraph.writeFeedStatus(
             output,
             feed.getName(),

@@ -197,8 +197,9 @@ public final class MeterHistory implements ReadingHistory {
     return acknowledgedCount;
   }
 
-  boolean hasFeed() {
-    return !feedDependencies.isEmpty();
+  /** A reading of a meter that is frozen for a move holds back no confirmation. */
+  boolean isInFeedProof(int number) {
+    return !feedDependencies.isEmpty() && getSendTimeNs(number) > moveEndNs;
   }
 
   int decodeNumber(long powerW, long energyWh) {

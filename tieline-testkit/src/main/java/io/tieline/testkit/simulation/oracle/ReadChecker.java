@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation.oracle;
 
+import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
@@ -107,6 +108,7 @@ public final class ReadChecker {
     long feedAgeMs = Math.max(freshness.ageMs(), freshness.feedAgeMs());
     long feedClaimedNs =
         freshness.estimatedAgeMs() == Freshness.UNKNOWN
+ && (freshness.feedAgeMs() != Freshness.UNKNOWN || freshness.degradedReason() != DegradedReason.FEED_BEHIND)
             ? claimedNs - (feedAgeMs - freshness.ageMs()) * NS_PER_MS
             : Long.MIN_VALUE;
     for (int index = 0; index < current.numbers().length; index++) {
@@ -132,7 +134,7 @@ public final class ReadChecker {
       }
       int unheldNumber = meter.findNextCurrentNumber(heldNumber);
       long arrivalNs = meter.getArrivalTimeNs(unheldNumber);
-      if (meter.hasFeed()
+      if (meter.isInFeedProof(unheldNumber)
           && arrivalNs < feedClaimedNs
           && !mayBeSilent(meter, requiredNumber, claimedNs + freshness.ageMs() * NS_PER_MS)) {
         throw createViolation(
