@@ -8,11 +8,13 @@ import subprocess
 import tempfile
 import time
 import unittest
+import urllib.request
 from pathlib import Path
 
 from tieline import Client, IngestResult, TielineError
 
 LAUNCHER = Path(__file__).parents[3] / "bin" / "tieline"
+FEED_METER_COUNT = 20
 
 
 async def wait_until(subscription, condition):
@@ -37,7 +39,9 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     def setUpClass(cls):
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         topology = directory / "topology.csv"
-        topology.write_text("meter_id,transformer_id,substation_id,region_id,site\nM1,T1,S1,R1,a\nM2,T2,S2,R2,b\n")
+        rows = ["meter_id,transformer_id,substation_id,region_id,site", "M1,T1,S1,R1,a", "M2,T2,S2,R2,b"]
+        rows += [f"F{index},TF{index},SF,RF,b" for index in range(FEED_METER_COUNT)]
+        topology.write_text("\n".join(rows) + "\n")
         start = [LAUNCHER, "local", "start", "--directory", directory, "--topology", topology, "--nodes-per-site", "1"]
         subprocess.run(start, check=True, stdout=subprocess.DEVNULL)
         stop = [LAUNCHER, "local", "stop", "--directory", directory]
@@ -67,6 +71,38 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertGreater(stale.age_ms, 1000)
             resumed = await wait_until(subscription, lambda view: view.status != "stale")
             self.assertGreaterEqual(resumed.version, stale.version)
+
+    async def run_command(self, *arguments):
+        command = [LAUNCHER, *arguments, "--url", self.nodes[0]["http_url"]]
+        return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+
+    async def post_other_meters(self, client):
+        while True:
+            reading = {"timestamp_ms": time.time_ns() // 1_000_000, "power_w": 1}
+            readings = [{**reading, "meter_id": f"F{index}"} for index in range(1, FEED_METER_COUNT)]
+            await client.post_events("readings", readings)
+            await asyncio.sleep(0.5)
+
+    async def test_lost_feed_flags_its_views_until_it_is_retired(self):
+        async with Client(self.nodes[0]["http_url"]) as client:
+            self.addCleanup(asyncio.create_task(self.post_other_meters(client)).cancel)
+            region, transformer = client.subscribe("region/RF"), client.subscribe("transformer/TF0")
+            self.assertIsNone((await wait_until(region, lambda view: view.status == "fresh")).feed_age_ms)
+            body = json.dumps([{"meter_id": "F0", "timestamp_ms": time.time_ns() // 1_000_000, "power_w": 1}])
+            url = self.nodes[1]["http_url"] + "/v1/readings?feed=gateway%2F1"
+            urllib.request.urlopen(urllib.request.Request(url, body.encode(), {"Content-Type": "application/json"}))
+
+            stale = await wait_until(transformer, lambda view: view.reason == "feed_behind")
+            self.assertEqual(stale.status, "stale")
+            await wait_until(region, lambda view: view.degraded_reason == "feed_behind" and view.feed_age_ms)
+            self.assertIn("feed gateway/1 (stale", (await self.run_command("explain", "region/RF")).stdout)
+            self.assertIn("stale (feed_behind)", (await self.run_command("get", "transformer/TF0")).stdout)
+            self.assertRegex((await self.run_command("feeds", "list")).stdout, r"lost +~?\d+ +1 +1  gateway/1")
+
+            self.assertIn("with 1 sources", (await self.run_command("feeds", "retire", "gateway/1")).stdout)
+            await wait_until(transformer, lambda view: view.degraded_reason == "sources_silent")
+            await wait_until(region, lambda view: view.status == "fresh")
+            self.assertIn("there is no feed", (await self.run_command("feeds", "retire", "gateway/1")).stderr)
 
     async def test_reports_unknown_names(self):
         async with Client(self.nodes[0]["http_url"]) as client:

@@ -73,6 +73,21 @@ test("a sleep counts once, and the copy is fresh after the next proof", () => {
   assertAge("fresh", 250);
 });
 
+test("an expired feed time degrades the copy without a message, and the row decides whether it is stale", () => {
+  const readStatus = () => ["status", "reason", "degraded_reason"].map((name) => subscription.read()[name]);
+  assert.equal(subscription.read().feed_age_ms, null);
+  const proof = createProof();
+  socket.receiveFrame({ ...proof, feed_time_ms: proof.time_ms - 900 });
+  assert.deepEqual(readStatus(), ["fresh", null, null]);
+  advanceClocks({ monotonicMs: 200, bootMs: 200, wallMs: 200 });
+  assert.deepEqual(readStatus(), ["degraded", null, "feed_behind"]);
+  assertAge("degraded", 200);
+  socket.receiveFrame({ type: "row", id: 1, version: 2, degraded: true, feed_status: "stale", value: {} });
+  assert.deepEqual(readStatus(), ["stale", "feed_behind", null]);
+  assertAge("stale", 1100);
+  assert.equal(subscription.read().feed_age_ms, subscription.read().age_ms);
+});
+
 test("a proof that was buffered during a sleep is stale on arrival", () => {
   const proof = createProof();
   advanceClocks({ bootMs: 5000, wallMs: 5000 });

@@ -11,11 +11,19 @@ import java.util.List;
  * @param number increases in the order of creation, which is the order of sending and resending
  * @param oldestNs when the stream accepted the oldest of the events
  * @param feedNs from when on the batch holds back the confirmations of its feed
- * @param checkedEpochs by site index, the cache of {@link OutdatedRoutes#mayHaveMovedTo(int, Batch)}
+ * @param checkedEpochs by site index, the cache of {@link OutdatedRoutes#mayHaveMovedTo(int,
+ *     Batch)}
  * @param sources each event's number in the {@link SourceTable}
  */
 record Batch(
-    Lane lane, long number, long oldestNs, long feedNs, byte[] bytes, int[] sources, long[] tags, int[] checkedEpochs)
+    Lane lane,
+    long number,
+    long oldestNs,
+    long feedNs,
+    byte[] bytes,
+    int[] sources,
+    long[] tags,
+    int[] checkedEpochs)
     implements Comparable<Batch> {
   /**
    * Replaces the source of an event that another partition's batch has taken over. The event stays
@@ -29,8 +37,23 @@ record Batch(
   /** The distance between the numbers of new batches, which leaves numbers for their parts. */
   static final int NUMBER_STEP = 2 + EventBatchCodec.MAX_EVENT_COUNT / SMALL_EVENT_COUNT;
 
-  Batch(Lane lane, long number, long oldestNs, long feedNs, byte[] bytes, int[] sources, long[] tags) {
-    this(lane, number, oldestNs, feedNs, bytes, sources, tags, new int[OutdatedRoutes.CACHED_SITE_COUNT]);
+  Batch(
+      Lane lane,
+      long number,
+      long oldestNs,
+      long feedNs,
+      byte[] bytes,
+      int[] sources,
+      long[] tags) {
+    this(
+        lane,
+        number,
+        oldestNs,
+        feedNs,
+        bytes,
+        sources,
+        tags,
+        new int[OutdatedRoutes.CACHED_SITE_COUNT]);
   }
 
   /** Returns small batches that hold this batch's {@code events}, and sort where it did. */

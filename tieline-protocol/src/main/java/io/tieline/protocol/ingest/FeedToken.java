@@ -32,8 +32,8 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
   public static final long IMPORT_MASK = 3;
 
   /**
-   * How long tokens report an edit: longer than a look-up in a reachable site, and short enough that
-   * a move which waits for a cut site does not make the feed expire.
+   * How long tokens report an edit: longer than a look-up in a reachable site, and short enough
+   * that a move which waits for a cut site does not make the feed expire.
    */
   public static final long IMPORT_PERIOD_NS = 400_000_000L;
 

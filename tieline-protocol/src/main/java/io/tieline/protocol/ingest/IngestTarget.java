@@ -29,7 +29,9 @@ public interface IngestTarget {
   /** Returns whether {@code feed} was the last to write some source of the partition. */
   boolean hasFeed(String feed);
 
-  /** Returns this owner's clock in nanoseconds plus an offset, with {@link FeedToken#IMPORT_MASK}. */
+  /**
+   * Returns this owner's clock in nanoseconds plus an offset, with {@link FeedToken#IMPORT_MASK}.
+   */
   long createFeedToken();
 
   /**

@@ -1,6 +1,5 @@
 package io.tieline.protocol.ingest;
 
-import java.util.HashMap;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
@@ -10,6 +9,7 @@ import io.tieline.protocol.runtime.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -149,10 +149,10 @@ final class SourceLocator {
   }
 
   /**
-   * Takes back an event whose source is frozen, moved or removed. On an outdated route the
-   * move is over, so the event holds back its feed like any that is being located. Otherwise it holds
-   * back only partitions with new sources, because a move can wait for a cut site while the feed's
-   * other sources are current.
+   * Takes back an event whose source is frozen, moved or removed. On an outdated route the move is
+   * over, so the event holds back its feed like any that is being located. Otherwise it holds back
+   * only partitions with new sources, because a move can wait for a cut site while the feed's other
+   * sources are current.
    */
   void relocateEvent(int source, long[] row, long acceptedNs) {
     stream.sources.setRoute(source, SourceTable.NO_ROUTE);

@@ -57,7 +57,8 @@ public record Proof(
 
   /**
    * Returns whether {@code earlier}, a proof of the same row, is newer or has the feed time that
-   * this one lacks. Its feed time alone replaces only an estimate, since the row may have new feeds.
+   * this one lacks. Its feed time alone replaces only an estimate, since the row may have new
+   * feeds.
    */
   boolean isImprovedBy(Proof earlier) {
     return earlier.timeNs > timeNs || (estimatedWallClockMs != 0 && earlier.hasFeedTime());

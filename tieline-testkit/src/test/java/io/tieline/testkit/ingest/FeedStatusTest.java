@@ -1,6 +1,5 @@
 package io.tieline.testkit.ingest;
 
-import io.tieline.protocol.link.ViewSubscription;
 import static io.tieline.protocol.link.ViewStatus.DEGRADED;
 import static io.tieline.protocol.link.ViewStatus.FRESH;
 import static io.tieline.protocol.link.ViewStatus.STALE;
@@ -18,6 +17,7 @@ import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.protocol.link.ViewSubscription;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,9 +167,12 @@ class FeedStatusTest {
     long version = requireNonNull(view.getSnapshot()).getVersion();
     fixture.startFeed("behind", 12, 13).setWatermark(() -> Long.MIN_VALUE);
     fixture.cluster.waitUntil(
-        "the reading", 1_000_000_000L, () -> requireNonNull(view.getSnapshot()).getVersion() > version);
+        "the reading",
+        1_000_000_000L,
+        () -> requireNonNull(view.getSnapshot()).getVersion() > version);
     fixture.assertThroughout(
-        2_000, () -> assertThat(fixture.readFreshness("b", "meter/M12").status()).isNotEqualTo(FRESH));
+        2_000,
+        () -> assertThat(fixture.readFreshness("b", "meter/M12").status()).isNotEqualTo(FRESH));
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.tieline.testkit.ingest;
 
-import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;

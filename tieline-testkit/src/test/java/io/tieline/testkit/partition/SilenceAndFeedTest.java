@@ -1,6 +1,5 @@
 package io.tieline.testkit.partition;
 
-import io.tieline.protocol.ingest.FeedToken;
 import static io.tieline.protocol.link.ViewStatus.DEGRADED;
 import static io.tieline.protocol.link.ViewStatus.FRESH;
 import static io.tieline.protocol.link.ViewStatus.STALE;
@@ -11,6 +10,7 @@ import static io.tieline.testkit.partition.ScriptedCluster.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.link.StaleReason;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -66,7 +66,8 @@ class SilenceAndFeedTest {
     cluster.runForMs(150);
     ScriptedCluster.Read published = cluster.read("transformer/T1");
     assertThat(published.value()).containsEntry("power_w", 200L);
-    assertThat(published.proof().feedTimeNs()).isBetween(tokenNs - 2 * FeedToken.IMPORT_MASK, tokenNs);
+    assertThat(published.proof().feedTimeNs())
+        .isBetween(tokenNs - 2 * FeedToken.IMPORT_MASK, tokenNs);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.tieline.testkit.topology;
 
-import io.tieline.protocol.link.ViewSnapshot;
-import io.tieline.protocol.link.Freshness;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +15,9 @@ import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.StaleReason;
+import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
@@ -184,7 +184,8 @@ final class RequestIngestTest {
   void aReadingOnAnOutdatedRouteHoldsBackItsFeed() {
     cluster.waitUntil(
         "the client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
-    IngestStream stream = client.getIngestRouter().openStream(0, "gateway", false, (tag, result) -> {});
+    IngestStream stream =
+        client.getIngestRouter().openStream(0, "gateway", false, (tag, result) -> {});
     stream.offer(createEvents(List.of("M12", "M13"), 1), 0);
     cluster.waitUntil("both results", 5_000 * MS, () -> stream.getPendingCount() == 0);
     draft.transformers[12] = 0;

@@ -1,22 +1,22 @@
 package io.tieline.core.partition.owner;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.core.partition.explain.FeedSummary;
 import io.tieline.core.partition.explain.FeedSummary.State;
 import io.tieline.core.partition.state.ActorGraph;
 import io.tieline.core.partition.state.FeedStatus;
 import io.tieline.core.partition.state.FeedTable;
 import io.tieline.core.partition.state.FeedTable.Feed;
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The proofs of a partition's feeds.

@@ -108,7 +108,8 @@ public final class ReadChecker {
     long feedAgeMs = Math.max(freshness.ageMs(), freshness.feedAgeMs());
     long feedClaimedNs =
         freshness.estimatedAgeMs() == Freshness.UNKNOWN
- && (freshness.feedAgeMs() != Freshness.UNKNOWN || freshness.degradedReason() != DegradedReason.FEED_BEHIND)
+                && (freshness.feedAgeMs() != Freshness.UNKNOWN
+                    || freshness.degradedReason() != DegradedReason.FEED_BEHIND)
             ? claimedNs - (feedAgeMs - freshness.ageMs()) * NS_PER_MS
             : Long.MIN_VALUE;
     for (int index = 0; index < current.numbers().length; index++) {

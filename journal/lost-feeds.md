@@ -1,0 +1,30 @@
+# Lost feeds
+
+## Problem
+
+A proof had one time. One slow gateway therefore made a whole region stale, and the way out, dropping a feed from the proof once its meters
+were silent, left the region fresh for ever with frozen values.
+
+## Decisions
+
+- **Two times, and counts in the row.** The reader sees by itself that some feed has expired, but not its share. Shares must be summed across
+  partitions, so they go through the log. A quantile of the feed times in each proof was rejected on paper: quantiles do not combine.
+- **An unlogged feed caps the owners' time** at its own proof plus 0.9 s. Otherwise an owner that fails just before it logs the loss leaves a
+  proof that holds until 2.1 s, and each further failover restarts the timeout. With the cap, the bound is 1.9 s for any number of feeds.
+- **A new owner gives no proof until each feed has confirmed or is logged as lost.** It waited 1 s for that, so a small feed that died with the
+  owner made the region stale. It now waits until 0.6 s after the last entry, before the readers' proofs expire. Logging each feed's proof would
+  allow the full second, for more entries; that was not built.
+- **Rows that are stale by their counts get their own WebSocket group**, whose `time_ms` is the feed's. A client written for 0.1.0 then shows
+  the right status without the new members.
+- **`tieline ingest` is no feed**, since an interrupted upload would leave views stale. `tieline load` stands for gateways, and stops like them.
+
+## Wrong guesses
+
+| Guess | What showed it | Now |
+|---|---|---|
+| A reader may keep its earlier feed time while the new proof has none | Simulation: a feed that had never confirmed took a meter, which read fresh for 1 s | Only for a feed that a former owner knew |
+| Any unexpired proof may restore a feed | One feed with 2M meters alternated for 90 s: each change of status touched every meter, and delayed the next proof | A proof of up to 0.5 s, or 2 s without an expiry |
+| A router's map tells it in time that routes are outdated | A client polls its map once a second | The importing owner's tokens say so too |
+| Every reading of a moving meter can hold back its feed | A move that waited for a cut site made the near side's views stale, against P6. Without that wait, and without the checker's exemption for such readings, 8 of 600 seeds understated the feed age | Only the importer waits, for 0.4 s. A meter that is frozen for a move is outside its feed's proof |
+
+Marking a frozen meter as unreachable in the replicated state would close that last gap by share, like a lost feed.
