@@ -10,13 +10,19 @@
   <modules>
     <module>tieline-api</module>
     <module>tieline-csv</module>
+    <module>tieline-runtime</module>
+    <module>tieline-transport</module>
+    <module>tieline-raft</module>
     <module>tieline-protocol</module>
-    <module>tieline-core</module>
     <module>tieline-client</module>
+    <module>tieline-engine</module>
+    <module>tieline-formats</module>
+    <module>tieline-admin</module>
     <module>tieline-server</module>
-    <module>tieline-grid</module>
-    <module>tieline-testkit</module>
     <module>tieline-connectors</module>
+    <module>tieline-grid</module>
+    <module>tieline-devtools</module>
+    <module>tieline-testkit</module>
     <module>tieline-cli</module>
     <module>examples/parking</module>
   </modules>

@@ -14,8 +14,17 @@
   <dependencies>
     <dependency>
       <groupId>io.tieline</groupId>
-      <artifactId>tieline-server</artifactId>
+      <artifactId>tieline-client</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tieline</groupId>
+      <artifactId>tieline-formats</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.vertx</groupId>
+      <artifactId>vertx-web</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
@@ -29,7 +38,7 @@
     </dependency>
     <dependency>
       <groupId>io.tieline</groupId>
-      <artifactId>tieline-testkit</artifactId>
+      <artifactId>tieline-devtools</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

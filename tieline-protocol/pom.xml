@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tieline-protocol</artifactId>
-  <description>Frames, codecs and both ends of a link, without I/O</description>
+  <description>Schemas, the cluster map, ingest routing and links, without I/O</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
@@ -15,6 +15,11 @@
     <dependency>
       <groupId>io.tieline</groupId>
       <artifactId>tieline-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tieline</groupId>
+      <artifactId>tieline-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

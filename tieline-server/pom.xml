@@ -11,12 +11,12 @@
   <dependencies>
     <dependency>
       <groupId>io.tieline</groupId>
-      <artifactId>tieline-core</artifactId>
+      <artifactId>tieline-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.tieline</groupId>
-      <artifactId>tieline-client</artifactId>
+      <artifactId>tieline-formats</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -7,25 +7,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tieline-testkit</artifactId>
-  <description>Simulator, local cluster, network emulator, load generator, checkers and benchmarks</description>
+  <description>The simulator, the verifier and the benchmarks</description>
   <dependencies>
     <dependency>
       <groupId>io.tieline</groupId>
-      <artifactId>tieline-server</artifactId>
+      <artifactId>tieline-devtools</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.tieline</groupId>
-      <artifactId>tieline-grid</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
 </project>

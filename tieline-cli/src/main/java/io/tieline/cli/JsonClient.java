@@ -4,7 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.client.ClientOptions;
 import io.tieline.client.TielineClient;
 import io.tieline.client.transport.Credentials;
-import io.tieline.client.transport.HttpFailures;
+import io.tieline.transport.HttpFailures;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;

@@ -2,10 +2,13 @@ package io.tieline.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -14,17 +17,23 @@ class ArchitectureTest {
       List.of(
           "api",
           "csv",
+          "runtime",
+          "transport",
+          "raft",
           "protocol",
-          "core",
           "client",
+          "engine",
+          "formats",
+          "admin",
           "server",
           "connectors",
           "grid",
+          "devtools",
           "testkit",
           "cli");
 
   private static final String[] DETERMINISTIC_PACKAGES = {
-    "io.tieline.protocol..", "io.tieline.core.."
+    "io.tieline.runtime..", "io.tieline.raft..", "io.tieline.protocol..", "io.tieline.engine.."
   };
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -39,17 +48,19 @@ class ArchitectureTest {
   }
 
   @Test
-  void clientDoesNotUseCore() {
-    forbidDependencies("client", List.of("core"));
+  void clientDoesNotUseRaft() {
+    forbidDependencies("client", List.of("raft"));
+    forbidDependencies("protocol", List.of("raft", "transport"));
   }
 
   @Test
   void gridUsesOnlyThePublicApi() {
-    forbidDependencies("grid", List.of("protocol", "core", "client", "server"));
+    forbidDependencies(
+        "grid", MODULES.subList(MODULES.indexOf("runtime"), MODULES.indexOf("grid")));
   }
 
   @Test
-  void protocolAndCoreHaveNoInputOrOutput() {
+  void deterministicModulesHaveNoInputOrOutput() {
     noClasses()
         .that()
         .resideInAnyPackage(DETERMINISTIC_PACKAGES)
@@ -61,7 +72,7 @@ class ArchitectureTest {
   }
 
   @Test
-  void protocolAndCoreHaveNoThreadsClocksOrAmbientRandomness() {
+  void deterministicModulesHaveNoThreadsClocksOrAmbientRandomness() {
     noClasses()
         .that()
         .resideInAnyPackage(DETERMINISTIC_PACKAGES)
@@ -80,14 +91,20 @@ class ArchitectureTest {
 
   private static void forbidDependencies(String module, List<String> forbiddenModules) {
     noClasses()
-        .that()
-        .resideInAPackage("io.tieline." + module + "..")
+        .that(selectModules(List.of(module)))
         .should()
-        .dependOnClassesThat()
-        .resideInAnyPackage(
-            forbiddenModules.stream()
-                .map(name -> "io.tieline." + name + "..")
-                .toArray(String[]::new))
+        .dependOnClassesThat(selectModules(forbiddenModules))
         .check(CLASSES);
+  }
+
+  /** Selects by location, because two documented classes keep the package of another module. */
+  private static DescribedPredicate<JavaClass> selectModules(List<String> modules) {
+    Pattern directory = Pattern.compile("/tieline-(" + String.join("|", modules) + ")/");
+    return DescribedPredicate.describe(
+        "are in " + modules,
+        type ->
+            type.getSource()
+                .filter(source -> directory.matcher(source.getUri().toString()).find())
+                .isPresent());
   }
 }

@@ -1,8 +1,8 @@
 package io.tieline.client;
 
-import io.tieline.client.transport.NettyLoop;
 import io.tieline.protocol.cluster.RemoteDirectory;
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.Timer;
+import io.tieline.transport.NettyLoop;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

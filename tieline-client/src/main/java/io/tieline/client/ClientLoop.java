@@ -1,7 +1,7 @@
 package io.tieline.client;
 
-import io.tieline.client.transport.NettyLoop;
-import io.tieline.client.transport.TransportOptions;
+import io.tieline.transport.NettyLoop;
+import io.tieline.transport.TransportOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,11 @@
 package io.tieline.client;
 
 import io.tieline.protocol.cluster.RemoteDirectory;
-import io.tieline.protocol.control.ControlCallback;
-import io.tieline.protocol.control.ControlClient;
-import io.tieline.protocol.control.ControlServer;
-import io.tieline.protocol.runtime.Role;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

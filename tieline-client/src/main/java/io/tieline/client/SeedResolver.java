@@ -1,7 +1,7 @@
 package io.tieline.client;
 
-import io.tieline.client.transport.HttpFailures;
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.transport.HttpFailures;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -1,9 +1,9 @@
 package io.tieline.client;
 
-import io.tieline.client.transport.NettyLoop;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.transport.NettyLoop;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package io.tieline.client;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.client.transport.NettyLoop;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.protocol.link.ViewSubscription;
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.Timer;
+import io.tieline.transport.NettyLoop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,10 +1,10 @@
 package io.tieline.client;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.client.transport.NettyLoop;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.transport.NettyLoop;
 
 /**
  * One version of an actor. The value is fixed; the status is computed from this machine's clocks at

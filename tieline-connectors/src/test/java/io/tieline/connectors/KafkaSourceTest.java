@@ -2,8 +2,8 @@ package io.tieline.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.testkit.process.JavaProcess;
-import io.tieline.testkit.process.PortAllocator;
+import io.tieline.devtools.process.JavaProcess;
+import io.tieline.devtools.process.PortAllocator;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,10 +3,10 @@ package io.tieline.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.admin.security.CertificateAuthority;
 import io.tieline.client.View;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.testkit.security.CertificateAuthority;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;

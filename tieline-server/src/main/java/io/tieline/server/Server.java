@@ -1,9 +1,7 @@
 package io.tieline.server;
 
 import io.tieline.client.transport.Credentials;
-import io.tieline.client.transport.NettyLoop;
-import io.tieline.client.transport.TransportOptions;
-import io.tieline.core.node.Node;
+import io.tieline.engine.node.Node;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.configuration.ServerConfiguration;
@@ -13,6 +11,8 @@ import io.tieline.server.http.NodeBridge;
 import io.tieline.server.metrics.ServerMetrics;
 import io.tieline.server.rule.HttpWebhookSender;
 import io.tieline.server.security.NodeSecurity;
+import io.tieline.transport.NettyLoop;
+import io.tieline.transport.TransportOptions;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;

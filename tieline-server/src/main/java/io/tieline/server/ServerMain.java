@@ -1,6 +1,6 @@
 package io.tieline.server;
 
-import io.tieline.core.storage.StorageException;
+import io.tieline.runtime.disk.StorageException;
 import io.tieline.server.configuration.ServerConfiguration;
 import io.tieline.server.logging.LoggingConfigurator;
 import java.io.IOException;

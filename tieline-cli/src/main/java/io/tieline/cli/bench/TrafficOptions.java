@@ -1,7 +1,7 @@
 package io.tieline.cli.bench;
 
-import io.tieline.testkit.load.SequenceMode;
-import io.tieline.testkit.load.Shard;
+import io.tieline.devtools.load.SequenceMode;
+import io.tieline.devtools.load.Shard;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

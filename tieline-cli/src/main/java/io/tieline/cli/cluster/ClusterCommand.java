@@ -1,13 +1,13 @@
 package io.tieline.cli.cluster;
 
+import io.tieline.admin.AdminSession;
 import io.tieline.cli.ConnectionOptions;
-import io.tieline.core.catalog.operation.MembershipEditor;
-import io.tieline.core.topology.LossAcknowledgement;
+import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.server.admin.AdminSession;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

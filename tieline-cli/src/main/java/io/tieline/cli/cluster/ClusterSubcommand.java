@@ -1,11 +1,11 @@
 package io.tieline.cli.cluster;
 
+import io.tieline.admin.AdminSession;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
 import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.server.admin.AdminSession;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

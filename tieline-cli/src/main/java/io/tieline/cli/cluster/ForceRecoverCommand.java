@@ -1,13 +1,13 @@
 package io.tieline.cli.cluster;
 
+import io.tieline.admin.AdminSession;
+import io.tieline.admin.recovery.RecoveryPlan;
+import io.tieline.admin.recovery.RecoveryPlanner;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
-import io.tieline.core.replication.recovery.RecoveryPlan;
-import io.tieline.core.replication.recovery.RecoveryPlanner;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.server.admin.AdminSession;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

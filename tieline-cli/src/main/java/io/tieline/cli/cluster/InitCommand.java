@@ -1,14 +1,14 @@
 package io.tieline.cli.cluster;
 
+import io.tieline.admin.AdminSession;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
 import io.tieline.cli.ConnectionOptions;
-import io.tieline.core.catalog.operation.ClusterDefinition;
+import io.tieline.engine.catalog.operation.ClusterDefinition;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.server.admin.AdminSession;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;

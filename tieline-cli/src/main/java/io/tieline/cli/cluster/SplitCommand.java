@@ -1,8 +1,8 @@
 package io.tieline.cli.cluster;
 
-import io.tieline.core.topology.PartitionSplitter;
+import io.tieline.admin.AdminSession;
+import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.server.admin.AdminSession;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

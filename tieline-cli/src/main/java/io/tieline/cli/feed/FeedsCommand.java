@@ -4,7 +4,7 @@ import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
 import io.tieline.protocol.ingest.FeedToken;
-import io.tieline.protocol.runtime.ControlCharacters;
+import io.tieline.runtime.ControlCharacters;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.tieline.cli.rule;
 
+import io.tieline.admin.AdminSession;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.JsonClient;
 import io.tieline.cli.OutputOptions;
-import io.tieline.core.rule.Rule;
-import io.tieline.core.rule.RuleAdministration;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleAdministration;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.server.admin.AdminSession;
 import io.tieline.server.rule.RuleFile;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.tieline.cli.security;
 
+import io.tieline.admin.security.CertificateAuthority;
 import io.tieline.cli.OutputOptions;
-import io.tieline.protocol.runtime.Role;
+import io.tieline.runtime.Role;
 import io.tieline.server.security.TokenFile;
-import io.tieline.testkit.security.CertificateAuthority;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -1,19 +1,19 @@
 package io.tieline.cli.topology;
 
+import io.tieline.admin.AdminSession;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
 import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.cli.ProgressBar;
-import io.tieline.core.partition.change.ChangeStatus;
-import io.tieline.core.topology.TopologyDiff;
-import io.tieline.core.topology.TopologyEditor;
-import io.tieline.core.topology.TopologyPlan;
-import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.topology.TopologyDiff;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.server.admin.AdminSession;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.tieline.cli.topology;
 
 import io.tieline.cli.OutputOptions;
-import io.tieline.core.topology.TopologyDiff;
-import io.tieline.core.topology.TopologyPlan;
+import io.tieline.engine.topology.TopologyDiff;
+import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.protocol.runtime.ControlCharacters;
+import io.tieline.runtime.ControlCharacters;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;

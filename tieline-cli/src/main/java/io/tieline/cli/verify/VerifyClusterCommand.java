@@ -2,13 +2,13 @@ package io.tieline.cli.verify;
 
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
+import io.tieline.devtools.load.ClusterAccess;
+import io.tieline.devtools.local.LocalClusterOptions;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyGenerator;
 import io.tieline.grid.topology.TopologyReader;
-import io.tieline.testkit.load.ClusterAccess;
-import io.tieline.testkit.local.LocalClusterOptions;
 import io.tieline.testkit.verification.ClusterVerification;
 import io.tieline.testkit.verification.fault.FaultKind;
 import io.tieline.testkit.verification.history.History;

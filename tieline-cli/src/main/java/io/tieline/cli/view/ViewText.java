@@ -1,6 +1,6 @@
 package io.tieline.cli.view;
 
-import io.tieline.protocol.runtime.ControlCharacters;
+import io.tieline.runtime.ControlCharacters;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;

@@ -13,7 +13,7 @@ import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.protocol.link.ViewSubscription;
-import io.tieline.protocol.runtime.ControlCharacters;
+import io.tieline.runtime.ControlCharacters;
 import io.tieline.server.http.ViewJson;
 import java.io.IOException;
 import java.util.List;

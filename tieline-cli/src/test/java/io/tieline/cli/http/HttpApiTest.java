@@ -7,8 +7,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.tieline.cli.http.TestCluster.CommandResult;
 import io.tieline.cli.http.TestCluster.Reply;
-import io.tieline.testkit.emulator.NetworkState.Block;
-import io.tieline.testkit.process.JavaProcess;
+import io.tieline.devtools.emulator.NetworkState.Block;
+import io.tieline.devtools.process.JavaProcess;
 import java.io.ByteArrayInputStream;
 import java.io.StringWriter;
 import java.net.InetSocketAddress;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tieline.admin.security.CertificateAuthority;
 import io.tieline.api.ActorAddress;
 import io.tieline.client.ClientOptions;
 import io.tieline.client.Event;
@@ -13,7 +14,6 @@ import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
 import io.tieline.client.transport.Credentials;
-import io.tieline.testkit.security.CertificateAuthority;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;

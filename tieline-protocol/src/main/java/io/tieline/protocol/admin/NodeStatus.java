@@ -3,8 +3,8 @@ package io.tieline.protocol.admin;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.tieline.protocol.cluster;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.protocol.control.ControlCallback;
-import io.tieline.protocol.control.ControlClient;
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.Timer;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tieline.protocol.cluster;
 
 import io.tieline.protocol.cluster.Directory.LocationListener;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

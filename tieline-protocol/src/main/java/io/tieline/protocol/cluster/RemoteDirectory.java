@@ -1,12 +1,12 @@
 package io.tieline.protocol.cluster;
 
-import io.tieline.protocol.control.ControlCallback;
-import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.runtime.Endpoint;
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.Timer;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.tieline.protocol.cluster;
 
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

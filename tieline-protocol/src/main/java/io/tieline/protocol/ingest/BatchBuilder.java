@@ -1,7 +1,7 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.protocol.runtime.HeapShare;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.HeapShare;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;

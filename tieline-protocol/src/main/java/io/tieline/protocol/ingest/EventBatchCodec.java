@@ -2,8 +2,8 @@ package io.tieline.protocol.ingest;
 
 import static io.tieline.api.ActorSchema.NULL;
 
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

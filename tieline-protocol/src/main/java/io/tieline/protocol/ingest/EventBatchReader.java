@@ -9,8 +9,8 @@ import static io.tieline.protocol.ingest.EventBatchCodec.WIDTH_MASK;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireReader;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

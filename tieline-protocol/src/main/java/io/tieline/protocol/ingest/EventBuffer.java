@@ -1,7 +1,7 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.LongConsumer;

@@ -1,6 +1,6 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.Timer;
 import java.util.Set;
 
 /**

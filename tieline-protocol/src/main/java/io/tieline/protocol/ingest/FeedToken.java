@@ -1,9 +1,9 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.SortedMap;

@@ -1,7 +1,7 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 
 /**
  * The messages of the ingest service. A frame is any number of messages, and an empty frame from a

@@ -3,7 +3,7 @@ package io.tieline.protocol.ingest;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.protocol.runtime.ControlCharacters;
+import io.tieline.runtime.ControlCharacters;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

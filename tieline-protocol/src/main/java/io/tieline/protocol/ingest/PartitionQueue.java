@@ -1,7 +1,7 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireReader;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;

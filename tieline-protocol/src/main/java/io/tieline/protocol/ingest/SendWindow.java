@@ -1,6 +1,6 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.runtime.EventLoop;
 
 /**
  * How many events a {@link PartitionQueue} may have in one batch, and unanswered.

@@ -1,7 +1,7 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.Directory;
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

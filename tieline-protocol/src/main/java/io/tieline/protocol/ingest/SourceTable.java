@@ -1,6 +1,6 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.protocol.wire.IdHash;
+import io.tieline.runtime.wire.IdHash;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;

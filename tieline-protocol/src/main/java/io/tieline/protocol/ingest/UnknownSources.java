@@ -1,8 +1,8 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.HeapShare;
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.HeapShare;
+import io.tieline.runtime.Timer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

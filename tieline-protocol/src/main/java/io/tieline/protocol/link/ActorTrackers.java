@@ -5,7 +5,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.Timer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

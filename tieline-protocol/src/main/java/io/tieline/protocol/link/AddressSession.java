@@ -1,7 +1,7 @@
 package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.protocol.runtime.MemoryBudget;
+import io.tieline.runtime.MemoryBudget;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

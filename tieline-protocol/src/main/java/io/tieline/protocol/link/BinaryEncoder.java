@@ -1,7 +1,7 @@
 package io.tieline.protocol.link;
 
-import io.tieline.protocol.runtime.Connection;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 
 /** Writes a publisher's records in {@link LinkFormat}. */

@@ -2,9 +2,9 @@ package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.link.ViewSource.ReadResult;
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.HeapShare;
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.HeapShare;
+import io.tieline.runtime.Timer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

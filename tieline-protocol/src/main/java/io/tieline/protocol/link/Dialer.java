@@ -1,12 +1,12 @@
 package io.tieline.protocol.link;
 
-import io.tieline.protocol.runtime.Connection;
-import io.tieline.protocol.runtime.ConnectionListener;
 import io.tieline.protocol.runtime.Endpoint;
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.Service;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.ConnectionListener;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Service;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.tieline.protocol.link;
 
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 
 /**
  * The version of a row that a reader holds. Versions identify a row only within one history.

@@ -1,9 +1,9 @@
 package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.HeapShare;
-import io.tieline.protocol.runtime.MemoryBudget;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.HeapShare;
+import io.tieline.runtime.MemoryBudget;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -4,7 +4,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.runtime.EventLoop;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;

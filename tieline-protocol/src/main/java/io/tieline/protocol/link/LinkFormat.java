@@ -1,8 +1,8 @@
 package io.tieline.protocol.link;
 
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 
 /**
  * The binary records of a link connection; see docs/formats/links.md. A record starts with a varint

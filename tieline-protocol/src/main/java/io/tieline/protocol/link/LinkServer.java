@@ -1,11 +1,11 @@
 package io.tieline.protocol.link;
 
-import io.tieline.protocol.runtime.Connection;
-import io.tieline.protocol.runtime.ConnectionAcceptor;
-import io.tieline.protocol.runtime.ConnectionListener;
-import io.tieline.protocol.runtime.Role;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.ConnectionAcceptor;
+import io.tieline.runtime.ConnectionListener;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a node's cache to other nodes and to clients, which have separate frame budgets. */

@@ -1,7 +1,7 @@
 package io.tieline.protocol.link;
 
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.tieline.protocol.link;
 
 import io.tieline.api.LinkPriority;
-import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;

@@ -3,7 +3,7 @@ package io.tieline.protocol.link;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.protocol.runtime.Timer;
+import io.tieline.runtime.Timer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tieline.protocol.link;
 
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireReader;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.tieline.protocol.link;
 
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 
 /**
  * The reusable, decoded form of a change to a row. It is encoded as the version's increment, a bit

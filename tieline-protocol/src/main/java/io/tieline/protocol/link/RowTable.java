@@ -1,7 +1,7 @@
 package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireWriter;
 
 /**
  * The committed rows of one partition, at its owner or in a cache of copies, with their proofs.

@@ -2,8 +2,8 @@ package io.tieline.protocol.link;
 
 import io.tieline.api.LinkPriority;
 import io.tieline.protocol.cluster.ClusterSettings;
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
-import io.tieline.protocol.runtime.SleepDetector;
+import io.tieline.runtime.SleepDetector;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

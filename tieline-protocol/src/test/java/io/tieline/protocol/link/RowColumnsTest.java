@@ -2,8 +2,8 @@ package io.tieline.protocol.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,8 @@
 package io.tieline.server.configuration;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.tieline.client.transport.ClientAdmission;
-import io.tieline.protocol.runtime.HeapShare;
+import io.tieline.runtime.HeapShare;
+import io.tieline.transport.ClientAdmission;
 import java.lang.management.ManagementFactory;
 
 /**

@@ -2,10 +2,10 @@ package io.tieline.server.configuration;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
-import io.tieline.client.transport.ClientAdmission;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.server.security.NodeSecurity;
+import io.tieline.transport.ClientAdmission;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

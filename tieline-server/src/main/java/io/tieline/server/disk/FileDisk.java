@@ -1,9 +1,9 @@
 package io.tieline.server.disk;
 
-import io.tieline.core.storage.Disk;
-import io.tieline.core.storage.FileOperations;
-import io.tieline.core.storage.StorageException;
-import io.tieline.server.security.PrivateFiles;
+import io.tieline.admin.security.PrivateFiles;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.disk.FileOperations;
+import io.tieline.runtime.disk.StorageException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;

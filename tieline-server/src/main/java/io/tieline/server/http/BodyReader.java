@@ -1,7 +1,7 @@
 package io.tieline.server.http;
 
-import io.tieline.protocol.runtime.HeapShare;
-import io.tieline.protocol.runtime.MemoryBudget;
+import io.tieline.runtime.HeapShare;
+import io.tieline.runtime.MemoryBudget;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;

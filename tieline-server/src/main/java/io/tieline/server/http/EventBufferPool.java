@@ -1,7 +1,7 @@
 package io.tieline.server.http;
 
 import io.tieline.protocol.ingest.EventBuffer;
-import io.tieline.protocol.runtime.HeapShare;
+import io.tieline.runtime.HeapShare;
 import java.util.ArrayDeque;
 
 /**

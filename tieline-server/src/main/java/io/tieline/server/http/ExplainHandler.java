@@ -1,10 +1,10 @@
 package io.tieline.server.http;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.core.partition.explain.Explainer;
-import io.tieline.core.partition.explain.Explanation;
-import io.tieline.core.partition.explain.InputList;
-import io.tieline.core.relay.LinkService;
+import io.tieline.engine.partition.explain.Explainer;
+import io.tieline.engine.partition.explain.Explanation;
+import io.tieline.engine.partition.explain.InputList;
+import io.tieline.engine.relay.LinkService;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;

@@ -1,9 +1,9 @@
 package io.tieline.server.http;
 
-import io.tieline.core.partition.explain.FeedAdministration;
-import io.tieline.core.partition.explain.FeedAdministration.Report;
-import io.tieline.core.partition.explain.FeedSummary;
 import io.tieline.csv.CsvException;
+import io.tieline.engine.partition.explain.FeedAdministration;
+import io.tieline.engine.partition.explain.FeedAdministration.Report;
+import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.FeedToken;
 import io.vertx.core.Future;

@@ -1,11 +1,11 @@
 package io.tieline.server.http;
 
 import io.micrometer.core.instrument.Gauge;
-import io.tieline.client.transport.NettyLoop;
-import io.tieline.core.node.Node;
+import io.tieline.engine.node.Node;
 import io.tieline.server.configuration.ServerConfiguration;
 import io.tieline.server.metrics.ServerMetrics;
 import io.tieline.server.security.NodeSecurity;
+import io.tieline.transport.NettyLoop;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;

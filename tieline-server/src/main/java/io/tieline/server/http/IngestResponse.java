@@ -1,12 +1,12 @@
 package io.tieline.server.http;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.formats.EventErrors;
+import io.tieline.formats.ParsedEvents;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestReply;
-import io.tieline.server.event.EventErrors;
-import io.tieline.server.event.ParsedEvents;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;

@@ -1,8 +1,8 @@
 package io.tieline.server.http;
 
-import io.tieline.client.transport.NettyLoop;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
+import io.tieline.transport.NettyLoop;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;

@@ -1,10 +1,10 @@
 package io.tieline.server.http;
 
 import io.netty.util.NetUtil;
-import io.tieline.client.transport.ClientAdmission.Authenticator;
 import io.tieline.csv.CsvException;
-import io.tieline.protocol.runtime.Role;
+import io.tieline.runtime.Role;
 import io.tieline.server.http.Route.Access;
+import io.tieline.transport.ClientAdmission.Authenticator;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.HostAndPort;

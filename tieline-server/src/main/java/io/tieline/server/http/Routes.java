@@ -2,9 +2,9 @@ package io.tieline.server.http;
 
 import static io.tieline.server.http.Route.createGet;
 
-import io.tieline.core.node.Node;
-import io.tieline.core.partition.explain.Explainer;
-import io.tieline.core.partition.explain.FeedAdministration;
+import io.tieline.engine.node.Node;
+import io.tieline.engine.partition.explain.Explainer;
+import io.tieline.engine.partition.explain.FeedAdministration;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.server.http.Route.Access;

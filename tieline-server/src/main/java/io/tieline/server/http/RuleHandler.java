@@ -1,8 +1,8 @@
 package io.tieline.server.http;
 
-import io.tieline.core.rule.RuleAdministration;
-import io.tieline.core.rule.RuleAdministration.Audit;
-import io.tieline.core.rule.RuleAdministration.RuleList;
+import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.RuleAdministration.Audit;
+import io.tieline.engine.rule.RuleAdministration.RuleList;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.server.rule.DecisionJson;

@@ -2,12 +2,12 @@ package io.tieline.server.http;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
-import io.tieline.client.transport.NettyLoop;
 import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSnapshot;
+import io.tieline.transport.NettyLoop;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.tieline.server.metrics;
 
-import io.tieline.client.transport.NettyLoop;
-import io.tieline.core.node.Node;
-import io.tieline.core.replication.GroupStatus;
+import io.tieline.engine.node.Node;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.raft.GroupStatus;
+import io.tieline.transport.NettyLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,17 +1,17 @@
 package io.tieline.server.metrics;
 
-import io.tieline.core.partition.PartitionHost;
-import io.tieline.core.partition.explain.FeedSummary;
-import io.tieline.core.partition.owner.PartitionOwner;
-import io.tieline.core.partition.state.ActorGraph;
-import io.tieline.core.partition.state.ViewNode;
-import io.tieline.core.rule.RuleEvaluator;
-import io.tieline.core.rule.RuleStatus;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.explain.FeedSummary;
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.ViewNode;
+import io.tieline.engine.rule.RuleEvaluator;
+import io.tieline.engine.rule.RuleStatus;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;

@@ -2,8 +2,8 @@ package io.tieline.server.rule;
 
 import static io.tieline.server.http.ViewJson.formatName;
 
-import io.tieline.core.rule.Decision;
-import io.tieline.core.rule.RuleAdministration.Audit;
+import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.RuleAdministration.Audit;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;

@@ -1,9 +1,9 @@
 package io.tieline.server.rule;
 
 import io.netty.handler.codec.DateFormatter;
-import io.tieline.core.rule.Decision;
-import io.tieline.core.rule.Rule;
-import io.tieline.core.rule.WebhookSender;
+import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.WebhookSender;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package io.tieline.server.rule;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.core.rule.Rule;
 import io.tieline.csv.CsvException;
+import io.tieline.engine.rule.Rule;
 import io.tieline.server.configuration.YamlSection;
 import java.io.IOException;
 import java.net.URI;

@@ -3,9 +3,9 @@ package io.tieline.server.rule;
 import static io.tieline.server.http.ViewJson.formatName;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.core.rule.Rule;
-import io.tieline.core.rule.RuleAdministration.RuleList;
-import io.tieline.core.rule.RuleStatus;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleAdministration.RuleList;
+import io.tieline.engine.rule.RuleStatus;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;

@@ -1,8 +1,8 @@
 package io.tieline.server.security;
 
 import io.tieline.client.transport.Credentials;
-import io.tieline.client.transport.PeerCertificates;
 import io.tieline.server.configuration.YamlSection;
+import io.tieline.transport.PeerCertificates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,9 @@
 package io.tieline.server.security;
 
-import io.tieline.client.transport.ClientAdmission;
-import io.tieline.protocol.runtime.Role;
+import io.tieline.admin.security.PrivateFiles;
+import io.tieline.runtime.Role;
 import io.tieline.server.configuration.YamlSection;
+import io.tieline.transport.ClientAdmission;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.protocol.link.Copy;
 import io.tieline.protocol.link.HeldVersion;
-import io.tieline.protocol.runtime.MemoryBudget;
+import io.tieline.runtime.MemoryBudget;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ServerWebSocket;

@@ -1,12 +1,12 @@
 package io.tieline.server.websocket;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.tieline.core.relay.LinkService;
+import io.tieline.engine.relay.LinkService;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.link.AddressSession;
-import io.tieline.protocol.runtime.HeapShare;
-import io.tieline.protocol.runtime.MemoryBudget;
+import io.tieline.runtime.HeapShare;
+import io.tieline.runtime.MemoryBudget;
 import io.vertx.core.Handler;
 import io.vertx.core.http.ServerWebSocket;
 import java.util.Collections;

@@ -3,9 +3,9 @@ package io.tieline.server.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.core.storage.Disk.JobQueue;
-import io.tieline.core.storage.FileOperations;
-import io.tieline.core.storage.StorageException;
+import io.tieline.runtime.disk.Disk.JobQueue;
+import io.tieline.runtime.disk.FileOperations;
+import io.tieline.runtime.disk.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.tieline.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.server.event.EventFormat;
+import io.tieline.formats.EventFormat;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import java.util.concurrent.TimeUnit;

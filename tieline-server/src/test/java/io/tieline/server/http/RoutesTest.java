@@ -2,13 +2,13 @@ package io.tieline.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.client.transport.ClientAdmission;
-import io.tieline.client.transport.NettyLoop;
-import io.tieline.client.transport.TransportOptions;
-import io.tieline.core.node.Node;
+import io.tieline.engine.node.Node;
 import io.tieline.server.configuration.ServerConfiguration;
 import io.tieline.server.disk.FileDisk;
 import io.tieline.server.metrics.ServerMetrics;
+import io.tieline.transport.ClientAdmission;
+import io.tieline.transport.NettyLoop;
+import io.tieline.transport.TransportOptions;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.core.rule.Action;
-import io.tieline.core.rule.Decision;
-import io.tieline.core.rule.Rule;
+import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.Rule;
 import io.tieline.protocol.link.ViewStatus;
 import java.net.InetAddress;
 import java.net.ServerSocket;

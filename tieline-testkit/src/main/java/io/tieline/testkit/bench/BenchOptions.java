@@ -1,10 +1,10 @@
 package io.tieline.testkit.bench;
 
+import io.tieline.devtools.load.ClusterAccess;
+import io.tieline.devtools.load.MarkerPlan;
+import io.tieline.devtools.load.SequenceMode;
+import io.tieline.devtools.load.Shard;
 import io.tieline.grid.topology.GridShape;
-import io.tieline.testkit.load.ClusterAccess;
-import io.tieline.testkit.load.MarkerPlan;
-import io.tieline.testkit.load.SequenceMode;
-import io.tieline.testkit.load.Shard;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,17 +1,17 @@
 package io.tieline.testkit.bench;
 
 import io.tieline.client.TielineClient;
+import io.tieline.devtools.load.ClusterAccess;
+import io.tieline.devtools.load.LoadCheck;
+import io.tieline.devtools.load.LoadDriver;
+import io.tieline.devtools.load.LoadOptions;
+import io.tieline.devtools.load.MarkerPlan;
+import io.tieline.devtools.local.LocalCluster;
+import io.tieline.formats.EventFormat;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyGenerator;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.ingest.EventResult;
-import io.tieline.server.event.EventFormat;
-import io.tieline.testkit.load.ClusterAccess;
-import io.tieline.testkit.load.LoadCheck;
-import io.tieline.testkit.load.LoadDriver;
-import io.tieline.testkit.load.LoadOptions;
-import io.tieline.testkit.load.MarkerPlan;
-import io.tieline.testkit.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,8 +1,8 @@
 package io.tieline.testkit.bench;
 
+import io.tieline.devtools.load.MarkerPlan;
+import io.tieline.devtools.load.Schedule;
 import io.tieline.protocol.cluster.ClusterSettings;
-import io.tieline.testkit.load.MarkerPlan;
-import io.tieline.testkit.load.Schedule;
 import java.util.ArrayList;
 import java.util.List;
 import org.HdrHistogram.Histogram;

@@ -1,13 +1,13 @@
 package io.tieline.testkit.bench;
 
+import io.tieline.devtools.load.ClusterAccess;
+import io.tieline.devtools.local.LocalCluster;
+import io.tieline.devtools.local.LocalClusterOptions;
+import io.tieline.devtools.local.LocalNode;
+import io.tieline.devtools.process.FileTrees;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
-import io.tieline.testkit.load.ClusterAccess;
-import io.tieline.testkit.local.LocalCluster;
-import io.tieline.testkit.local.LocalClusterOptions;
-import io.tieline.testkit.local.LocalNode;
-import io.tieline.testkit.process.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

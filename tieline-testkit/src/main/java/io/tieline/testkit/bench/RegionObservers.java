@@ -1,12 +1,12 @@
 package io.tieline.testkit.bench;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.devtools.load.MarkerPlan;
+import io.tieline.devtools.load.ViewChecker;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSubscription;
-import io.tieline.testkit.load.MarkerPlan;
-import io.tieline.testkit.load.ViewChecker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

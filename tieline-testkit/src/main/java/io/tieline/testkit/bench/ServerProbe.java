@@ -1,9 +1,9 @@
 package io.tieline.testkit.bench;
 
 import io.tieline.client.transport.Credentials;
+import io.tieline.devtools.local.LocalCluster;
+import io.tieline.devtools.local.LocalNode;
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.testkit.local.LocalCluster;
-import io.tieline.testkit.local.LocalNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -1,7 +1,7 @@
 package io.tieline.testkit.bench;
 
+import io.tieline.devtools.load.Shard;
 import io.tieline.protocol.runtime.Endpoint;
-import io.tieline.testkit.load.Shard;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;

@@ -1,13 +1,13 @@
 package io.tieline.testkit.bench;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.devtools.load.ClusterAccess;
+import io.tieline.devtools.load.ExpectedViews;
+import io.tieline.devtools.load.LoadCheck;
+import io.tieline.devtools.load.Shard;
+import io.tieline.devtools.load.ViewChecker;
+import io.tieline.devtools.process.JsonFiles;
 import io.tieline.grid.topology.GridShape;
-import io.tieline.testkit.load.ClusterAccess;
-import io.tieline.testkit.load.ExpectedViews;
-import io.tieline.testkit.load.LoadCheck;
-import io.tieline.testkit.load.Shard;
-import io.tieline.testkit.load.ViewChecker;
-import io.tieline.testkit.process.JsonFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

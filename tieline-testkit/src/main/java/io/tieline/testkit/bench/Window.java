@@ -1,8 +1,8 @@
 package io.tieline.testkit.bench;
 
+import io.tieline.devtools.load.LoadDriver;
+import io.tieline.devtools.process.Polling;
 import io.tieline.protocol.ingest.EventResult;
-import io.tieline.testkit.load.LoadDriver;
-import io.tieline.testkit.process.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

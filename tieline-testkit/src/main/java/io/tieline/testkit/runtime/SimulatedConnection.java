@@ -1,13 +1,13 @@
 package io.tieline.testkit.runtime;
 
-import io.tieline.protocol.runtime.Connection;
-import io.tieline.protocol.runtime.ConnectionAcceptor;
-import io.tieline.protocol.runtime.ConnectionListener;
-import io.tieline.protocol.runtime.Peer;
-import io.tieline.protocol.runtime.Service;
-import io.tieline.protocol.wire.MalformedDataException;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.ConnectionAcceptor;
+import io.tieline.runtime.ConnectionListener;
+import io.tieline.runtime.Peer;
+import io.tieline.runtime.Service;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

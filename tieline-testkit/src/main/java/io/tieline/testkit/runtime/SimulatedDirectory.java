@@ -1,7 +1,7 @@
 package io.tieline.testkit.runtime;
 
-import io.tieline.core.storage.FileOperations;
-import io.tieline.core.storage.StorageException;
+import io.tieline.runtime.disk.FileOperations;
+import io.tieline.runtime.disk.StorageException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tieline.testkit.runtime;
 
-import io.tieline.core.storage.Disk;
-import io.tieline.core.storage.FileOperations;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.disk.FileOperations;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.tieline.testkit.runtime;
 
-import io.tieline.protocol.runtime.Connection;
 import io.tieline.protocol.runtime.Endpoint;
-import io.tieline.protocol.runtime.Peer;
-import io.tieline.protocol.runtime.Service;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.Peer;
+import io.tieline.runtime.Service;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;

@@ -1,12 +1,12 @@
 package io.tieline.testkit.simulation;
 
 import io.tieline.api.Graph;
-import io.tieline.core.catalog.operation.ClusterDefinition;
-import io.tieline.core.catalog.placement.PlacementLimits;
-import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.engine.catalog.operation.ClusterDefinition;
+import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.RegionInputs;
 import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;

@@ -3,7 +3,7 @@ package io.tieline.testkit.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tieline.testkit.load.Schedule;
+import io.tieline.devtools.load.Schedule;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import org.HdrHistogram.Histogram;

@@ -3,7 +3,7 @@ package io.tieline.testkit.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tieline.testkit.load.Shard;
+import io.tieline.devtools.load.Shard;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.util.concurrent.FutureTask;

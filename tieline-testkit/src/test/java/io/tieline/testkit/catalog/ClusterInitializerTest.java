@@ -6,8 +6,8 @@ import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.core.catalog.operation.ClusterDefinition;
-import io.tieline.core.catalog.operation.ClusterInitializer;
+import io.tieline.engine.catalog.operation.ClusterDefinition;
+import io.tieline.engine.catalog.operation.ClusterInitializer;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;

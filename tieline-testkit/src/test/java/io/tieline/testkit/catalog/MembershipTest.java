@@ -6,7 +6,7 @@ import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.core.catalog.placement.PlacementLimits;
+import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PartitionInfo;

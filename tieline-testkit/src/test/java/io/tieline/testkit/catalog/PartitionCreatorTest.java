@@ -5,7 +5,7 @@ import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.core.catalog.operation.PartitionCreator;
+import io.tieline.engine.catalog.operation.PartitionCreator;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PartitionInfo;

@@ -6,7 +6,7 @@ import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.core.topology.PartitionSplitter;
+import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.Directory;

@@ -5,7 +5,7 @@ import static io.tieline.testkit.ingest.ScriptedCluster.MS;
 import static java.util.Objects.requireNonNull;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.core.node.Node;
+import io.tieline.engine.node.Node;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;

@@ -7,10 +7,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.tieline.core.partition.explain.FeedAdministration;
-import io.tieline.core.partition.explain.FeedAdministration.Report;
-import io.tieline.core.partition.explain.FeedSummary;
-import io.tieline.core.partition.explain.FeedSummary.State;
+import io.tieline.engine.partition.explain.FeedAdministration;
+import io.tieline.engine.partition.explain.FeedAdministration.Report;
+import io.tieline.engine.partition.explain.FeedSummary;
+import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestStream;
 import io.tieline.protocol.link.DegradedReason;

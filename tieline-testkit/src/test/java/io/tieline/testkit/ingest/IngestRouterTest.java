@@ -12,7 +12,7 @@ import io.tieline.protocol.ingest.IngestReply;
 import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.ingest.RouterOptions;
-import io.tieline.protocol.runtime.Role;
+import io.tieline.runtime.Role;
 import io.tieline.testkit.ingest.ScriptedPartition.SavedEvent;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;

@@ -1,11 +1,11 @@
 package io.tieline.testkit.link;
 
-import io.tieline.core.relay.LinkService;
+import io.tieline.engine.relay.LinkService;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.link.OwnedTables;
 import io.tieline.protocol.link.RowTable;
-import io.tieline.protocol.runtime.Peer;
-import io.tieline.protocol.runtime.Role;
+import io.tieline.runtime.Peer;
+import io.tieline.runtime.Role;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

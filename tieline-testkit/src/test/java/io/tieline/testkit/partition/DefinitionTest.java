@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
-import io.tieline.core.partition.ActorIndex;
-import io.tieline.core.partition.TopologyCommands;
-import io.tieline.core.partition.explain.InputList;
+import io.tieline.engine.partition.ActorIndex;
+import io.tieline.engine.partition.TopologyCommands;
+import io.tieline.engine.partition.explain.InputList;
 import io.tieline.grid.GridApplication;
-import io.tieline.protocol.control.ControlCallback;
+import io.tieline.runtime.control.ControlCallback;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

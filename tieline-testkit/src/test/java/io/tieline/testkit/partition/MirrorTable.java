@@ -6,7 +6,7 @@ import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowColumns;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

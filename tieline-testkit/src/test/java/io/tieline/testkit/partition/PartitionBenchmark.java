@@ -14,7 +14,7 @@ import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.StaleReason;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.runtime.wire.WireWriter;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -9,8 +9,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.core.partition.explain.Explanation;
-import io.tieline.core.partition.explain.Explanation.Kind;
+import io.tieline.engine.partition.explain.Explanation;
+import io.tieline.engine.partition.explain.Explanation.Kind;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.testkit.partition.ScriptedCluster.Read;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.tieline.testkit.partition;
 
 import io.tieline.api.Application;
-import io.tieline.core.partition.PartitionHost;
-import io.tieline.core.replication.Replica;
-import io.tieline.core.replication.StateMachine;
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.link.RowTables;
-import io.tieline.protocol.runtime.EventLoop;
-import io.tieline.protocol.runtime.Timer;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.raft.Replica;
+import io.tieline.raft.StateMachine;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.tieline.testkit.partition;
 
-import io.tieline.core.replication.Replica;
-import io.tieline.core.replication.ReplicationLimits;
-import io.tieline.protocol.runtime.EventLoop;
+import io.tieline.raft.Replica;
+import io.tieline.raft.ReplicationLimits;
+import io.tieline.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import static io.tieline.testkit.replication.TestCluster.MS;
 import static io.tieline.testkit.replication.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.core.replication.Replica;
+import io.tieline.raft.Replica;
 import io.tieline.testkit.runtime.PathConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,10 +2,10 @@ package io.tieline.testkit.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.core.replication.Replica;
-import io.tieline.core.replication.StateMachine;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.raft.Replica;
+import io.tieline.raft.StateMachine;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

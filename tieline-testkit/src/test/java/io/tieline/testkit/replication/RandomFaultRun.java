@@ -3,7 +3,7 @@ package io.tieline.testkit.replication;
 import static io.tieline.testkit.replication.TestCluster.MS;
 import static io.tieline.testkit.replication.TestCluster.SECOND;
 
-import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.PathConditions;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package io.tieline.testkit.replication;
 import static io.tieline.testkit.replication.TestCluster.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.PathConditions;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package io.tieline.testkit.replication;
 
-import io.tieline.core.replication.ReplicationLimits;
+import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.ArrayList;

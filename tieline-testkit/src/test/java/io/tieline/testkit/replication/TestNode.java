@@ -1,11 +1,11 @@
 package io.tieline.testkit.replication;
 
-import io.tieline.core.replication.GroupStatus;
-import io.tieline.core.replication.ReplicationHost;
-import io.tieline.core.storage.WriteAheadLog;
-import io.tieline.protocol.control.ControlServer;
-import io.tieline.protocol.runtime.Peer;
-import io.tieline.protocol.runtime.Role;
+import io.tieline.raft.GroupStatus;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.raft.storage.WriteAheadLog;
+import io.tieline.runtime.Peer;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlServer;
 import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;

@@ -3,7 +3,7 @@ package io.tieline.testkit.rule;
 import static io.tieline.testkit.rule.RuleFixture.REGION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.core.rule.Action;
+import io.tieline.engine.rule.Action;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

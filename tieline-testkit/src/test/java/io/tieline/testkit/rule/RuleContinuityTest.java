@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.core.rule.Action;
-import io.tieline.core.rule.Decision;
-import io.tieline.core.rule.Rule;
+import io.tieline.engine.rule.Action;
+import io.tieline.engine.rule.Decision;
+import io.tieline.engine.rule.Rule;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
-import io.tieline.core.replication.Replica;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.TopologyGenerator;
@@ -15,6 +14,7 @@ import io.tieline.protocol.ingest.IngestRequest;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.raft.Replica;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;

@@ -2,12 +2,12 @@ package io.tieline.testkit.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tieline.core.storage.LogEntry;
-import io.tieline.core.storage.LogStore;
-import io.tieline.core.storage.RecoveredGroup;
-import io.tieline.core.storage.Snapshot;
-import io.tieline.protocol.wire.WireReader;
-import io.tieline.protocol.wire.WireWriter;
+import io.tieline.raft.storage.LogEntry;
+import io.tieline.raft.storage.LogStore;
+import io.tieline.raft.storage.RecoveredGroup;
+import io.tieline.raft.storage.Snapshot;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.api.Graph;
-import io.tieline.core.partition.change.ChangeStatus.Phase;
-import io.tieline.core.topology.PartitionSplitter;
-import io.tieline.core.topology.TopologyEditor;
-import io.tieline.core.topology.TopologyPlan;
-import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;

@@ -4,10 +4,10 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.core.catalog.operation.PartitionCreator;
-import io.tieline.core.topology.TopologyEditor;
-import io.tieline.core.topology.TopologyPlan;
-import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.engine.catalog.operation.PartitionCreator;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;

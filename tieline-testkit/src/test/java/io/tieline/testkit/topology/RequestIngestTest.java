@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
-import io.tieline.core.partition.change.ChangeStatus.Phase;
-import io.tieline.core.partition.state.PartitionState;
-import io.tieline.core.topology.TopologyEditor;
-import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;

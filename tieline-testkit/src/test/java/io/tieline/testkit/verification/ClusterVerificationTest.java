@@ -2,10 +2,10 @@ package io.tieline.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.devtools.local.LocalClusterOptions;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyGenerator;
-import io.tieline.testkit.local.LocalClusterOptions;
 import io.tieline.testkit.verification.check.Verdict;
 import io.tieline.testkit.verification.fault.FaultKind;
 import java.io.IOException;

@@ -5,8 +5,8 @@ import static io.tieline.testkit.verification.ModelHistory.REGION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.devtools.emulator.NetworkState.Block;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.testkit.emulator.NetworkState.Block;
 import io.tieline.testkit.verification.check.Verdict;
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.History;

@@ -1,11 +1,11 @@
 package io.tieline.testkit.bench.scenario;
 
+import io.tieline.devtools.process.Polling;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Harness;
 import io.tieline.testkit.bench.Measurement;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.Window;
-import io.tieline.testkit.process.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

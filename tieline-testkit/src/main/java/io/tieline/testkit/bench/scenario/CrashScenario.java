@@ -1,12 +1,12 @@
 package io.tieline.testkit.bench.scenario;
 
+import io.tieline.devtools.local.LocalCluster;
+import io.tieline.devtools.process.JavaProcess;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Harness;
 import io.tieline.testkit.bench.Measurement;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.Window;
-import io.tieline.testkit.local.LocalCluster;
-import io.tieline.testkit.process.JavaProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;

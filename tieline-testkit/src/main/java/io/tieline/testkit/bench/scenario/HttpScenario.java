@@ -1,12 +1,12 @@
 package io.tieline.testkit.bench.scenario;
 
 import io.tieline.client.transport.Credentials;
+import io.tieline.formats.EventFormat;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.TopologyGenerator;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.server.event.EventFormat;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Harness;
 import io.tieline.testkit.bench.Report;

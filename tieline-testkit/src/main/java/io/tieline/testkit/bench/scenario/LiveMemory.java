@@ -1,7 +1,7 @@
 package io.tieline.testkit.bench.scenario;
 
-import io.tieline.testkit.local.LocalCluster;
-import io.tieline.testkit.local.LocalNode;
+import io.tieline.devtools.local.LocalCluster;
+import io.tieline.devtools.local.LocalNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package io.tieline.testkit.bench.scenario;
 
+import io.tieline.devtools.load.LoadDriver;
+import io.tieline.devtools.process.Polling;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Harness;
 import io.tieline.testkit.bench.Measurement;
 import io.tieline.testkit.bench.Report;
-import io.tieline.testkit.load.LoadDriver;
-import io.tieline.testkit.process.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toMap;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
+import io.tieline.devtools.emulator.NetworkState.Conditions;
+import io.tieline.devtools.local.LocalNetwork;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.testkit.bench.BenchOptions;
@@ -13,8 +15,6 @@ import io.tieline.testkit.bench.RegionObservers;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.SubscriberGroup;
 import io.tieline.testkit.bench.Window;
-import io.tieline.testkit.emulator.NetworkState.Conditions;
-import io.tieline.testkit.local.LocalNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tieline.testkit.bench.scenario;
 
-import io.tieline.server.event.EventFormat;
+import io.tieline.formats.EventFormat;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Report;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.tieline.testkit.bench.scenario;
 
+import io.tieline.devtools.load.ViewChecker;
 import io.tieline.protocol.link.ViewSubscription;
-import io.tieline.testkit.load.ViewChecker;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.tieline.testkit.bench.scenario;
 
+import io.tieline.devtools.process.JsonFiles;
 import io.tieline.testkit.bench.LagRecorder;
-import io.tieline.testkit.process.JsonFiles;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.http.WebSocket;

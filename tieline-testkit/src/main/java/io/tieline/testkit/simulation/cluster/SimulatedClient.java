@@ -2,12 +2,12 @@ package io.tieline.testkit.simulation.cluster;
 
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.RemoteDirectory;
-import io.tieline.protocol.control.ControlClient;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.link.LinkClient;
 import io.tieline.protocol.runtime.Endpoint;
-import io.tieline.protocol.runtime.Peer;
-import io.tieline.protocol.runtime.Role;
+import io.tieline.runtime.Peer;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlClient;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.List;

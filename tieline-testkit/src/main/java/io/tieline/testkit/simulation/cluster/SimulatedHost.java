@@ -1,6 +1,6 @@
 package io.tieline.testkit.simulation.cluster;
 
-import io.tieline.protocol.runtime.Peer;
+import io.tieline.runtime.Peer;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.ArrayList;

@@ -1,13 +1,13 @@
 package io.tieline.testkit.simulation.cluster;
 
 import io.tieline.api.Application;
-import io.tieline.core.node.Node;
-import io.tieline.core.replication.ReplicationLimits;
-import io.tieline.core.storage.StorageException;
+import io.tieline.engine.node.Node;
 import io.tieline.grid.GridApplication;
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.protocol.runtime.Peer;
-import io.tieline.protocol.runtime.Role;
+import io.tieline.raft.ReplicationLimits;
+import io.tieline.runtime.Peer;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.disk.StorageException;
 import io.tieline.testkit.runtime.SimulatedDisk;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;

@@ -1,7 +1,7 @@
 package io.tieline.testkit.simulation.fault;
 
-import io.tieline.core.replication.recovery.RecoveryPlan;
-import io.tieline.core.replication.recovery.RecoveryPlanner;
+import io.tieline.admin.recovery.RecoveryPlan;
+import io.tieline.admin.recovery.RecoveryPlanner;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.runtime.SimulatedLoop;

@@ -1,7 +1,7 @@
 package io.tieline.testkit.simulation.fault;
 
-import io.tieline.core.catalog.operation.ClusterDefinition;
-import io.tieline.core.catalog.operation.ClusterInitializer;
+import io.tieline.engine.catalog.operation.ClusterDefinition;
+import io.tieline.engine.catalog.operation.ClusterInitializer;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;

@@ -1,9 +1,9 @@
 package io.tieline.testkit.simulation.fault;
 
-import io.tieline.core.catalog.operation.MembershipEditor;
-import io.tieline.core.replication.GroupStatus;
-import io.tieline.core.replication.Replica;
+import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.raft.GroupStatus;
+import io.tieline.raft.Replica;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;

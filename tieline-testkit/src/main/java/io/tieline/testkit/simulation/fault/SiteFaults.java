@@ -1,7 +1,7 @@
 package io.tieline.testkit.simulation.fault;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.core.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.tieline.testkit.simulation.fault;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.core.topology.PartitionSplitter;
-import io.tieline.core.topology.TopologyEditor;
-import io.tieline.core.topology.TopologyPlan;
-import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;

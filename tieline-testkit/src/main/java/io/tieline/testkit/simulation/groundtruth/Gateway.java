@@ -2,8 +2,8 @@ package io.tieline.testkit.simulation.groundtruth;
 
 import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 
-import io.tieline.core.partition.explain.FeedAdministration;
-import io.tieline.protocol.control.ControlClient;
+import io.tieline.engine.partition.explain.FeedAdministration;
+import io.tieline.runtime.control.ControlClient;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;

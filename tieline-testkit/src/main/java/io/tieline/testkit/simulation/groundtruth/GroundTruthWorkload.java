@@ -3,7 +3,7 @@ package io.tieline.testkit.simulation.groundtruth;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
-import io.tieline.core.rule.Rule;
+import io.tieline.engine.rule.Rule;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;

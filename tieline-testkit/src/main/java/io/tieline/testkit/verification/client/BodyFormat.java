@@ -1,7 +1,7 @@
 package io.tieline.testkit.verification.client;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.testkit.process.JsonFiles;
+import io.tieline.devtools.process.JsonFiles;
 import java.util.List;
 import java.util.StringJoiner;
 

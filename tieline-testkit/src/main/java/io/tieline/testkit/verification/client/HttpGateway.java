@@ -1,7 +1,7 @@
 package io.tieline.testkit.verification.client;
 
+import io.tieline.devtools.process.JsonFiles;
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.testkit.process.JsonFiles;
 import io.tieline.testkit.verification.history.History.Post;
 import io.tieline.testkit.verification.history.Recorder;
 import io.tieline.testkit.verification.history.Violation.Check;

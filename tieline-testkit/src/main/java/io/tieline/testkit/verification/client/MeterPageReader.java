@@ -1,8 +1,8 @@
 package io.tieline.testkit.verification.client;
 
 import io.tieline.api.ActorSchema;
+import io.tieline.devtools.process.JsonFiles;
 import io.tieline.protocol.cluster.NodeInfo;
-import io.tieline.testkit.process.JsonFiles;
 import io.tieline.testkit.verification.client.Gateway.Reading;
 import io.tieline.testkit.verification.history.Read;
 import io.tieline.testkit.verification.history.Recorder;

@@ -1,8 +1,8 @@
 package io.tieline.testkit.verification.client;
 
+import io.tieline.devtools.process.JsonFiles;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.link.ViewStatus;
-import io.tieline.testkit.process.JsonFiles;
 import io.tieline.testkit.verification.history.History.Copy;
 import io.tieline.testkit.verification.history.History.Reader;
 import io.tieline.testkit.verification.history.Read;

@@ -2,13 +2,13 @@ package io.tieline.testkit.verification.fault;
 
 import static io.tieline.testkit.verification.fault.NetworkFaults.createBlocks;
 
-import io.tieline.server.admin.AdminSession;
-import io.tieline.testkit.emulator.NetworkState.Block;
-import io.tieline.testkit.emulator.NetworkState.Conditions;
-import io.tieline.testkit.local.LocalCluster;
-import io.tieline.testkit.local.LocalNode;
-import io.tieline.testkit.process.JavaProcess;
-import io.tieline.testkit.process.Polling;
+import io.tieline.admin.AdminSession;
+import io.tieline.devtools.emulator.NetworkState.Block;
+import io.tieline.devtools.emulator.NetworkState.Conditions;
+import io.tieline.devtools.local.LocalCluster;
+import io.tieline.devtools.local.LocalNode;
+import io.tieline.devtools.process.JavaProcess;
+import io.tieline.devtools.process.Polling;
 import io.tieline.testkit.verification.client.Clients;
 import io.tieline.testkit.verification.fault.FaultScope.Step;
 import io.tieline.testkit.verification.fault.FaultScope.Target;

@@ -1,6 +1,6 @@
 package io.tieline.testkit.verification.fault;
 
-import io.tieline.testkit.emulator.NetworkState.Block;
+import io.tieline.devtools.emulator.NetworkState.Block;
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.Recorder;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.tieline.testkit.verification.fault;
 
-import io.tieline.testkit.emulator.NetworkState.Block;
-import io.tieline.testkit.emulator.NetworkState.Conditions;
-import io.tieline.testkit.emulator.NetworkState.SitePair;
-import io.tieline.testkit.local.LocalNetwork;
+import io.tieline.devtools.emulator.NetworkState.Block;
+import io.tieline.devtools.emulator.NetworkState.Conditions;
+import io.tieline.devtools.emulator.NetworkState.SitePair;
+import io.tieline.devtools.local.LocalNetwork;
 import io.tieline.testkit.verification.fault.FaultScope.Step;
 import io.tieline.testkit.verification.fault.FaultScope.Target;
 import java.io.IOException;

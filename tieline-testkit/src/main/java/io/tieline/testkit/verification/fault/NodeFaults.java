@@ -1,15 +1,15 @@
 package io.tieline.testkit.verification.fault;
 
-import io.tieline.core.catalog.operation.MembershipEditor;
+import io.tieline.admin.AdminSession;
+import io.tieline.devtools.local.LocalCluster;
+import io.tieline.devtools.local.LocalNode;
+import io.tieline.devtools.process.FileTrees;
+import io.tieline.devtools.process.JavaProcess;
+import io.tieline.devtools.process.Polling;
+import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.server.admin.AdminSession;
-import io.tieline.testkit.local.LocalCluster;
-import io.tieline.testkit.local.LocalNode;
-import io.tieline.testkit.process.FileTrees;
-import io.tieline.testkit.process.JavaProcess;
-import io.tieline.testkit.process.Polling;
 import io.tieline.testkit.verification.fault.FaultScope.Step;
 import io.tieline.testkit.verification.fault.FaultScope.Target;
 import io.tieline.testkit.verification.history.Violation.Check;

@@ -1,15 +1,15 @@
 package io.tieline.testkit.verification.fault;
 
-import io.tieline.core.topology.PartitionSplitter;
-import io.tieline.core.topology.TopologyEditor;
-import io.tieline.core.topology.TopologyPlan;
-import io.tieline.core.topology.TopologyPlanner;
+import io.tieline.admin.AdminSession;
+import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.server.admin.AdminSession;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.tieline.testkit.verification.history;
 
-import io.tieline.testkit.emulator.NetworkState.Block;
+import io.tieline.devtools.emulator.NetworkState.Block;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,7 +1,7 @@
 package io.tieline.testkit.verification.history;
 
+import io.tieline.devtools.process.JsonFiles;
 import io.tieline.grid.topology.Topology;
-import io.tieline.testkit.process.JsonFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,0 +1,113 @@
+package io.tieline.admin.recovery;
+
+import io.tieline.admin.recovery.RecoveryPlan.Source;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.raft.GroupStatus;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Plans and starts forced recoveries. It asks the nodes directly, so it needs no catalog. */
+public final class RecoveryPlanner {
+  private static final Comparator<Source> BY_LOG =
+      Comparator.<Source>comparingLong(replica -> replica.status().lastEntryTerm())
+          .thenComparingLong(replica -> replica.status().lastIndex());
+
+  private record NodeReport(NodeInfo node, boolean reachable, List<GroupStatus> statuses) {}
+
+  private final AdminClient admin;
+
+  public RecoveryPlanner(AdminClient admin) {
+    this.admin = admin;
+  }
+
+  /** Returns a plan for each of {@code groups} for which none of {@code nodes} knows a leader. */
+  public CompletableFuture<List<RecoveryPlan>> createPlans(
+      List<NodeInfo> nodes, List<PartitionInfo> groups) {
+    return AdminClient.runForEach(nodes, this::fetchReport)
+        .thenApply(reports ->
+            groups.stream()
+                .filter(group ->
+                    findReplicas(reports, group).stream()
+                        .allMatch(replica -> replica.status().leaderName().isEmpty()))
+                .map(group -> createPlan(reports, group))
+                .toList());
+  }
+
+  /** Makes {@code source} the only voter of its group. */
+  public CompletableFuture<Boolean> forceRecovery(Source source) {
+    WireWriter request = new WireWriter();
+    source.status().write(request);
+    return admin.call(source.node().endpoint(), ReplicationHost.FORCE_RECOVERY_METHOD, request);
+  }
+
+  private CompletableFuture<NodeReport> fetchReport(NodeInfo node) {
+    return admin
+        .call(
+            node.endpoint(),
+            ReplicationHost.LIST_REPLICAS_METHOD,
+            new WireWriter(0),
+            reply -> new NodeReport(node, true, reply.readList(GroupStatus::read)))
+        .exceptionally(failure -> new NodeReport(node, false, List.of()));
+  }
+
+  private static List<Source> findReplicas(List<NodeReport> reports, PartitionInfo group) {
+    List<Source> replicas = new ArrayList<>();
+    for (NodeReport report : reports) {
+      report.statuses().stream()
+          .filter(status -> status.groupId() == group.id())
+          .forEach(status -> replicas.add(new Source(report.node(), status)));
+    }
+    return replicas;
+  }
+
+  private static RecoveryPlan createPlan(List<NodeReport> reports, PartitionInfo group) {
+    List<Source> replicas =
+        findReplicas(reports, group).stream()
+            .filter(replica -> replica.status().lastIndex() > 0)
+            .toList();
+    Source best = replicas.stream().max(BY_LOG).orElse(null);
+    List<String> voters = best == null ? group.replicas() : best.status().voters();
+    List<String> unreachable = new ArrayList<>(voters);
+    reports.stream()
+        .filter(NodeReport::reachable)
+        .forEach(report -> unreachable.remove(report.node().name()));
+    String risk =
+        best == null
+            ? "No reachable node has its data. Start one of " + voters + " with its disk."
+            : describeLoss(voters, replicas) + describeFork(unreachable);
+    return new RecoveryPlan(group.id(), best, List.copyOf(unreachable), risk);
+  }
+
+  private static String describeLoss(List<String> voters, List<Source> replicas) {
+    List<String> missing = new ArrayList<>(voters);
+    replicas.forEach(replica -> missing.remove(replica.node().name()));
+    if (2 * missing.size() > voters.size()) {
+      return "Acknowledged writes that only " + missing + " stored will be lost.";
+    }
+    List<String> restarted =
+        replicas.stream()
+            .filter(replica -> !replica.status().joined())
+            .map(replica -> replica.node().name())
+            .toList();
+    return restarted.isEmpty()
+        ? "No acknowledged write will be lost."
+        : "Acknowledged writes will be lost only if one of "
+            + restarted
+            + " restarted from an old or damaged disk.";
+  }
+
+  private static String describeFork(List<String> unreachable) {
+    return unreachable.isEmpty()
+        ? ""
+        : " Make sure that "
+            + unreachable
+            + " are stopped and not only cut off;"
+            + " their copies will be overwritten when they return.";
+  }
+}

@@ -1,2 +1,0 @@
-/** The event loop on Netty: timers, framing and the handshake. Clients and nodes share it. */
-package io.tieline.client.transport;

@@ -1,2 +1,0 @@
-/** Decides which views share a partition, and which nodes hold its replicas. */
-package io.tieline.core.catalog.placement;

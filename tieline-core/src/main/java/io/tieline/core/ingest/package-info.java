@@ -1,2 +1,0 @@
-/** A node's end of the ingest protocol. */
-package io.tieline.core.ingest;

@@ -1,2 +1,0 @@
-/** The composition of one node from replication, partitions, the catalog, links and ingest. */
-package io.tieline.core.node;

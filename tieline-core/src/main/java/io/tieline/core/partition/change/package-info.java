@@ -1,2 +1,0 @@
-/** The messages and log entries of a topology change, as one partition sees them. */
-package io.tieline.core.partition.change;

@@ -1,2 +1,0 @@
-/** Finds the inputs, links and feeds that make a view stale or degraded, across partitions. */
-package io.tieline.core.partition.explain;

@@ -1,2 +1,0 @@
-/** A node's part in links: it relays rows, holds pinned views and chooses its routes. */
-package io.tieline.core.relay;

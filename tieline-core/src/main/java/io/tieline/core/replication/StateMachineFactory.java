@@ -1,7 +1,0 @@
-package io.tieline.core.replication;
-
-/** Creates the empty state machine of a replica that starts on this node. */
-@FunctionalInterface
-public interface StateMachineFactory {
-  StateMachine create(Replica replica);
-}

@@ -1,2 +1,0 @@
-/** Raft with pre-vote, check-quorum, learners, snapshots and the join barrier. */
-package io.tieline.core.replication;

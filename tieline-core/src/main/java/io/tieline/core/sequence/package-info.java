@@ -1,9 +1,0 @@
-/**
- * Exactly-once detection of events by (source, generation, sequence), in bounded memory.
- *
- * <p>{@code SequenceTracker} is the entry point. A {@code History} describes saved sequences by the
- * steps between them. Its newest steps are in {@code TailTable}, which is all that the common event
- * touches, and the older ones are in a {@code PageList}, whose size {@code GapRetention} limits.
- * {@code EventOrder} decides whether an event that is out of order is late or a contradiction.
- */
-package io.tieline.core.sequence;

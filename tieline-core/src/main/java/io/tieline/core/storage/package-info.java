@@ -1,2 +1,0 @@
-/** The node's write-ahead log, snapshots and recovery, on an abstract disk. */
-package io.tieline.core.storage;

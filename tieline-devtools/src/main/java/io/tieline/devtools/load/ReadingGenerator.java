@@ -1,0 +1,222 @@
+package io.tieline.devtools.load;
+
+import io.tieline.grid.topology.TopologyGenerator;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Produces one gateway's readings, without I/O or allocation, and records them in {@link
+ * MeterStates}.
+ *
+ * <p>Meters report in turn, except that 1% of the readings come from four hot meters. One meter in
+ * ten exports. One reading in 10,000 is a last gasp. To each 1,000 readings it adds 10 duplicates,
+ * and 5 readings that are about a cycle late.
+ *
+ * <p>With {@link SequenceMode#TIMESTAMP}, a reading's sequence is its timestamp, which has jitter.
+ * A meter skips 1% of its turns, and half of the skipped readings are the late ones.
+ */
+final class ReadingGenerator {
+  /** Receives a reading. {@code fields} holds power, voltage and energy, and is reused. */
+  interface Sink {
+    void sendReading(int meter, long sequence, long timestampMs, long[] fields)
+        throws InterruptedException;
+  }
+
+  private static final int HOT_METER_COUNT = 4;
+  private static final int PROBABILITY_SCALE = 10_000;
+  private static final int HOT_END = 100;
+  private static final int LATE_END = HOT_END + 50;
+  private static final int DUPLICATE_END = LATE_END + 50;
+  private static final int LAST_GASP_END = DUPLICATE_END + 1;
+  private static final int SKIP_END = LAST_GASP_END + 100;
+
+  /** A timestamp that serves as the sequence precedes the send time by less than this. */
+  private static final int JITTER_MS = 128;
+
+  /** No current reading has this power, so a late reading that replaces one shows in every sum. */
+  private static final int LATE_POWER_W = 99_999;
+
+  private static final int MIN_VOLTAGE_MV = 222_000;
+  private static final double DEMAND_PERIOD_MS = 120_000;
+
+  private final MeterStates states;
+  private final SplittableRandom random;
+  private final Sink sink;
+  private final long[] fields = new long[3];
+  private final int[] basePowersW;
+  private final boolean numbered;
+
+  /**
+   * The meters that skipped their last turn. They do not skip the next, and so never fall silent.
+   */
+  private final boolean[] skippedTurns;
+
+  /** The meters that report in turn: all but the marker meters. */
+  private final int[] rotation;
+
+  /** A ring of skipped sequences, each sent when its entry is reused. The meter is -1 if unused. */
+  private final int[] lateMeters;
+
+  private final long[] lateSequences;
+  private final long[] lateTimestampsMs;
+  private int lateIndex;
+  private int rotationIndex;
+  private int repeatedMeter;
+  private long timestampMs;
+  private float demandFactor = 1;
+
+  /** {@code firstSequence} must be above every sequence that the cluster has for these meters. */
+  ReadingGenerator(
+      MeterStates states,
+      BitSet markerMeters,
+      SequenceMode sequenceMode,
+      long firstSequence,
+      SplittableRandom random,
+      Sink sink) {
+    this.states = states;
+    this.random = random;
+    this.sink = sink;
+    numbered = sequenceMode == SequenceMode.COUNTER;
+    skippedTurns = new boolean[states.count];
+    rotation = IntStream.range(0, states.count).filter(meter -> !markerMeters.get(meter)).toArray();
+    lateMeters = new int[Math.max(1, states.count / (PROBABILITY_SCALE / (LATE_END - HOT_END)))];
+    lateSequences = new long[lateMeters.length];
+    lateTimestampsMs = new long[lateMeters.length];
+    Arrays.fill(lateMeters, -1);
+    Arrays.fill(states.sequences, firstSequence - 1);
+    basePowersW = new int[states.count];
+    for (int meter = 0; meter < states.count; meter++) {
+      double demand =
+          random.nextInt(10) == 0 ? -2 * random.nextDouble() : 1.2 * random.nextExponential();
+      basePowersW[meter] = (int) (demand * TopologyGenerator.MEAN_METER_POWER_W);
+      states.energiesWh[meter] = random.nextInt(50_000_000);
+    }
+  }
+
+  /** Sets the timestamp of the following readings. Demand follows it in a slow wave. */
+  void setTimestamp(long newTimestampMs) {
+    timestampMs = newTimestampMs;
+    demandFactor =
+        (float)
+            (1
+                + 0.15
+                    * Math.sin(
+                        2 * Math.PI * (newTimestampMs % DEMAND_PERIOD_MS) / DEMAND_PERIOD_MS));
+  }
+
+  /** Sends the next current reading, and sometimes a duplicate or a late reading. */
+  void sendNextReading() throws InterruptedException {
+    if (rotation.length == 0) {
+      return;
+    }
+    int choice = random.nextInt(PROBABILITY_SCALE);
+    if (choice < HOT_END) {
+      int hotMeter = rotation[choice % Math.min(HOT_METER_COUNT, rotation.length)];
+      // Without sequences, a meter has at most one reading per millisecond.
+      if (numbered || states.sequences[hotMeter] < timestampMs) {
+        sendReading(hotMeter);
+        return;
+      }
+    }
+    if (!numbered && choice >= LAST_GASP_END && choice < SKIP_END) {
+      skipTurn();
+    }
+    int meter = rotation[rotationIndex];
+    long previousSequence = states.sequences[meter];
+    if (numbered && choice < LATE_END && rotationIndex >= HOT_METER_COUNT) {
+      exchangeLateReading(meter, ++states.sequences[meter], timestampMs);
+    }
+    advanceRotation();
+    if (choice == LAST_GASP_END - 1) {
+      states.powersW[meter] = 0;
+      states.voltagesMv[meter] = 0;
+      sendState(meter);
+    } else {
+      sendReading(meter);
+    }
+    if (choice >= LATE_END && choice < DUPLICATE_END) {
+      sendLatestReading(meter);
+    }
+    if (skippedTurns[meter]) {
+      skippedTurns[meter] = false;
+      long skippedMs = (previousSequence + states.sequences[meter]) / 2;
+      if (skippedMs > previousSequence && random.nextBoolean()) {
+        exchangeLateReading(meter, skippedMs, skippedMs);
+      }
+    }
+  }
+
+  private void skipTurn() {
+    if (rotationIndex >= HOT_METER_COUNT && !skippedTurns[rotation[rotationIndex]]) {
+      skippedTurns[rotation[rotationIndex]] = true;
+      advanceRotation();
+    }
+  }
+
+  private void advanceRotation() {
+    rotationIndex = rotationIndex + 1 == rotation.length ? 0 : rotationIndex + 1;
+  }
+
+  /** Queues a skipped reading of {@code meter}, and sends the oldest queued one, twice. */
+  private void exchangeLateReading(int meter, long sequence, long readingTimestampMs)
+      throws InterruptedException {
+    int lateMeter = lateMeters[lateIndex];
+    if (lateMeter >= 0) {
+      states.readingCounts[lateMeter]++;
+      fields[0] = LATE_POWER_W;
+      fields[1] = MIN_VOLTAGE_MV - 1;
+      fields[2] = 0;
+      sink.sendReading(lateMeter, lateSequences[lateIndex], lateTimestampsMs[lateIndex], fields);
+      sink.sendReading(lateMeter, lateSequences[lateIndex], lateTimestampsMs[lateIndex], fields);
+    }
+    lateMeters[lateIndex] = meter;
+    lateSequences[lateIndex] = sequence;
+    lateTimestampsMs[lateIndex] = readingTimestampMs;
+    lateIndex = (lateIndex + 1) % lateMeters.length;
+  }
+
+  void sendReading(int meter) throws InterruptedException {
+    sendReading(meter, MIN_VOLTAGE_MV + (random.nextInt() & 0x3fff));
+  }
+
+  void sendReading(int meter, int voltageMv) throws InterruptedException {
+    int noise = random.nextInt();
+    int powerW = (int) (basePowersW[meter] * demandFactor) + (noise >> 23);
+    states.powersW[meter] = powerW;
+    states.voltagesMv[meter] = voltageMv;
+    // 1,800 W import 1 Wh in 2 s; the noise rounds the rest up or down.
+    states.energiesWh[meter] += (Math.max(0, powerW) + (noise & 0xffff) % 1_800) / 1_800;
+    sendState(meter);
+  }
+
+  /** Sends a new reading with unchanged values for the next meter, marker meters included. */
+  void repeatNextReading() throws InterruptedException {
+    sendState(repeatedMeter);
+    repeatedMeter = (repeatedMeter + 1) % states.count;
+  }
+
+  private void sendState(int meter) throws InterruptedException {
+    states.readingCounts[meter]++;
+    states.sequences[meter]++;
+    if (!numbered) {
+      states.sequences[meter] =
+          Math.max(states.sequences[meter], timestampMs - random.nextInt(JITTER_MS));
+    }
+    sendLatestReading(meter);
+  }
+
+  private void sendLatestReading(int meter) throws InterruptedException {
+    long sequence = states.sequences[meter];
+    sink.sendReading(meter, sequence, numbered ? timestampMs : sequence, loadFields(meter));
+  }
+
+  /** Returns the latest values of {@code meter}, in an array that is reused. */
+  long[] loadFields(int meter) {
+    fields[0] = states.powersW[meter];
+    fields[1] = states.voltagesMv[meter];
+    fields[2] = states.energiesWh[meter];
+    return fields;
+  }
+}

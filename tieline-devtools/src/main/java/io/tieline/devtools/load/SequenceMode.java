@@ -1,0 +1,9 @@
+package io.tieline.devtools.load;
+
+/** What identifies the readings of a load. */
+public enum SequenceMode {
+  /** Each meter numbers its readings consecutively. */
+  COUNTER,
+  /** Readings have no sequence. Their timestamps have jitter, and meters skip some readings. */
+  TIMESTAMP
+}

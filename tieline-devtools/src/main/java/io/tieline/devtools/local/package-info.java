@@ -1,0 +1,2 @@
+/** A cluster of one process per node on loopback, whose state is a directory. */
+package io.tieline.devtools.local;

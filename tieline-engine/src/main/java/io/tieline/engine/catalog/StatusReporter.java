@@ -1,0 +1,123 @@
+package io.tieline.engine.catalog;
+
+import io.tieline.engine.partition.ActorIndex;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.admin.ReplicaStatus;
+import io.tieline.protocol.cluster.MapVersions;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteSettings;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.GroupStatus;
+import io.tieline.raft.Replica;
+import io.tieline.raft.ReplicationHost;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Describes this node to operators and to the catalog.
+ *
+ * <p>A node is ready once each replica that the map assigns to it has joined its group. It then
+ * stays ready while it receives further replicas or a group loses its quorum, because it can still
+ * serve cached views and forward events.
+ */
+final class StatusReporter {
+  private final NodeDirectory directory;
+  private final ReplicationHost replication;
+  private final PartitionHost partitions;
+  private boolean joinedAllGroups;
+  private boolean stopping;
+
+  StatusReporter(NodeDirectory directory, ReplicationHost replication, PartitionHost partitions) {
+    this.directory = directory;
+    this.replication = replication;
+    this.partitions = partitions;
+  }
+
+  void markStopping() {
+    stopping = true;
+  }
+
+  List<Replica> listReplicas() {
+    return replication.getStatuses().stream()
+        .map(status -> Objects.requireNonNull(replication.findReplica(status.groupId())))
+        .toList();
+  }
+
+  NodeStatus createStatus() {
+    SiteMap site = directory.getOwnSite();
+    return new NodeStatus(
+        directory.getSelf(),
+        directory.getApplication(),
+        partitions.getApplication().getVersion(),
+        SiteSettings.SUPPORTED_FEATURE_LEVEL,
+        MapVersions.of(directory.getMap()),
+        site != null && site.isLoaded(),
+        findReadinessProblem(),
+        replication.getStatuses().stream().map(this::createReplicaStatus).toList());
+  }
+
+  String findReadinessProblem() {
+    NodeInfo self = directory.getSelf();
+    SiteMap site = directory.getOwnSite();
+    if (stopping) {
+      return "the node is shutting down";
+    }
+    if (site == null) {
+      return "the node has no cluster map; it waits for its peers, 'cluster init' or 'cluster add-node'";
+    }
+    Endpoint mappedEndpoint = directory.findEndpoint(self.name());
+    if (mappedEndpoint == null) {
+      return "the node was removed from the cluster";
+    }
+    if (!mappedEndpoint.equals(self.endpoint())) {
+      return "the cluster knows this node at "
+          + mappedEndpoint
+          + "; run 'cluster add-node' to change that to "
+          + self.endpoint();
+    }
+    if (!site.isLoaded()) {
+      return "'cluster init' has not finished with site " + site.name();
+    }
+    for (PartitionInfo group : joinedAllGroups ? List.<PartitionInfo>of() : site.listGroups()) {
+      String problem = group.replicas().contains(self.name()) ? findJoinProblem(group.id()) : "";
+      if (!problem.isEmpty()) {
+        return "group " + group.id() + ": " + problem;
+      }
+    }
+    joinedAllGroups = true;
+    return "";
+  }
+
+  private String findJoinProblem(int groupId) {
+    GroupStatus status = replication.findStatus(groupId);
+    if (status == null) {
+      return "this node has no replica yet, and waits for the group's leader";
+    }
+    if (!status.joined()) {
+      return status.waitReason().isEmpty() ? "the replica has not joined yet" : status.waitReason();
+    }
+    return PartitionInfo.isCatalog(groupId)
+            || partitions.findActorIndex(groupId) != null
+            || !partitions.findApplicationProblem(groupId).isEmpty()
+        ? ""
+        : "the replica has not loaded its actors yet";
+  }
+
+  private ReplicaStatus createReplicaStatus(GroupStatus status) {
+    ActorIndex index = partitions.findActorIndex(status.groupId());
+    String problem = partitions.findApplicationProblem(status.groupId());
+    return new ReplicaStatus(
+        status.groupId(),
+        status.leading() && problem.isEmpty(),
+        status.joined(),
+        status.voters(),
+        problem.isEmpty() ? status.waitReason() : problem,
+        partitions.findActiveVersion(status.groupId()),
+        index == null ? 0 : index.getSourceCount(),
+        index == null ? 0 : index.getAppliedEventCount(),
+        index == null ? 0 : index.getLossWallClockMs());
+  }
+}

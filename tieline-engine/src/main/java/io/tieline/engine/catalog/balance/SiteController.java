@@ -1,0 +1,252 @@
+package io.tieline.engine.catalog.balance;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteMapDelta;
+import io.tieline.protocol.cluster.SiteSettings;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.Replica;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs once a second on the leader of a site's catalog. It collects the nodes' statuses, commits
+ * the {@link MovePlanner}'s changes to the map, and asks each owner whose group differs from the
+ * map to change its voters or to transfer ownership.
+ *
+ * <p>The map is the only durable state, and each request is idempotent, so a new leader continues
+ * any move. The groups' own logs keep every step safe, even if the request is stale.
+ */
+public final class SiteController {
+  /** Request: the site's map version, the group with its replicas, whether to transfer. */
+  private static final String RECONCILE_METHOD = "group.reconcile";
+
+  private static final long ROUND_INTERVAL_NS = 1_000_000_000;
+  private static final long CALL_TIMEOUT_NS = 900_000_000;
+
+  /**
+   * A transfer pauses writes briefly, so one that keeps being undone is repeated ever more rarely.
+   */
+  private static final long MIN_TRANSFER_INTERVAL_NS = 2_000_000_000L;
+
+  private static final long MAX_TRANSFER_INTERVAL_NS = 128_000_000_000L;
+
+  private static final long MIN_OWNERSHIP_NS = 1_500_000_000L;
+
+  /** An operator waits for a drain, so its transfers are repeated sooner. */
+  private static final long MAX_URGENT_INTERVAL_NS = 8_000_000_000L;
+
+  /** The catalog, as the controller uses it. */
+  public interface Catalog {
+    /** Returns the committed map while this node leads the catalog, otherwise null. */
+    @Nullable SiteMap findLeaderSite();
+
+    void proposeUpdate(SiteMapDelta delta, ControlCallback reply);
+  }
+
+  private record Ownership(String nodeName, long sinceNs) {}
+
+  private record Transfer(String target, long timeNs, long intervalNs) {}
+
+  private final EventLoop loop;
+  private final NodeDirectory directory;
+  private final ControlClient control;
+  private final ReplicationHost replication;
+  private final Catalog catalog;
+  private final StatusCollector collector;
+  private final Timer timer;
+  private final Map<Integer, Transfer> lastTransfers = new HashMap<>();
+  private final Map<Integer, Ownership> ownerships = new HashMap<>();
+  private final SplitPolicy splitPolicy;
+  private @Nullable SiteObserver observer;
+
+  public SiteController(
+      EventLoop loop,
+      NodeDirectory directory,
+      ControlServer server,
+      ControlClient control,
+      ReplicationHost replication,
+      Catalog catalog,
+      SplitPolicy.Splitter splitter) {
+    splitPolicy = new SplitPolicy(splitter);
+    this.loop = loop;
+    this.directory = directory;
+    this.control = control;
+    this.replication = replication;
+    this.catalog = catalog;
+    collector = new StatusCollector(server, control, directory);
+    server.register(RECONCILE_METHOD, Role.NODE, this::handleReconcile);
+    timer = loop.createTimer(this::startRound);
+    timer.scheduleBy(loop.getNowNs());
+  }
+
+  private void startRound() {
+    long startNs = loop.getNowNs();
+    timer.scheduleBy((startNs / ROUND_INTERVAL_NS + 1) * ROUND_INTERVAL_NS);
+    SiteMap site = catalog.findLeaderSite();
+    ClusterMap map = directory.getMap();
+    if (site == null || map == null || !site.isLoaded()) {
+      observer = null;
+      return;
+    }
+    long replaceAfterNs = map.getSettings().replaceAfterMs() * 1_000_000;
+    SiteObserver termObserver =
+        observer != null && observer.replaceAfterNs == replaceAfterNs
+            ? observer
+            : new SiteObserver(replaceAfterNs);
+    observer = termObserver;
+    collector.collectStatuses(
+        site,
+        map.getSettings().clusterId(),
+        statuses -> {
+          SiteMap current = catalog.findLeaderSite();
+          if (current != null && observer == termObserver) {
+            finishRound(current, statuses, termObserver);
+          }
+        });
+  }
+
+  private void finishRound(
+      SiteMap site, Map<String, NodeStatus> statuses, SiteObserver termObserver) {
+    termObserver.recordRound(site, statuses, loop.getNowNs());
+    for (PartitionInfo group : site.partitions()) {
+      SiteObserver.Owner owner = termObserver.findOwner(group.id());
+      ownerships.merge(
+          group.id(),
+          new Ownership(owner == null ? "" : owner.nodeName(), loop.getNowNs()),
+          (known, seen) -> known.nodeName().equals(seen.nodeName()) ? known : seen);
+    }
+    List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
+    long featureLevel =
+        Math.max(site.settings().featureLevel(), termObserver.getCommonFeatureLevel(site));
+    if (moves.isEmpty() && featureLevel == site.settings().featureLevel()) {
+      reconcileGroups(site, termObserver);
+      splitPolicy.checkPartitions(site, termObserver, loop.getNowNs());
+      return;
+    }
+    SiteMap changed =
+        site.withVersion(site.version() + 1)
+            .withSettings(new SiteSettings(featureLevel, site.settings().changes()));
+    for (MovePlanner.Move move : moves) {
+      changed = changed.withGroup(move.group());
+      loop.getLog()
+          .logInfo(
+              "assigning group "
+                  + move.group().id()
+                  + " to "
+                  + move.group().replicas()
+                  + " because "
+                  + move.reason());
+    }
+    SiteMap target = changed;
+    // The delay lets the new map reach the owners first, and leaves the state machine's callback.
+    Timer reconcileTimer = loop.createTimer(() -> reconcileGroups(target, termObserver));
+    catalog.proposeUpdate(
+        SiteMapDelta.create(site, target),
+        ControlCallback.of(
+            ignored -> reconcileTimer.scheduleBy(loop.getNowNs() + ROUND_INTERVAL_NS / 10),
+            message -> {}));
+  }
+
+  private void reconcileGroups(SiteMap site, SiteObserver termObserver) {
+    int freeTransferCount = Math.max(1, site.nodes().size() / 3);
+    for (PartitionInfo group : site.listGroups()) {
+      SiteObserver.Owner owner = termObserver.findOwner(group.id());
+      Endpoint endpoint = owner == null ? null : directory.findEndpoint(owner.nodeName());
+      if (owner == null || endpoint == null) {
+        continue;
+      }
+      boolean transferring =
+          freeTransferCount > 0 && startTransfer(site, group, owner.nodeName(), termObserver);
+      freeTransferCount -= transferring ? 1 : 0;
+      if (transferring || !termObserver.hasMappedVoters(group)) {
+        WireWriter body =
+            MapCodec.writePartition(new WireWriter().writeVarLong(site.version()), group)
+                .writeBoolean(transferring);
+        control.call(
+            endpoint,
+            RECONCILE_METHOD,
+            body,
+            CALL_TIMEOUT_NS,
+            ControlCallback.of(ignored -> {}, message -> {}));
+      }
+    }
+  }
+
+  /** Returns whether ownership should move to the preferred owner now, and records the attempt. */
+  private boolean startTransfer(
+      SiteMap site, PartitionInfo group, String owner, SiteObserver termObserver) {
+    String preferred = group.replicas().getFirst();
+    boolean urgent = site.drainingNodes().contains(owner) || !group.replicas().contains(owner);
+    // Moving the catalog's leadership would gain nothing, and would restart every timeout here.
+    boolean due =
+        urgent
+            ? termObserver.isReady(preferred)
+            : !PartitionInfo.isCatalog(group.id()) && termObserver.isStable(preferred);
+    // A new owner first needs proofs from its feeds; a second change would make views stale.
+    Ownership ownership = ownerships.get(group.id());
+    if (owner.equals(preferred)
+        || (ownership != null && loop.getNowNs() - ownership.sinceNs() < MIN_OWNERSHIP_NS)
+        || !due
+        || site.drainingNodes().contains(preferred)
+        || !termObserver.isServing(preferred, group.id())
+        || !termObserver.hasActiveVersion(preferred, group.id())) {
+      return false;
+    }
+    Transfer last = lastTransfers.get(group.id());
+    long intervalNs = MIN_TRANSFER_INTERVAL_NS;
+    if (last != null && last.target().equals(preferred)) {
+      long elapsedNs = loop.getNowNs() - last.timeNs();
+      if (elapsedNs
+          < Math.min(last.intervalNs(), urgent ? MAX_URGENT_INTERVAL_NS : Long.MAX_VALUE)) {
+        return false;
+      }
+      intervalNs =
+          elapsedNs > 2 * MAX_TRANSFER_INTERVAL_NS
+              ? intervalNs
+              : Math.min(MAX_TRANSFER_INTERVAL_NS, 2 * last.intervalNs());
+    }
+    lastTransfers.put(group.id(), new Transfer(preferred, loop.getNowNs(), intervalNs));
+    return true;
+  }
+
+  private void handleReconcile(WireReader request, ControlCallback reply) {
+    long siteVersion = request.readVarLong();
+    PartitionInfo group = MapCodec.readPartition(request);
+    boolean transferring = request.readBoolean();
+    Replica replica = replication.findReplica(group.id());
+    if (replica == null
+        || !replica.isLeader()
+        || Objects.requireNonNull(directory.getOwnSite()).version() > siteVersion) {
+      reply.onFailure(
+          "node "
+              + directory.getSelf().name()
+              + " does not own group "
+              + group.id()
+              + " or has a newer map");
+      return;
+    }
+    if (transferring) {
+      replica.transferLeadership(group.replicas().getFirst());
+    } else {
+      replica.changeVoters(group.replicas());
+    }
+    reply.onSuccess(new WireWriter(0));
+  }
+}

@@ -1,0 +1,161 @@
+package io.tieline.engine.catalog.balance;
+
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.admin.ReplicaStatus;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one leader of the catalog has seen of its site. It starts empty with each term, so a new
+ * leader waits the full timeouts before it calls a node dead or stable.
+ */
+final class SiteObserver {
+  /** A node gets ownership or balancing moves only after it was ready for this long. */
+  static final long STABLE_AFTER_NS = 10_000_000_000L;
+
+  /** Each partition counts as this many events a second, so that idle ones are spread by number. */
+  private static final double BASE_LOAD = 2_000;
+
+  /** Long bursts of load would otherwise move an owner back and forth. */
+  private static final long OWNER_MOVE_INTERVAL_NS = 120_000_000_000L;
+
+  /** The replica that owns a group, as it last reported. */
+  record Owner(String nodeName, ReplicaStatus replica) {}
+
+  final long replaceAfterNs;
+
+  private final Map<String, Long> lastAnswersNs = new HashMap<>();
+  private final Map<String, Long> readyStartsNs = new HashMap<>();
+  private final Map<Integer, SustainedRate> eventRates = new HashMap<>();
+  private final Map<Integer, Long> ownerMoveTimesNs = new HashMap<>();
+  private Map<String, NodeStatus> statuses = Map.of();
+  private Map<Integer, Owner> owners = Map.of();
+  private long roundTimeNs;
+  private long roundCount;
+
+  SiteObserver(long replaceAfterNs) {
+    this.replaceAfterNs = replaceAfterNs;
+  }
+
+  void recordRound(SiteMap site, Map<String, NodeStatus> newStatuses, long nowNs) {
+    Set<String> nodeNames = new HashSet<>();
+    for (NodeInfo node : site.nodes()) {
+      nodeNames.add(node.name());
+      NodeStatus status = newStatuses.get(node.name());
+      if (status != null || !lastAnswersNs.containsKey(node.name())) {
+        lastAnswersNs.put(node.name(), nowNs);
+      }
+      if (status != null && status.readinessProblem().isEmpty()) {
+        readyStartsNs.putIfAbsent(node.name(), nowNs);
+      } else {
+        readyStartsNs.remove(node.name());
+      }
+    }
+    lastAnswersNs.keySet().retainAll(nodeNames);
+    readyStartsNs.keySet().retainAll(nodeNames);
+    Map<Integer, Owner> newOwners = new HashMap<>();
+    newStatuses.forEach((name, status) ->
+        status.replicas().stream()
+            .filter(ReplicaStatus::owner)
+            .forEach(replica -> newOwners.put(replica.groupId(), new Owner(name, replica))));
+    for (PartitionInfo partition : site.partitions()) {
+      SustainedRate rate = eventRates.computeIfAbsent(partition.id(), id -> new SustainedRate());
+      Owner owner = newOwners.get(partition.id());
+      if (owner == null) {
+        rate.addMissedRound();
+      } else {
+        rate.addReport(owner.nodeName(), owner.replica().eventCount(), nowNs);
+      }
+    }
+    ownerMoveTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= OWNER_MOVE_INTERVAL_NS);
+    statuses = newStatuses;
+    owners = newOwners;
+    roundTimeNs = nowNs;
+    roundCount++;
+  }
+
+  @Nullable Owner findOwner(int groupId) {
+    return owners.get(groupId);
+  }
+
+  /** Records that balancing has moved the group's owner in this round. */
+  void recordOwnerMove(int groupId) {
+    ownerMoveTimesNs.put(groupId, roundTimeNs);
+  }
+
+  boolean hasRecentOwnerMove(int groupId) {
+    return ownerMoveTimesNs.containsKey(groupId);
+  }
+
+  /** Returns whether the node answered in the latest round and was ready. */
+  boolean isReady(String nodeName) {
+    return readyStartsNs.containsKey(nodeName);
+  }
+
+  boolean isStable(String nodeName) {
+    return roundTimeNs - readyStartsNs.getOrDefault(nodeName, roundTimeNs) >= STABLE_AFTER_NS;
+  }
+
+  boolean isDead(String nodeName) {
+    return roundTimeNs - lastAnswersNs.getOrDefault(nodeName, roundTimeNs) >= replaceAfterNs;
+  }
+
+  /** Returns whether the node's replica of the group has joined and waits for nothing. */
+  boolean isServing(String nodeName, int groupId) {
+    NodeStatus status = statuses.get(nodeName);
+    ReplicaStatus replica = status == null ? null : status.findReplica(groupId);
+    return replica != null && replica.joined() && replica.waitReason().isEmpty();
+  }
+
+  /**
+   * Returns whether the node has the application version that the group's log names, if it names
+   * one.
+   */
+  boolean hasActiveVersion(String nodeName, int groupId) {
+    NodeStatus status = statuses.get(nodeName);
+    ReplicaStatus replica = status == null ? null : status.findReplica(groupId);
+    return status != null
+        && replica != null
+        && (replica.applicationVersion().isEmpty()
+            || replica.applicationVersion().equals(status.applicationVersion()));
+  }
+
+  /** Returns the lowest feature level among the site's nodes; 0 unless all of them answered. */
+  long getCommonFeatureLevel(SiteMap site) {
+    return site.nodes().stream()
+        .map(node -> statuses.get(node.name()))
+        .mapToLong(status -> status == null ? 0 : status.featureLevel())
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns whether the group has an owner, whose voters are the map's replicas. */
+  boolean hasMappedVoters(PartitionInfo group) {
+    Owner owner = owners.get(group.id());
+    return owner != null
+        && Set.copyOf(owner.replica().voters()).equals(Set.copyOf(group.replicas()));
+  }
+
+  /** Returns the group's load in events a second; 0 for the catalog. */
+  double getLoad(int groupId) {
+    SustainedRate rate = eventRates.get(groupId);
+    return PartitionInfo.isCatalog(groupId) ? 0 : BASE_LOAD + (rate == null ? 0 : rate.getRate());
+  }
+
+  /** Returns by how much the group's load of the last seconds is above {@link #getLoad}. */
+  double getLoadChange(int groupId) {
+    SustainedRate rate = eventRates.get(groupId);
+    return rate == null ? 0 : rate.getLatestRate() - rate.getRate();
+  }
+
+  /** Returns whether this leader has seen enough rounds to know the loads. */
+  boolean hasLoadHistory() {
+    return roundCount > SustainedRate.MIN_SAMPLE_COUNT;
+  }
+}

@@ -1,0 +1,138 @@
+package io.tieline.engine.catalog.balance;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Gets the status of every node in this site. In a large site one node of each 16 collects for the
+ * others, so that the asker has 16 peers and not 250; when an answer is missing, the next round
+ * uses another collector.
+ */
+final class StatusCollector {
+  /** Request: node names. Reply: the statuses of those that answered. */
+  private static final String COLLECT_METHOD = "node.collect-statuses";
+
+  private static final int GROUP_SIZE = 16;
+  private static final long STATUS_TIMEOUT_NS = 600_000_000;
+  private static final long COLLECT_TIMEOUT_NS = 900_000_000;
+
+  private final ControlClient control;
+  private final NodeDirectory directory;
+  private final Map<Integer, Integer> collectorOffsets = new HashMap<>();
+
+  StatusCollector(ControlServer server, ControlClient control, NodeDirectory directory) {
+    this.control = control;
+    this.directory = directory;
+    server.register(
+        COLLECT_METHOD,
+        Role.NODE,
+        (request, reply) ->
+            askNodes(
+                request.readList(WireReader::readString),
+                statuses ->
+                    reply.onSuccess(
+                        new WireWriter()
+                            .writeList(statuses, (writer, status) -> status.write(writer)))));
+  }
+
+  /**
+   * Calls back within a second with the statuses of the cluster's members that answered, by name.
+   */
+  void collectStatuses(SiteMap site, long clusterId, Consumer<Map<String, NodeStatus>> callback) {
+    int groupCount = Math.ceilDiv(site.nodes().size(), GROUP_SIZE);
+    PartialResult result =
+        new PartialResult(
+            groupCount,
+            statuses -> {
+              Map<String, NodeStatus> statusesByName = new TreeMap<>();
+              statuses.stream()
+                  .filter(status -> status.mapVersions().clusterId() == clusterId)
+                  .forEach(status -> statusesByName.put(status.node().name(), status));
+              callback.accept(statusesByName);
+            });
+    for (int index = 0; index < groupCount; index++) {
+      List<NodeInfo> group =
+          site.nodes()
+              .subList(index * GROUP_SIZE, Math.min(site.nodes().size(), (index + 1) * GROUP_SIZE));
+      if (groupCount == 1) {
+        askNodes(group.stream().map(NodeInfo::name).toList(), result::addPart);
+      } else {
+        askCollector(index, group, result);
+      }
+    }
+  }
+
+  private void askCollector(int groupIndex, List<NodeInfo> group, PartialResult result) {
+    Consumer<List<NodeStatus>> resultHandler =
+        statuses -> {
+          if (statuses.size() < group.size()) {
+            collectorOffsets.merge(groupIndex, 1, Integer::sum);
+          }
+          result.addPart(statuses);
+        };
+    control.call(
+        group
+            .get(Math.floorMod(collectorOffsets.getOrDefault(groupIndex, 0), group.size()))
+            .endpoint(),
+        COLLECT_METHOD,
+        new WireWriter().writeList(group, (writer, node) -> writer.writeString(node.name())),
+        COLLECT_TIMEOUT_NS,
+        ControlCallback.of(
+            reply -> resultHandler.accept(reply.readList(NodeStatus::read)),
+            message -> resultHandler.accept(List.of())));
+  }
+
+  private void askNodes(List<String> nodeNames, Consumer<List<NodeStatus>> callback) {
+    List<Endpoint> endpoints =
+        nodeNames.stream().map(directory::findEndpoint).filter(Objects::nonNull).toList();
+    if (endpoints.isEmpty()) {
+      callback.accept(List.of());
+    }
+    PartialResult result = new PartialResult(endpoints.size(), callback);
+    for (Endpoint endpoint : endpoints) {
+      control.call(
+          endpoint,
+          AdminMethods.GET_STATUS,
+          new WireWriter(0),
+          STATUS_TIMEOUT_NS,
+          ControlCallback.of(
+              reply -> result.addPart(List.of(NodeStatus.read(reply))),
+              message -> result.addPart(List.of())));
+    }
+  }
+
+  private static final class PartialResult {
+    private final List<NodeStatus> statuses = new ArrayList<>();
+    private final Consumer<List<NodeStatus>> callback;
+    private int openPartCount;
+
+    PartialResult(int partCount, Consumer<List<NodeStatus>> callback) {
+      openPartCount = partCount;
+      this.callback = callback;
+    }
+
+    void addPart(List<NodeStatus> part) {
+      statuses.addAll(part);
+      if (--openPartCount == 0) {
+        callback.accept(statuses);
+      }
+    }
+  }
+}

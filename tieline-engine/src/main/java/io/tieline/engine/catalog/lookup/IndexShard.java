@@ -1,0 +1,114 @@
+package io.tieline.engine.catalog.lookup;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * One shard of a site's id index: from an id's hash to its partition, for one topology version. It
+ * is soft state, read from the partitions' owners a few at a time, and it answers while incomplete
+ * by naming the partitions that it lacks.
+ */
+final class IndexShard {
+  /** The hint for a hash that no indexed partition has. No data partition has this id. */
+  static final int ABSENT = 0;
+
+  /** The hint for a hash that several partitions have. */
+  static final int AMBIGUOUS = Integer.MAX_VALUE;
+
+  private static final int PARTITIONS_PER_QUERY = 12;
+  private static final long RETRY_DELAY_NS = 1_000_000_000;
+
+  /** What a shard's content depends on. */
+  record Key(int shard, int shardCount, long topologyVersion) {
+    static Key read(WireReader input) {
+      return new Key(input.readVarInt(), input.readVarInt(), input.readVarLong());
+    }
+
+    WireWriter write(WireWriter output) {
+      return output.writeVarLong(shard).writeVarLong(shardCount).writeVarLong(topologyVersion);
+    }
+  }
+
+  private final Key key;
+  private final SitePeers peers;
+  private final NodeDirectory directory;
+  private final Timer loadTimer;
+  private final Long2LongHashMap partitionsByHash = new Long2LongHashMap(ABSENT);
+  private final Set<Integer> missingPartitions = new LinkedHashSet<>();
+  private boolean closed;
+
+  IndexShard(Key key, SiteMap site, SitePeers peers, NodeDirectory directory) {
+    this.key = key;
+    this.peers = peers;
+    this.directory = directory;
+    // Each shard starts elsewhere in the list, so that no owner gets all requests at once.
+    int count = site.partitions().size();
+    for (int offset = 0; offset < count; offset++) {
+      missingPartitions.add(
+          site.partitions().get((key.shard() * count / key.shardCount() + offset) % count).id());
+    }
+    loadTimer = peers.getLoop().createTimer(this::loadPartitions);
+    loadTimer.scheduleBy(peers.getLoop().getNowNs());
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  /** Reads hashes to the end of {@code request}; writes the missing partitions and a hint each. */
+  WireWriter writeHints(WireReader request, WireWriter reply) {
+    reply.writeList(missingPartitions, (writer, id) -> writer.writeVarLong(id));
+    while (request.hasRemaining()) {
+      reply.writeVarLong(partitionsByHash.get(request.readLong()));
+    }
+    return reply;
+  }
+
+  private void loadPartitions() {
+    SiteMap site = directory.getOwnSite();
+    if (closed || site == null || missingPartitions.isEmpty()) {
+      return;
+    }
+    List<Integer> selected = missingPartitions.stream().limit(PARTITIONS_PER_QUERY).toList();
+    // Partitions that do not answer go to the end, so that they delay no other.
+    selected.forEach(missingPartitions::remove);
+    missingPartitions.addAll(selected);
+    List<PartitionInfo> partitions =
+        site.partitions().stream().filter(partition -> selected.contains(partition.id())).toList();
+    new ReplicaQuery(
+            peers,
+            ReplicaQueryServer.HASH_METHOD,
+            key.topologyVersion(),
+            (partitionIds, output) -> {
+              output.writeVarLong(key.shard()).writeVarLong(key.shardCount());
+              return this::addHashes;
+            },
+            complete ->
+                loadTimer.scheduleBy(
+                    peers.getLoop().getNowNs()
+                        + (missingPartitions.containsAll(selected) ? RETRY_DELAY_NS : 0)))
+        .withMinTimeout(SitePeers.INDEXED_CALL_TIMEOUT_NS)
+        .start(partitions);
+  }
+
+  private void addHashes(List<Integer> partitionIds, WireReader result) {
+    for (int partitionId : partitionIds) {
+      for (int remaining = result.readInt(); remaining > 0; remaining--) {
+        long hash = result.readLong();
+        long previous = partitionsByHash.put(hash, partitionId);
+        if (previous != ABSENT && previous != partitionId) {
+          partitionsByHash.put(hash, AMBIGUOUS);
+        }
+      }
+      missingPartitions.remove(partitionId);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.tieline.engine.catalog.lookup;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.ProofWaiter;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.HeapShare;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Answers the look-ups of {@link LookupCodec} for this node's whole site.
+ *
+ * <p>To confirm that ids are absent, it asks the proven owner of every partition. In a site with an
+ * id index it first asks the catalog whether the indexed topology version is still current; the
+ * index can then confirm absence by itself. Without an answer from the catalog it asks the owners.
+ */
+public final class LookupService {
+  private static final long CATALOG_TIMEOUT_NS = 250_000_000;
+
+  /**
+   * Larger requests are queued and run one per timer call, so that heartbeats pass between them.
+   */
+  private static final int MAX_IMMEDIATE_ID_COUNT = 256;
+
+  /** The open searches at which a large request is refused, and a small one. */
+  private static final int MAX_BULK_SEARCH_COUNT = 256;
+
+  private static final int MAX_SEARCH_COUNT = 4096;
+
+  /** The memory of an id in an open search, without its characters. */
+  private static final int ID_OVERHEAD_BYTES = 56;
+
+  private final NodeDirectory directory;
+  private final SitePeers peers;
+  private final IdIndex index;
+  private final PartitionHost partitions;
+  private final ArrayDeque<Runnable> queuedSearches = new ArrayDeque<>();
+  private final Timer queueTimer;
+  private final FanOutQueue fanOutQueue = new FanOutQueue();
+  private int openSearchCount;
+  private long openSearchBytes;
+
+  public LookupService(
+      EventLoop loop,
+      NodeDirectory directory,
+      ControlServer server,
+      ControlClient control,
+      ReplicationHost replication,
+      PartitionHost partitions,
+      ProofWaiter proofWaiter) {
+    this.directory = directory;
+    this.partitions = partitions;
+    queueTimer = loop.createTimer(this::startQueuedSearch);
+    peers = new SitePeers(loop, control, directory);
+    index = new IdIndex(directory, server, peers);
+    new ReplicaQueryServer(directory, server, replication, partitions, proofWaiter);
+    server.register(LookupCodec.LOCATE_METHOD, requireMap(this::handleLocate));
+    server.register(
+        LookupCodec.PROBE_METHOD,
+        requireMap((request, reply) -> reply.onSuccess(new WireWriter().writeBoolean(isBusy()))));
+    server.register(LookupCodec.LIST_METHOD, Role.VIEWER, requireMap(this::handleList));
+  }
+
+  private ControlServer.Handler requireMap(ControlServer.Handler handler) {
+    return (request, reply) -> {
+      if (directory.getMap() == null) {
+        reply.onFailure("node " + directory.getSelf().name() + " has no cluster map");
+      } else {
+        handler.handle(request, reply);
+      }
+    };
+  }
+
+  private void handleLocate(WireReader request, ControlCallback reply) {
+    boolean confirming = request.readBoolean();
+    int typeIndex = readTypeIndex(request);
+    int requestBytes = request.getRemaining();
+    List<String> ids = LookupCodec.readIds(request);
+    long searchBytes = requestBytes + (long) ID_OVERHEAD_BYTES * ids.size();
+    boolean bulk = ids.size() > MAX_IMMEDIATE_ID_COUNT;
+    long maxBytes = HeapShare.LOOKUPS.computeBytes(peers.getLoop().getMaxHeapBytes());
+    if (openSearchCount >= (bulk ? MAX_BULK_SEARCH_COUNT : MAX_SEARCH_COUNT)
+        || openSearchBytes + searchBytes > (bulk ? maxBytes / 4 * 3 : maxBytes)) {
+      reply.onFailure(
+          "node " + directory.getSelf().name() + " has " + openSearchCount + " open look-ups");
+      return;
+    }
+    openSearchCount++;
+    openSearchBytes += searchBytes;
+    Consumer<WireWriter> resultHandler =
+        result -> {
+          openSearchCount--;
+          openSearchBytes -= searchBytes;
+          reply.onSuccess(result);
+        };
+    if (bulk) {
+      queuedSearches.add(() -> startSearch(typeIndex, ids, confirming, resultHandler));
+      queueTimer.scheduleBy(peers.getLoop().getNowNs());
+    } else {
+      startSearch(typeIndex, ids, confirming, resultHandler);
+    }
+  }
+
+  /** A node that hears none of its peers is not busy, so that its clients try another. */
+  private boolean isBusy() {
+    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    return !queuedSearches.isEmpty()
+        || (openSearchCount > 0 && IndexLayout.countShards(site) > 0 && peers.hasRecentReply());
+  }
+
+  private void startQueuedSearch() {
+    queuedSearches.remove().run();
+    if (!queuedSearches.isEmpty()) {
+      queueTimer.scheduleBy(peers.getLoop().getNowNs());
+    }
+  }
+
+  private void startSearch(
+      int typeIndex, List<String> ids, boolean confirming, Consumer<WireWriter> resultHandler) {
+    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    SiteSearch search =
+        new SiteSearch(peers, fanOutQueue, site, typeIndex, ids, confirming, resultHandler);
+    // The confirmed version lets a router cache the unknown ids of a bulk look-up.
+    if (confirming && (index.getShardCount() > 0 || ids.size() > MAX_IMMEDIATE_ID_COUNT)) {
+      searchAfterCatalogCheck(site, search);
+    } else {
+      searchIndexOrPartitions(search);
+    }
+  }
+
+  private void searchIndexOrPartitions(SiteSearch search) {
+    if (index.getShardCount() == 0) {
+      search.searchPartitions(partitions);
+    } else {
+      search.searchIndex(index);
+    }
+  }
+
+  private void searchAfterCatalogCheck(SiteMap site, SiteSearch search) {
+    boolean[] started = {false};
+    Timer fallbackTimer =
+        peers
+            .getLoop()
+            .createTimer(() -> {
+              started[0] = true;
+              search.searchPartitions(partitions);
+            });
+    fallbackTimer.scheduleBy(peers.getLoop().getNowNs() + CATALOG_TIMEOUT_NS);
+    for (String replica : site.catalog().replicas()) {
+      peers.call(
+          replica,
+          AdminMethods.CHECK_TOPOLOGY,
+          new WireWriter().writeVarLong(site.topologyVersion()),
+          ControlCallback.of(
+              confirmation -> {
+                if (!started[0]) {
+                  started[0] = true;
+                  fallbackTimer.cancel();
+                  search.confirmVersion();
+                  searchIndexOrPartitions(search);
+                }
+              },
+              message -> {}));
+    }
+  }
+
+  /** A page states that no other id lies between its ids, so only proven owners answer. */
+  private void handleList(WireReader request, ControlCallback reply) {
+    int typeIndex = readTypeIndex(request);
+    String afterId = LookupCodec.readId(request);
+    int limit = request.readIndex(LookupCodec.MAX_ID_COUNT + 1);
+    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    long version = site.getStableVersion();
+    if (version == 0) {
+      reply.onFailure("the topology of site " + site.name() + " is changing");
+      return;
+    }
+    List<String> ids = new ArrayList<>();
+    new ReplicaQuery(
+            peers,
+            ReplicaQueryServer.LIST_METHOD,
+            version,
+            (partitionIds, output) -> {
+              output.writeVarLong(typeIndex).writeString(afterId).writeVarLong(limit);
+              return (covered, result) -> {
+                ids.addAll(result.readList(WireReader::readString));
+                List<String> first = LookupCodec.selectFirstIds(ids, limit);
+                ids.clear();
+                ids.addAll(first);
+              };
+            },
+            complete -> {
+              if (complete) {
+                reply.onSuccess(
+                    new WireWriter().writeVarLong(version).writeList(ids, WireWriter::writeString));
+              } else {
+                reply.onFailure("a partition of site " + site.name() + " did not answer");
+              }
+            })
+        .start(site.partitions());
+  }
+
+  private int readTypeIndex(WireReader request) {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    return request.readIndex(map.getSettings().schemas().size());
+  }
+}

@@ -1,0 +1,186 @@
+package io.tieline.engine.catalog.lookup;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.catalog.ProofWaiter;
+import io.tieline.engine.partition.ActorIndex;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.state.ActorKey;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.raft.Replica;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Answers {@link ReplicaQuery} from this node's replicas. A request is (current, partition ids,
+ * arguments); a reply is (stable topology version or 0, the partitions that it covers, result).
+ * With {@code current}, only partitions whose ownership is proven after the arrival are covered.
+ */
+final class ReplicaQueryServer {
+  /** Arguments: a query of ids. Result: the matches. */
+  static final String FIND_METHOD = "replica.find";
+
+  /** Arguments: type index, the id to start above, limit. Result: the ids. */
+  static final String LIST_METHOD = "replica.list";
+
+  /** Arguments: shard, shard count. Result: for each covered partition, a count and the hashes. */
+  static final String HASH_METHOD = "replica.hashes";
+
+  private interface Evaluator {
+    void evaluate(Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result);
+  }
+
+  private final NodeDirectory directory;
+  private final ReplicationHost replication;
+  private final PartitionHost partitions;
+  private final ProofWaiter proofWaiter;
+
+  ReplicaQueryServer(
+      NodeDirectory directory,
+      ControlServer server,
+      ReplicationHost replication,
+      PartitionHost partitions,
+      ProofWaiter proofWaiter) {
+    this.directory = directory;
+    this.replication = replication;
+    this.partitions = partitions;
+    this.proofWaiter = proofWaiter;
+    server.register(
+        FIND_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::findIds));
+    server.register(
+        LIST_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::listIds));
+    server.register(
+        HASH_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::listHashes));
+  }
+
+  static ActorKey[] createKeys(int typeIndex, List<String> ids) {
+    return ids.stream().map(id -> new ActorKey(typeIndex, id)).toArray(ActorKey[]::new);
+  }
+
+  /** Fills in the locations of those {@code keys} that have none yet and are in the partition. */
+  static void findLocations(int partitionId, ActorIndex index, ActorKey[] keys, long[] locations) {
+    for (int position = 0; position < locations.length; position++) {
+      int handle = locations[position] >= 0 ? -1 : index.findHandle(keys[position]);
+      if (handle >= 0) {
+        locations[position] = Directory.createLocation(partitionId, handle);
+      }
+    }
+  }
+
+  private void handleQuery(WireReader request, ControlCallback reply, Evaluator evaluator) {
+    boolean current = request.readBoolean();
+    List<Integer> partitionIds = request.readList(WireReader::readVarInt);
+    if (!current) {
+      sendReply(partitionIds, request, reply, evaluator);
+      return;
+    }
+    WireReader arguments = new WireReader(request.readRaw(request.getRemaining()));
+    proofWaiter.waitForProofs(
+        partitionIds.stream()
+            .map(replication::findReplica)
+            .filter(Objects::nonNull)
+            .map(Replica.class::cast)
+            .toList(),
+        proven -> {
+          try {
+            sendReply(
+                proven.stream().map(Replica::getGroupId).filter(this::canConfirmAbsence).toList(),
+                arguments,
+                reply,
+                evaluator);
+          } catch (MalformedDataException exception) {
+            reply.onFailure(exception.toString());
+          }
+        });
+  }
+
+  /** This node's map may not yet show a topology change that the partition's log does. */
+  private boolean canConfirmAbsence(int partitionId) {
+    ActorIndex index = partitions.findActorIndex(partitionId);
+    return index != null && !index.isChanging();
+  }
+
+  private void sendReply(
+      List<Integer> partitionIds,
+      WireReader arguments,
+      ControlCallback reply,
+      Evaluator evaluator) {
+    SiteMap site = directory.getOwnSite();
+    if (site == null) {
+      reply.onFailure("node " + directory.getSelf().name() + " has no cluster map");
+      return;
+    }
+    Map<Integer, ActorIndex> indexes = new LinkedHashMap<>();
+    for (int partitionId : partitionIds) {
+      ActorIndex index = partitions.findRecentActorIndex(partitionId);
+      if (index != null) {
+        indexes.put(partitionId, index);
+      }
+    }
+    WireWriter body =
+        new WireWriter()
+            .writeVarLong(site.getStableVersion())
+            .writeList(indexes.keySet(), (writer, id) -> writer.writeVarLong(id));
+    if (!indexes.isEmpty()) {
+      evaluator.evaluate(indexes, arguments, body);
+    }
+    reply.onSuccess(body);
+  }
+
+  private void findIds(Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result) {
+    int typeIndex = arguments.readIndex(countTypes());
+    ActorKey[] keys = createKeys(typeIndex, arguments.readList(WireReader::readString));
+    long[] locations = new long[keys.length];
+    Arrays.fill(locations, Directory.UNKNOWN);
+    indexes.forEach((partitionId, index) -> findLocations(partitionId, index, keys, locations));
+    LookupCodec.writeMatches(result, locations);
+  }
+
+  private void listIds(Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result) {
+    int typeIndex = arguments.readIndex(countTypes());
+    String afterId = arguments.readString();
+    int limit = arguments.readVarInt();
+    List<String> ids = new ArrayList<>();
+    indexes.values().forEach(index -> ids.addAll(index.listIds(typeIndex, afterId, limit)));
+    result.writeList(LookupCodec.selectFirstIds(ids, limit), WireWriter::writeString);
+  }
+
+  private void listHashes(
+      Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result) {
+    int shard = arguments.readVarInt();
+    int shardCount = Math.max(1, arguments.readVarInt());
+    for (ActorIndex index : indexes.values()) {
+      int countOffset = result.skipBytes(Integer.BYTES);
+      for (int typeIndex = 0; typeIndex < countTypes(); typeIndex++) {
+        int hashedType = typeIndex;
+        index.forEachId(
+            typeIndex,
+            id -> {
+              long hash = IndexLayout.hashId(hashedType, id);
+              if (IndexLayout.getShard(hash, shardCount) == shard) {
+                result.writeLong(hash);
+              }
+            });
+      }
+      result.setInt(countOffset, (result.getLength() - countOffset - Integer.BYTES) / Long.BYTES);
+    }
+  }
+
+  private int countTypes() {
+    ClusterMap map = directory.getMap();
+    return map == null ? 0 : map.getSettings().schemas().size();
+  }
+}

@@ -1,0 +1,224 @@
+package io.tieline.engine.catalog.operation;
+
+import io.tieline.engine.catalog.placement.PlacementPlanner;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Adds, drains and removes nodes. Each operation only edits the site's node list and waits: the
+ * catalog moves the replicas. All are idempotent, and an interrupted drain continues by itself.
+ */
+public final class MembershipEditor {
+  private final AdminClient admin;
+  private final ClusterMap map;
+  private final Consumer<String> progressListener;
+  private String lastProgress = "";
+
+  /** Creates an editor of the cluster that {@code map}, a recent copy, describes. */
+  public MembershipEditor(AdminClient admin, ClusterMap map, Consumer<String> progressListener) {
+    this.admin = admin;
+    this.map = map;
+    this.progressListener = progressListener;
+  }
+
+  /**
+   * Adds a started node to its site, and completes once it is ready. For a member, this ends its
+   * drain and records its present addresses.
+   */
+  public CompletableFuture<SiteMap> addNode(NodeInfo node) {
+    SiteMap site = map.findSite(node.site());
+    if (site == null) {
+      throw new IllegalArgumentException(
+          "node "
+              + node.name()
+              + " is in the site '"
+              + node.site()
+              + "'; the cluster's sites are "
+              + map.listSiteNames());
+    }
+    return admin
+        .retryStep("reach node " + node.name(), attempt -> admin.getStatus(node.endpoint()))
+        .thenCompose(status -> checkCandidate(node, status))
+        .thenCompose(ignored ->
+            admin.updateSite(
+                site,
+                current ->
+                    checkLoaded(current)
+                        .withNodes(
+                            Stream.concat(
+                                    listOtherNodes(current, node.name()).stream(), Stream.of(node))
+                                .toList(),
+                            current.drainingNodes().stream()
+                                .filter(name -> !name.equals(node.name()))
+                                .toList())))
+        .thenCompose(updated ->
+            admin
+                .retryStep(
+                    "send the map to node " + node.name(),
+                    attempt -> admin.pushMap(node.endpoint(), map.withSite(updated)))
+                .thenCompose(ignored -> admin.waitUntilReady(node))
+                .thenApply(ignored -> updated));
+  }
+
+  /** Completes once the node, which may be down, is a member of no group. It stays in the map. */
+  public CompletableFuture<SiteMap> drainNode(String nodeName) {
+    NodeInfo node = map.findNode(nodeName);
+    SiteMap site = node == null ? null : map.findSite(node.site());
+    if (site == null) {
+      throw new IllegalArgumentException("the cluster has no node named '" + nodeName + "'");
+    }
+    return admin
+        .updateSite(site, markDraining(nodeName))
+        .thenCompose(marked ->
+            admin.retryStep("drain node " + nodeName, attempt -> checkDrained(marked, nodeName)));
+  }
+
+  /** Drains the node and takes it out of the map. */
+  public CompletableFuture<SiteMap> removeNode(String nodeName) {
+    return drainNode(nodeName)
+        .thenCompose(drained ->
+            admin.updateSite(
+                drained,
+                current -> {
+                  if (current.listGroups().stream()
+                      .anyMatch(group -> group.replicas().contains(nodeName))) {
+                    throw new IllegalStateException(
+                        "node " + nodeName + " was added again during its removal");
+                  }
+                  return current.withNodes(
+                      listOtherNodes(current, nodeName),
+                      current.drainingNodes().stream()
+                          .filter(name -> !name.equals(nodeName))
+                          .toList());
+                }));
+  }
+
+  private CompletableFuture<Boolean> checkCandidate(NodeInfo node, NodeStatus status) {
+    status.checkIdentity(node, map.getSettings().application());
+    long clusterId = status.mapVersions().clusterId();
+    if (clusterId != 0 && clusterId != map.getSettings().clusterId()) {
+      throw new IllegalArgumentException(
+          "node " + node.name() + " belongs to another cluster; empty its data directory first");
+    }
+    for (NodeInfo member : map.listNodes()) {
+      boolean sameName = member.name().equals(node.name());
+      if (sameName
+          ? !member.site().equals(node.site())
+          : member.endpoint().equals(node.endpoint())) {
+        throw new IllegalArgumentException(
+            "node "
+                + node.name()
+                + " has the "
+                + (sameName ? "name" : "address")
+                + " of the member "
+                + member.name()
+                + " in site "
+                + member.site()
+                + "; remove that member first");
+      }
+    }
+    NodeInfo existing = map.findNode(node.name());
+    if (existing == null || existing.endpoint().equals(node.endpoint())) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return admin
+        .getStatus(existing.endpoint())
+        .handle((other, failure) -> {
+          if (failure == null
+              && other.node().name().equals(node.name())
+              && !other.node().equals(status.node())) {
+            throw new IllegalArgumentException(
+                "a node named " + node.name() + " is still running at " + existing.endpoint());
+          }
+          return true;
+        });
+  }
+
+  private static UnaryOperator<SiteMap> markDraining(String nodeName) {
+    return site -> {
+      if (checkLoaded(site).findNodeIndex(nodeName) < 0) {
+        throw new IllegalArgumentException(
+            "site " + site.name() + " has no node named '" + nodeName + "'");
+      }
+      SiteMap marked =
+          site.withNodes(
+              site.nodes(),
+              Stream.concat(site.drainingNodes().stream(), Stream.of(nodeName)).toList());
+      int remainingCount = marked.nodes().size() - marked.drainingNodes().size();
+      if (remainingCount < PlacementPlanner.REPLICA_COUNT
+          && site.listGroups().stream().anyMatch(group -> group.replicas().contains(nodeName))) {
+        throw new IllegalArgumentException(
+            "without "
+                + nodeName
+                + ", site "
+                + site.name()
+                + " would have "
+                + remainingCount
+                + " nodes for "
+                + PlacementPlanner.REPLICA_COUNT
+                + " replicas; run 'cluster add-node' first");
+      }
+      return marked;
+    };
+  }
+
+  private CompletableFuture<SiteMap> checkDrained(SiteMap known, String nodeName) {
+    return admin
+        .readSite(known)
+        .thenCompose(site ->
+            ClusterStatus.collectSite(admin, site)
+                .thenApply(status -> {
+                  if (site.findNodeIndex(nodeName) >= 0
+                      && !site.drainingNodes().contains(nodeName)) {
+                    throw new IllegalStateException(
+                        "node " + nodeName + " was added again during its drain");
+                  }
+                  // Only an owner knows its voters, so a group without one may still need the node.
+                  List<Integer> groupIds =
+                      status.groups().stream()
+                          .filter(group ->
+                              group.owner() == null
+                                  || group.replicas().contains(nodeName)
+                                  || group.voters().contains(nodeName))
+                          .map(ClusterStatus.Group::id)
+                          .toList();
+                  if (groupIds.isEmpty()) {
+                    return site;
+                  }
+                  String progress =
+                      "node "
+                          + nodeName
+                          + " may still be a member of "
+                          + groupIds.size()
+                          + " groups";
+                  if (!progress.equals(lastProgress)) {
+                    lastProgress = progress;
+                    progressListener.accept(progress);
+                  }
+                  throw new AdminException(
+                      progress + " " + groupIds + "; the drain continues, see 'cluster status'");
+                }));
+  }
+
+  private static SiteMap checkLoaded(SiteMap site) {
+    if (!site.isLoaded()) {
+      throw new IllegalStateException(
+          "'cluster init' has not finished with site " + site.name() + "; run it again");
+    }
+    return site;
+  }
+
+  private static List<NodeInfo> listOtherNodes(SiteMap site, String nodeName) {
+    return site.nodes().stream().filter(node -> !node.name().equals(nodeName)).toList();
+  }
+}

@@ -1,0 +1,163 @@
+package io.tieline.engine.catalog.operation;
+
+import io.tieline.engine.catalog.placement.PlacementPlanner;
+import io.tieline.engine.partition.TopologyCommands;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Adds empty partitions to a running site.
+ *
+ * <p>The catalog first reserves each id with its replicas, so that one id never names two groups.
+ * The group is then created and activated, and only then listed. An interrupted run leaves
+ * reservations, which the next run completes if their nodes are ready and otherwise skips.
+ */
+public final class PartitionCreator {
+  /** The site's map after the creation, and the ids of the new partitions. */
+  public record Result(SiteMap site, List<Integer> partitionIds) {}
+
+  private final AdminClient admin;
+  private final ClusterMap map;
+
+  public PartitionCreator(AdminClient admin, ClusterMap map) {
+    this.admin = admin;
+    this.map = map;
+  }
+
+  /**
+   * Creates {@code count} partitions on the nodes that have the fewest, with an empty definition at
+   * {@code topologyVersion}.
+   */
+  public CompletableFuture<Result> createPartitions(
+      SiteMap known, int count, long topologyVersion) {
+    return admin
+        .readSite(known)
+        .thenCompose(site -> ClusterStatus.collectSite(admin, site))
+        .thenCompose(status -> {
+          List<String> readyNodes =
+              status.nodes().stream()
+                  .filter(node -> node.problem().isEmpty())
+                  .map(ClusterStatus.Node::name)
+                  .toList();
+          return admin
+              .updateSite(known, site -> reservePartitions(site, readyNodes, count))
+              .thenCompose(site ->
+                  activatePartitions(
+                      site,
+                      listUsableReservations(site, readyNodes).subList(0, count),
+                      topologyVersion));
+        });
+  }
+
+  private CompletableFuture<Result> activatePartitions(
+      SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
+    GroupLoader loader = new GroupLoader(admin, map.withSite(site));
+    List<byte[]> commands =
+        TopologyCommands.encodeDefinition(
+            map.getSettings(), topologyVersion, List.of(), input -> 0);
+    return AdminClient.runForEach(
+            partitions.stream()
+                .flatMap(partition -> partition.replicas().stream())
+                .distinct()
+                .toList(),
+            loader::createGroups)
+        .thenCompose(ignored ->
+            AdminClient.runForEach(
+                partitions, partition -> loader.loadPartition(partition, commands)))
+        .thenCompose(
+            ignored -> admin.updateSite(site, current -> listPartitions(current, partitions)))
+        .thenApply(
+            listed -> new Result(listed, partitions.stream().map(PartitionInfo::id).toList()));
+  }
+
+  private static SiteMap listPartitions(SiteMap site, List<PartitionInfo> created) {
+    List<PartitionInfo> added =
+        site.reservedPartitions().stream().filter(created::contains).toList();
+    return site.withPartitions(
+            Stream.concat(site.partitions().stream(), added.stream()).toList(), site.pinnedViews())
+        .withReservedPartitions(
+            site.reservedPartitions().stream()
+                .filter(reserved -> !added.contains(reserved))
+                .toList());
+  }
+
+  private static SiteMap reservePartitions(SiteMap site, List<String> readyNodes, int count) {
+    List<String> candidates = listCandidates(site, readyNodes);
+    int replicaCount =
+        Math.min(PlacementPlanner.REPLICA_COUNT, site.nodes().size() - site.drainingNodes().size());
+    if (!site.isLoaded() || candidates.size() < replicaCount) {
+      throw new IllegalStateException(
+          "a new partition in site "
+              + site.name()
+              + " needs "
+              + replicaCount
+              + " ready nodes, but there are "
+              + candidates.size());
+    }
+    List<PartitionInfo> reserved = new ArrayList<>(site.reservedPartitions());
+    List<PartitionInfo> placed = new ArrayList<>(site.partitions());
+    placed.addAll(listUsableReservations(site, readyNodes));
+    int lastId =
+        Stream.concat(site.listGroups().stream(), reserved.stream())
+            .mapToInt(PartitionInfo::id)
+            .max()
+            .orElseThrow();
+    while (placed.size() < site.partitions().size() + count) {
+      placed.add(new PartitionInfo(++lastId, selectReplicas(placed, candidates, replicaCount)));
+      reserved.add(placed.getLast());
+    }
+    return site.withReservedPartitions(reserved);
+  }
+
+  /** Takes the node that owns the fewest, then those with the fewest replicas, its peers first. */
+  private static List<String> selectReplicas(
+      List<PartitionInfo> placed, List<String> candidates, int replicaCount) {
+    Comparator<String> byReplicaCount =
+        Comparator.comparingLong(
+            name -> placed.stream().filter(group -> group.replicas().contains(name)).count());
+    String owner =
+        candidates.stream()
+            .min(
+                Comparator.comparingLong((String name) ->
+                        placed.stream()
+                            .filter(group -> group.replicas().getFirst().equals(name))
+                            .count())
+                    .thenComparing(byReplicaCount))
+            .orElseThrow();
+    List<String> peers =
+        placed.stream()
+            .map(PartitionInfo::replicas)
+            .filter(replicas -> replicas.contains(owner))
+            .flatMap(List::stream)
+            .toList();
+    return Stream.concat(
+            Stream.of(owner),
+            candidates.stream()
+                .filter(name -> !name.equals(owner))
+                .sorted(byReplicaCount.thenComparing(name -> !peers.contains(name))))
+        .limit(replicaCount)
+        .toList();
+  }
+
+  private static List<PartitionInfo> listUsableReservations(SiteMap site, List<String> readyNodes) {
+    List<String> candidates = listCandidates(site, readyNodes);
+    return site.reservedPartitions().stream()
+        .filter(reserved -> candidates.containsAll(reserved.replicas()))
+        .toList();
+  }
+
+  private static List<String> listCandidates(SiteMap site, List<String> readyNodes) {
+    return site.nodes().stream()
+        .map(node -> node.name())
+        .filter(name -> readyNodes.contains(name) && !site.drainingNodes().contains(name))
+        .toList();
+  }
+}

@@ -1,0 +1,153 @@
+package io.tieline.engine.catalog.placement;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteSettings;
+import io.tieline.protocol.cluster.SiteSummary;
+import io.tieline.protocol.runtime.Endpoint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Plans a new cluster. The result depends on the set of nodes and not on their order.
+ *
+ * <p>A site's nodes form disjoint groups of three (the last has up to five), and a partition's
+ * replicas are its owner and the owner's successors in that group. Each node therefore replicates
+ * with two to four peers, however large the site is.
+ */
+public final class PlacementPlanner {
+  /** The number of replicas of a group, in a site with at least that many nodes. */
+  public static final int REPLICA_COUNT = 3;
+
+  private PlacementPlanner() {}
+
+  /** Returns the plan, or throws {@link IllegalArgumentException} if the input is inconsistent. */
+  public static Placement planPlacement(
+      Graph graph, List<NodeInfo> nodes, ClusterSettings settings, PlacementLimits limits) {
+    Map<String, List<NodeInfo>> nodesBySite = groupBySite(nodes);
+    GraphValidator.validateGraph(graph, settings, nodesBySite.keySet());
+    List<SiteMap> sites = new ArrayList<>();
+    Map<ActorAddress, Integer> partitionsByView = new HashMap<>();
+    nodesBySite.forEach((name, siteNodes) ->
+        sites.add(planSite(sites.size(), siteNodes, graph, settings, limits, partitionsByView)));
+    Map<Integer, List<ViewDefinition>> viewsByPartition = new TreeMap<>();
+    SiteDigests digests =
+        new SiteDigests(
+            graph,
+            sites.size(),
+            view -> PartitionInfo.getSiteIndex(Objects.requireNonNull(partitionsByView.get(view))));
+    sites.replaceAll(site -> site.withSummary(digests.createSummary(site.getIndex())));
+    sites.forEach(site ->
+        site.partitions()
+            .forEach(partition -> viewsByPartition.put(partition.id(), new ArrayList<>())));
+    for (ViewDefinition view : graph.views()) {
+      viewsByPartition
+          .computeIfAbsent(
+              Objects.requireNonNull(partitionsByView.get(view.address())), id -> new ArrayList<>())
+          .add(view);
+    }
+    return new Placement(List.copyOf(sites), viewsByPartition, partitionsByView);
+  }
+
+  private static SiteMap planSite(
+      int siteIndex,
+      List<NodeInfo> nodes,
+      Graph graph,
+      ClusterSettings settings,
+      PlacementLimits limits,
+      Map<ActorAddress, Integer> partitionsByView) {
+    String siteName = nodes.getFirst().site();
+    List<String> nodeNames = nodes.stream().map(NodeInfo::name).sorted().toList();
+    List<ViewDefinition> views =
+        graph.views().stream().filter(view -> view.site().equals(siteName)).toList();
+    // A site without views gets an empty partition, which topology changes can lock and fill.
+    List<List<ViewDefinition>> viewGroups =
+        views.isEmpty()
+            ? List.of(views)
+            : new ViewPartitioner(views).createPartitions(nodes.size(), limits);
+    List<PartitionInfo> partitions = new ArrayList<>();
+    List<PinnedView> pinnedViews = new ArrayList<>();
+    for (int index = 0; index < viewGroups.size(); index++) {
+      int partitionId = PartitionInfo.createId(siteIndex, index + 1);
+      int ownerIndex = (int) ((long) index * nodes.size() / viewGroups.size());
+      partitions.add(new PartitionInfo(partitionId, selectReplicas(nodeNames, ownerIndex)));
+      for (ViewDefinition view : viewGroups.get(index)) {
+        partitionsByView.put(view.address(), partitionId);
+        if (settings.schemas().get(settings.findTypeIndex(view.address().type())).pinned()) {
+          pinnedViews.add(new PinnedView(view.address(), partitionId, view.attributes()));
+        }
+      }
+    }
+    PartitionInfo catalog =
+        new PartitionInfo(
+            PartitionInfo.createId(siteIndex, 0), selectReplicas(nodeNames, nodes.size() - 1));
+    return new SiteMap(
+        siteName,
+        1,
+        nodes,
+        catalog,
+        partitions,
+        pinnedViews,
+        List.of(),
+        0,
+        false,
+        List.of(),
+        SiteSummary.EMPTY,
+        SiteSettings.INITIAL);
+  }
+
+  private static List<String> selectReplicas(List<String> nodeNames, int ownerIndex) {
+    int lastGroupIndex = Math.max(0, nodeNames.size() / REPLICA_COUNT - 1);
+    int groupIndex = Math.min(ownerIndex / REPLICA_COUNT, lastGroupIndex);
+    int start = groupIndex * REPLICA_COUNT;
+    int size = groupIndex == lastGroupIndex ? nodeNames.size() - start : REPLICA_COUNT;
+    return IntStream.range(0, Math.min(size, REPLICA_COUNT))
+        .mapToObj(offset -> nodeNames.get(start + (ownerIndex - start + offset) % size))
+        .toList();
+  }
+
+  private static Map<String, List<NodeInfo>> groupBySite(List<NodeInfo> nodes) {
+    if (nodes.isEmpty()) {
+      throw new IllegalArgumentException("a cluster needs at least one node");
+    }
+    Map<String, List<NodeInfo>> nodesBySite = new TreeMap<>();
+    Map<String, NodeInfo> nodesByName = new HashMap<>();
+    Map<Endpoint, NodeInfo> nodesByEndpoint = new HashMap<>();
+    for (NodeInfo node : nodes) {
+      NodeInfo sameName = nodesByName.put(node.name(), node);
+      if (sameName != null) {
+        throw new IllegalArgumentException(
+            "the nodes at "
+                + sameName.httpUrl()
+                + " and "
+                + node.httpUrl()
+                + " both have the name '"
+                + node.name()
+                + "'");
+      }
+      NodeInfo sameEndpoint = nodesByEndpoint.put(node.endpoint(), node);
+      if (sameEndpoint != null) {
+        throw new IllegalArgumentException(
+            "the nodes "
+                + sameEndpoint.name()
+                + " and "
+                + node.name()
+                + " both advertise "
+                + node.endpoint());
+      }
+      nodesBySite.computeIfAbsent(node.site(), site -> new ArrayList<>()).add(node);
+    }
+    return nodesBySite;
+  }
+}

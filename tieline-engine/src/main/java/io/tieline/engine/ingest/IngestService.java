@@ -1,0 +1,21 @@
+package io.tieline.engine.ingest;
+
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestTargets;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Service;
+
+/** Accepts ingest connections and hands their batches to the partitions that this node owns. */
+public final class IngestService {
+  private final long[] eventCounts = new long[EventResult.values().length];
+
+  public IngestService(EventLoop loop, IngestTargets targets) {
+    loop.listen(
+        Service.INGEST, connection -> new IngestSession(loop, targets, connection, eventCounts));
+  }
+
+  /** Returns the number of events to which this node gave {@code result}. */
+  public long getEventCount(EventResult result) {
+    return eventCounts[result.ordinal()];
+  }
+}

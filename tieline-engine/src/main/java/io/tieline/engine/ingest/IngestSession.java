@@ -1,0 +1,230 @@
+package io.tieline.engine.ingest;
+
+import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.IngestMessage;
+import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.ingest.IngestTargets;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.ConnectionListener;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ingest connection. Every batch gets exactly one reply, and the replies of a cycle share a
+ * frame. While a batch waits for its commit, keep-alives tell the client that the node is running.
+ */
+final class IngestSession implements ConnectionListener {
+  private static final int MAX_PENDING_BATCHES = 16_384;
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final int FRAME_BYTES = 256 << 10;
+  private static final long KEEP_ALIVE_NS = 400_000_000L;
+  private static final EventResult[] RESULTS = EventResult.values();
+
+  private final EventLoop loop;
+  private final IngestTargets targets;
+  private final Connection connection;
+  private final Timer timer;
+  private final WireWriter replies = new WireWriter();
+  private final long[] eventCounts;
+  private int pendingCount;
+  private @Nullable BatchReply lastBatch;
+
+  IngestSession(EventLoop loop, IngestTargets targets, Connection connection, long[] eventCounts) {
+    this.loop = loop;
+    this.eventCounts = eventCounts;
+    this.targets = targets;
+    this.connection = connection;
+    timer = loop.createTimer(this::flushReplies);
+  }
+
+  @Override
+  public void onFrame(Connection source, WireReader frame) {
+    if (!connection.getPeer().role().includes(Role.INGEST)) {
+      throw new MalformedDataException("writing events requires the role ingest");
+    }
+    while (frame.hasRemaining()) {
+      connection.checkQueuedBytes(MAX_QUEUED_BYTES);
+      IngestMessage type = IngestMessage.readType(frame);
+      int partitionId = frame.readVarInt();
+      IngestTarget target = targets.findIngestTarget(partitionId);
+      switch (type) {
+        case BATCH -> submitBatch(partitionId, target, frame);
+        case QUERY -> answerQuery(partitionId, target, readFeed(frame));
+        case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
+        case CLOSE_FEED -> closeFeed(target, readFeed(frame));
+        case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
+        default -> throw new MalformedDataException("a client sent the ingest message " + type);
+      }
+    }
+  }
+
+  private static String readFeed(WireReader frame) {
+    String feed = frame.readString();
+    try {
+      if (!feed.isEmpty()) {
+        FeedToken.checkFeedName(feed);
+      }
+      return feed;
+    } catch (IllegalArgumentException exception) {
+      throw new MalformedDataException(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private void submitBatch(int partitionId, @Nullable IngestTarget target, WireReader frame) {
+    long number = frame.readVarLong();
+    String feed = readFeed(frame);
+    boolean backfill = frame.readBoolean();
+    int length = frame.readVarInt();
+    int offset = frame.skipBytes(length);
+    int eventCount = EventBatchCodec.validate(frame.getArray(), offset, length);
+    BatchReply reply = new BatchReply(partitionId, number, eventCount, target, feed);
+    lastBatch = reply;
+    pendingCount++;
+    if (target == null) {
+      answerQuery(partitionId, null, feed);
+      reply.onRefused(EventResult.OWNER_UNREACHABLE);
+    } else if (pendingCount > MAX_PENDING_BATCHES) {
+      reply.onRefused(EventResult.OVERLOADED);
+    } else {
+      timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
+      target.submit(feed, backfill, frame.getArray(), offset, length, reply);
+    }
+  }
+
+  private void answerQuery(int partitionId, @Nullable IngestTarget target, String feed) {
+    if (target == null) {
+      startReply(IngestMessage.NOT_OWNER, partitionId)
+          .writeString(targets.getOwnerHint(partitionId));
+      String stopMessage = targets.findStopMessage(partitionId);
+      if (!stopMessage.isEmpty()) {
+        startReply(IngestMessage.STOPPED, partitionId).writeString(stopMessage);
+      }
+    } else {
+      startReply(IngestMessage.OWNER, partitionId)
+          .writeString(feed)
+          .writeBoolean(!feed.isEmpty() && target.hasFeed(feed))
+          .writeLong(target.createFeedToken());
+    }
+  }
+
+  private static void confirmFeed(@Nullable IngestTarget target, String feed, long token) {
+    if (target != null && !feed.isEmpty()) {
+      target.confirmFeed(feed, token);
+    }
+  }
+
+  private static void closeFeed(@Nullable IngestTarget target, String feed) {
+    if (!feed.startsWith(FeedToken.UNNAMED_FEED)) {
+      throw new MalformedDataException("retiring a named feed requires the role admin");
+    }
+    if (target != null) {
+      target.closeFeed(feed);
+    }
+  }
+
+  private void attachToken(int partitionId, long number, long token) {
+    if (lastBatch == null || lastBatch.partitionId != partitionId || lastBatch.number != number) {
+      throw new MalformedDataException("a confirmation does not follow its batch " + number);
+    }
+    lastBatch.feedToken = token;
+  }
+
+  private WireWriter startReply(IngestMessage type, int partitionId) {
+    if (replies.getLength() >= loop.varyConstant(FRAME_BYTES, 1, 64)) {
+      flushReplies();
+    }
+    timer.scheduleBy(loop.getNowNs());
+    return type.writeHeader(replies, partitionId);
+  }
+
+  private void flushReplies() {
+    if (replies.getLength() > 0 || pendingCount > 0) {
+      connection.send(replies);
+      replies.reset();
+    }
+    if (pendingCount > 0) {
+      timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
+    }
+  }
+
+  @Override
+  public void onClose(Connection source, String reason) {
+    timer.cancel();
+  }
+
+  private static boolean hasRetryableResult(byte @Nullable [] results, int eventCount) {
+    for (int index = 0; results != null && index < eventCount; index++) {
+      if (RESULTS[results[index]].isRetryable()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private final class BatchReply implements IngestTarget.Callback {
+    private final int partitionId;
+    private final long number;
+    private final int submittedCount;
+    private final String feed;
+
+    /** Null once the batch has its reply, so that an idle session retains no former owner. */
+    private @Nullable IngestTarget target;
+
+    private long feedToken = FeedToken.NO_TOKEN;
+
+    BatchReply(
+        int partitionId,
+        long number,
+        int submittedCount,
+        @Nullable IngestTarget target,
+        String feed) {
+      this.target = target;
+      this.feed = feed;
+      this.submittedCount = submittedCount;
+      this.partitionId = partitionId;
+      this.number = number;
+    }
+
+    @Override
+    public void onApplied(byte @Nullable [] results, int eventCount) {
+      pendingCount--;
+      if (feedToken != FeedToken.NO_TOKEN && !hasRetryableResult(results, eventCount)) {
+        confirmFeed(target, feed, feedToken);
+        answerQuery(partitionId, target, feed);
+      }
+      target = null;
+      WireWriter output = startReply(IngestMessage.APPLIED, partitionId).writeVarLong(number);
+      if (results == null) {
+        output.writeVarLong(0);
+        eventCounts[EventResult.SAVED.ordinal()] += eventCount;
+      } else {
+        output.writeVarLong(eventCount).writeRaw(results, 0, eventCount);
+        int savedCount = eventCount;
+        for (int index = 0; index < eventCount; index++) {
+          if (results[index] != EventResult.SAVED.ordinal()) {
+            eventCounts[results[index]]++;
+            savedCount--;
+          }
+        }
+        eventCounts[EventResult.SAVED.ordinal()] += savedCount;
+      }
+    }
+
+    @Override
+    public void onRefused(EventResult reason) {
+      target = null;
+      eventCounts[reason.ordinal()] += submittedCount;
+      pendingCount--;
+      startReply(IngestMessage.REFUSED, partitionId)
+          .writeVarLong(number)
+          .writeByte(reason.ordinal());
+    }
+  }
+}

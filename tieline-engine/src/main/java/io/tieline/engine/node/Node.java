@@ -1,0 +1,174 @@
+package io.tieline.engine.node;
+
+import io.tieline.api.Application;
+import io.tieline.engine.catalog.CatalogService;
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.ingest.IngestService;
+import io.tieline.engine.partition.FeedTokenExchange;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.VoterVersions;
+import io.tieline.engine.relay.FallbackService;
+import io.tieline.engine.relay.LinkService;
+import io.tieline.engine.rule.ScanService;
+import io.tieline.engine.topology.PartitionClient;
+import io.tieline.engine.topology.TopologyService;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.ingest.IngestRouter;
+import io.tieline.raft.Replica;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.raft.ReplicationLimits;
+import io.tieline.raft.StateMachine;
+import io.tieline.raft.storage.LogStore;
+import io.tieline.raft.storage.WriteAheadLog;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.disk.Disk;
+import java.util.Objects;
+
+/**
+ * One node, as both the server and the simulator run it. Construct and use it on its event loop.
+ *
+ * <p>Replication starts with the first cluster map, which comes from the disk, from {@code cluster
+ * init} or from a peer.
+ */
+public final class Node {
+  private final ControlServer controlServer;
+  private final ControlClient controlClient;
+  private final NodeDirectory directory;
+  private final PartitionHost partitionHost;
+  private final VoterVersions voterVersions;
+  private final ReplicationHost replicationHost;
+  private final CatalogService catalogService;
+  private final LinkService linkService;
+  private final IngestRouter ingestRouter;
+  private final LogStore logStore;
+  private final IngestService ingestService;
+  private boolean replicating;
+
+  public Node(EventLoop loop, Disk disk, NodeInfo self, Application application) {
+    this(loop, disk, self, application, ReplicationLimits.DEFAULT);
+  }
+
+  public Node(
+      EventLoop loop, Disk disk, NodeInfo self, Application application, ReplicationLimits limits) {
+    controlServer = new ControlServer(loop);
+    controlClient = new ControlClient(loop);
+    directory = new NodeDirectory(loop, disk, self, application, controlServer, controlClient);
+    directory.addMapListener(this::startReplication);
+    partitionHost = new PartitionHost(loop, application);
+    partitionHost.registerControlMethods(controlServer);
+    PartitionClient partitionClient =
+        new PartitionClient(
+            new AdminClient(loop, controlClient, 0),
+            () -> Objects.requireNonNull(directory.getMap()));
+    partitionHost.setScanService(
+        new ScanService(loop, controlServer, partitionClient, partitionHost::findOwner));
+    voterVersions =
+        new VoterVersions(partitionHost, controlServer, controlClient, directory::findEndpoint);
+    partitionHost.setVoterVersions(voterVersions);
+    partitionHost.setMapSupplier(directory::getMap);
+    partitionHost.setFeedTokenExchange(
+        new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
+    partitionHost.setTopologyVersionSupplier(this::getNewestTopologyVersion);
+    logStore = new WriteAheadLog(loop, disk);
+    replicationHost =
+        new ReplicationHost(
+            loop, self.name(), logStore, directory::findEndpoint, this::createStateMachine, limits);
+    replicationHost.registerControlMethods(controlServer);
+    TopologyService topologyService =
+        new TopologyService(loop, directory, controlServer, controlClient, partitionHost);
+    catalogService =
+        new CatalogService(
+            loop,
+            directory,
+            controlServer,
+            controlClient,
+            replicationHost,
+            partitionHost,
+            topologyService::splitPartition);
+    linkService = new LinkService(loop, self, directory, partitionHost);
+    partitionHost.setRowTables(linkService);
+
+    linkService.setFallbackSource(
+        new FallbackService(loop, directory, controlServer, partitionHost));
+    linkService.setReadinessCheck(() -> getReadinessProblem().isEmpty());
+    linkService.start();
+
+    ingestService = new IngestService(loop, partitionHost);
+    ingestRouter = new IngestRouter(loop, directory);
+  }
+
+  private long getNewestTopologyVersion() {
+    return Objects.requireNonNull(directory.getMap()).getSites().stream()
+        .mapToLong(SiteMap::topologyVersion)
+        .max()
+        .orElse(0);
+  }
+
+  private void startReplication() {
+    if (!replicating) {
+      replicating = true;
+      replicationHost.start();
+    }
+  }
+
+  private StateMachine createStateMachine(Replica replica) {
+    return PartitionInfo.isCatalog(replica.getGroupId())
+        ? catalogService.createStateMachine(replica)
+        : partitionHost.createStateMachine(replica);
+  }
+
+  /** Returns why the node is not ready; empty if it is. */
+  public String getReadinessProblem() {
+    return catalogService.getReadinessProblem();
+  }
+
+  /**
+   * Hands over every group that this node leads, so that stopping it causes no failover. {@code
+   * callback} runs when that is done, or after 3 s.
+   */
+  public void prepareShutdown(Runnable callback) {
+    voterVersions.markStopping();
+    catalogService.prepareShutdown(callback);
+  }
+
+  public ControlServer getControlServer() {
+    return controlServer;
+  }
+
+  public ControlClient getControlClient() {
+    return controlClient;
+  }
+
+  public NodeDirectory getDirectory() {
+    return directory;
+  }
+
+  public PartitionHost getPartitionHost() {
+    return partitionHost;
+  }
+
+  public ReplicationHost getReplicationHost() {
+    return replicationHost;
+  }
+
+  public LinkService getLinkService() {
+    return linkService;
+  }
+
+  public LogStore getLogStore() {
+    return logStore;
+  }
+
+  public IngestService getIngestService() {
+    return ingestService;
+  }
+
+  public IngestRouter getIngestRouter() {
+    return ingestRouter;
+  }
+}

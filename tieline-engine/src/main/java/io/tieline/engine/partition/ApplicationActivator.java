@@ -1,0 +1,132 @@
+package io.tieline.engine.partition;
+
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.state.VersionedState;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Acts for a leader that may not serve, because it is stopped or {@linkplain
+ * VersionedState#needsCheckpoint needs a checkpoint}.
+ *
+ * <p>While a voter can own the partition with the active version of the application, that version
+ * stays. Otherwise the version of a majority of the voters succeeds it. The leader logs a
+ * checkpoint if it has the chosen version, and else transfers the leadership to a voter that has
+ * it.
+ */
+final class ApplicationActivator {
+  private static final long POLL_INTERVAL_NS = 100_000_000;
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int MAX_PENDING_BYTES = 4 << 20;
+
+  private final EventLoop loop;
+  private final Replica replica;
+  private final PartitionState state;
+  private final VersionedState versioned;
+  private final VoterVersions voters;
+  private final IntConsumer activationProposer;
+  private final Timer pollTimer;
+  private boolean chosen;
+  private boolean closed;
+  private @Nullable WireWriter checkpoint;
+  private int proposedBytes;
+
+  /** {@code activationProposer} gets the checkpoint's length once all its chunks are proposed. */
+  ApplicationActivator(
+      EventLoop loop,
+      Replica replica,
+      PartitionState state,
+      VersionedState versioned,
+      VoterVersions voters,
+      IntConsumer activationProposer) {
+    this.loop = loop;
+    this.replica = replica;
+    this.state = state;
+    this.versioned = versioned;
+    this.voters = voters;
+    this.activationProposer = activationProposer;
+    pollTimer = loop.createTimer(this::pollVoters);
+    pollTimer.scheduleBy(loop.getNowNs());
+  }
+
+  private void pollVoters() {
+    int voterCount = replica.getVoters().size();
+    Map<String, String> versions = new TreeMap<>();
+    voters.fetchVersions(
+        replica,
+        (voter, version) -> {
+          versions.put(voter, version);
+          if (closed || chosen) {
+            return;
+          }
+          if (versions.size() == voterCount) {
+            pollTimer.scheduleBy(loop.getNowNs() + POLL_INTERVAL_NS);
+          }
+          String target = chooseVersion(versions, voterCount);
+          chosen = target.equals(versioned.getNodeVersion()) && versioned.prepareSnapshot();
+          if (chosen) {
+            proposeCheckpoint();
+          } else if (!target.isEmpty()) {
+            versions.keySet().stream()
+                .filter(name -> target.equals(versions.get(name)))
+                .forEach(replica::transferLeadership);
+          }
+        });
+  }
+
+  /** Returns an empty string while the answers allow no choice. */
+  private String chooseVersion(Map<String, String> versions, int voterCount) {
+    String activeVersion = versioned.getActiveVersion();
+    if (!activeVersion.isEmpty() && versions.containsValue(activeVersion)) {
+      return activeVersion;
+    }
+    return versions.values().stream()
+        .filter(version ->
+            versions.size() == voterCount
+                && 2 * Collections.frequency(versions.values(), version) > voterCount)
+        .findFirst()
+        .orElse("");
+  }
+
+  /**
+   * Continues the checkpoint if this leader's version is chosen. No other command may be proposed
+   * meanwhile.
+   */
+  void proposeCheckpoint() {
+    if (chosen
+        && checkpoint == null
+        && replica.getPendingBytes() == 0
+        && versioned.prepareSnapshot()) {
+      checkpoint = new WireWriter();
+      state.writeSnapshot(checkpoint);
+    }
+    if (checkpoint == null) {
+      return;
+    }
+    while (proposedBytes < checkpoint.getLength()) {
+      int length =
+          Math.min(
+              loop.varyConstant(CHUNK_BYTES, 64, 1024), checkpoint.getLength() - proposedBytes);
+      if (replica.getPendingBytes() >= MAX_PENDING_BYTES
+          || replica.propose(
+                  VersionedState.encodeCheckpointChunk(checkpoint, proposedBytes, length))
+              < 0) {
+        return;
+      }
+      proposedBytes += length;
+    }
+    activationProposer.accept(proposedBytes);
+  }
+
+  void close() {
+    closed = true;
+    pollTimer.cancel();
+  }
+}

@@ -1,0 +1,187 @@
+package io.tieline.engine.partition;
+
+import io.tieline.api.Application;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.ApplicationActivation;
+import io.tieline.engine.partition.state.FailureGuard;
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.partition.state.VersionedState;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.raft.Discontinuity;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.ControlCharacters;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether this node's application may serve a {@link Partition}, and reports why not. */
+final class ApplicationRunner {
+  /** The part of the partition that an activation needs. */
+  interface Leadership {
+    /** Returns the time since the last logged owner time. */
+    long estimateElapsedMs(ActorGraph graph);
+
+    /**
+     * Proposes an entry that replaces the graph, and closes the owner. Returns false if it was
+     * refused.
+     */
+    boolean proposeActivation(byte[] command);
+
+    void onProgress();
+  }
+
+  private static final int MAX_MESSAGE_LENGTH = 400;
+  private static final int LOGGED_FRAME_COUNT = 20;
+
+  final FailureGuard guard = new FailureGuard(this::onFailure);
+  final VersionedState versioned;
+
+  private final PartitionHost host;
+  private final EventLoop loop;
+  private final Replica replica;
+  private final PartitionState state;
+  private final Leadership leadership;
+  private final Application application;
+  private final Timer failureTimer;
+  private @Nullable ApplicationActivator activator;
+  private String failureMessage = "";
+  private long refusedSettingsRevision;
+
+  ApplicationRunner(
+      PartitionHost host,
+      EventLoop loop,
+      Replica replica,
+      PartitionState state,
+      Leadership leadership) {
+    this.host = host;
+    this.loop = loop;
+    this.replica = replica;
+    this.state = state;
+    this.leadership = leadership;
+    application = host.getApplication();
+    versioned = new VersionedState(state, guard, application.getVersion());
+    failureTimer = loop.createTimer(leadership::onProgress);
+  }
+
+  /** Returns why the application keeps this replica from serving; otherwise an empty string. */
+  String describeProblem() {
+    if (guard.hasFailed()) {
+      return failureMessage;
+    }
+    return activator == null
+        ? ""
+        : "waiting to activate application version "
+            + versioned.getNodeVersion()
+            + "; start every replica with the same version";
+  }
+
+  boolean isBlocked() {
+    return guard.hasFailed() || versioned.needsCheckpoint();
+  }
+
+  /**
+   * Call this on a leader's progress. Returns whether it may serve, and otherwise works toward
+   * that.
+   */
+  boolean prepareServing() {
+    if (!isBlocked()) {
+      return !proposeNewSettings();
+    }
+    if (activator == null) {
+      activator =
+          new ApplicationActivator(
+              loop, replica, state, versioned, host.getVoterVersions(), this::proposeVersion);
+    }
+    activator.proposeCheckpoint();
+    return false;
+  }
+
+  void closeActivator() {
+    if (activator != null) {
+      activator.close();
+      activator = null;
+    }
+  }
+
+  private void proposeVersion(int checkpointBytes) {
+    ActorGraph graph = Objects.requireNonNull(state.getGraph());
+    long timeMs = graph.getTimeMs() + leadership.estimateElapsedMs(graph);
+    ClusterSettings settings = graph.getSettings().withSchemasOf(application);
+    if (proposeActivation(settings, versioned.getSettingsRevision(), checkpointBytes, timeMs)) {
+      loop.getLog()
+          .logInfo(
+              "partition "
+                  + replica.getGroupId()
+                  + ": activating application version "
+                  + versioned.getNodeVersion()
+                  + " with a checkpoint of "
+                  + checkpointBytes
+                  + " bytes");
+      closeActivator();
+    }
+  }
+
+  private boolean proposeNewSettings() {
+    ClusterMap map = host.getMap();
+    ActorGraph graph = state.getGraph();
+    if (map == null
+        || graph == null
+        || map.getSettingsRevision()
+            <= Math.max(versioned.getSettingsRevision(), refusedSettingsRevision)) {
+      return false;
+    }
+    ClusterSettings settings = map.getSettings().withSchemas(graph.getSettings().schemas());
+    String problem = settings.findApplicationProblem(application);
+    if (!problem.isEmpty()) {
+      refusedSettingsRevision = map.getSettingsRevision();
+      loop.getLog()
+          .logWarning("partition " + replica.getGroupId() + " keeps its settings: " + problem);
+      return false;
+    }
+    return proposeActivation(
+        settings,
+        map.getSettingsRevision(),
+        0,
+        graph.getTimeMs() + leadership.estimateElapsedMs(graph));
+  }
+
+  private boolean proposeActivation(
+      ClusterSettings settings, long revision, int checkpointBytes, long timeMs) {
+    Discontinuity discontinuity = Discontinuity.create(loop.getRandom(), replica);
+    return leadership.proposeActivation(
+        new ApplicationActivation(
+                versioned.getNodeVersion(),
+                settings,
+                revision,
+                checkpointBytes,
+                timeMs,
+                discontinuity)
+            .encode());
+  }
+
+  private void onFailure(Throwable failure) {
+    StackTraceElement[] frames = failure.getStackTrace();
+    String text = ControlCharacters.replaceAll(failure.toString());
+    failureMessage =
+        "partition "
+            + replica.getGroupId()
+            + " is stopped, because application version "
+            + versioned.getNodeVersion()
+            + " failed with "
+            + text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH))
+            + (frames.length == 0 ? "" : " at " + frames[0])
+            + "; its log is kept, so restart the nodes of its replicas with a corrected application";
+    loop.getLog()
+        .logWarning(
+            failureMessage
+                + "; stack: "
+                + Arrays.stream(frames).limit(LOGGED_FRAME_COUNT).toList());
+    closeActivator();
+    // The caller can be the owner, which must not be closed inside its own method.
+    failureTimer.scheduleBy(loop.getNowNs());
+    host.failureListener.accept(failure);
+  }
+}

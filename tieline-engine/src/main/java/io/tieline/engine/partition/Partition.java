@@ -1,0 +1,392 @@
+package io.tieline.engine.partition;
+
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.state.HistoryEntries;
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.rule.RuleBook;
+import io.tieline.engine.rule.RuleContext;
+import io.tieline.engine.rule.RuleEvaluator;
+import io.tieline.protocol.link.HeldVersion;
+import io.tieline.raft.Discontinuity;
+import io.tieline.raft.Replica;
+import io.tieline.raft.StateMachine;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a data partition: the replicated state, and a {@link PartitionOwner} while the
+ * replica leads an activated partition.
+ */
+final class Partition implements StateMachine, ApplicationRunner.Leadership {
+  private static final int MAX_PENDING_COMMAND_COUNT = 32;
+
+  private final PartitionHost host;
+  private final EventLoop loop;
+  private final Replica replica;
+  private final PartitionState state;
+  private final ApplicationRunner runner;
+  private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
+  private OwnerTimeEstimator ownerTime;
+  private boolean leading;
+  private @Nullable PartitionOwner owner;
+  private @Nullable RuleEvaluator rules;
+  private boolean serving;
+
+  /** The index of the activation that this leader has proposed and not yet applied; otherwise 0. */
+  private long activationIndex;
+
+  /** Whether this leader has proposed a held version that is not yet applied. */
+  private boolean heldVersionPending;
+
+  /** Whether this leader closed its owner for an activation, and so knows the owner time. */
+  private boolean resuming;
+
+  /** That owner and its rules, until their successors exist. */
+  private @Nullable PartitionOwner closedOwner;
+
+  private @Nullable RuleEvaluator closedRules;
+
+  Partition(PartitionHost host, EventLoop loop, Replica replica, PartitionState state) {
+    this.host = host;
+    this.loop = loop;
+    this.replica = replica;
+    this.state = state;
+    ownerTime = new OwnerTimeEstimator(loop, replica);
+    runner = new ApplicationRunner(host, loop, replica, state, this);
+  }
+
+  ApplicationRunner getRunner() {
+    return runner;
+  }
+
+  RuleBook getRules() {
+    return state.getRules();
+  }
+
+  @Nullable RuleEvaluator findRuleEvaluator() {
+    return rules;
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  @Nullable ActorGraph getGraph() {
+    return state.getGraph();
+  }
+
+  /** Returns the owner once it has committed its first tick, otherwise null. */
+  @Nullable PartitionOwner findOwner() {
+    return serving ? owner : null;
+  }
+
+  /** Returns the owner once its first tick is in the log, so that batches share that commit. */
+  @Nullable PartitionOwner findIngestTarget() {
+    return owner != null && owner.proposeFirstTick() ? owner : null;
+  }
+
+  void submitCommand(byte[] command, ControlCallback callback) {
+    if (!PartitionState.isAdministrativeCommand(command)
+        || command.length > Replica.MAX_COMMAND_BYTES) {
+      callback.onFailure(
+          "command must be a topology or rule command of at most "
+              + Replica.MAX_COMMAND_BYTES
+              + " bytes");
+      return;
+    }
+    if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
+      callback.onFailure(
+          "partition "
+              + replica.getGroupId()
+              + " has "
+              + pendingCommands.size()
+              + " pending commands");
+      return;
+    }
+    // Successors take any command of a term as evidence that its owner time was logged.
+    boolean timeLogged = owner == null || owner.proposeFirstTick();
+    long index =
+        leading && timeLogged && !runner.isBlocked()
+            ? replica.propose(runner.versioned.stampCommand(command))
+            : -1;
+    if (index < 0) {
+      callback.onFailure("this node does not own partition " + replica.getGroupId());
+    } else {
+      pendingCommands.put(index, callback);
+    }
+  }
+
+  boolean isChanging() {
+    return state.getChange().getStatus().isInProgress();
+  }
+
+  @Nullable PartitionState findOwnedState() {
+    return serving && !isStopped() ? state : null;
+  }
+
+  /**
+   * Proposes the activation of the sealed edit. The owner's entries and tables use view indexes,
+   * which the activation changes, so the owner is closed now and replaced afterward.
+   */
+  void activateChange() {
+    if (serving) {
+      proposeActivation(HistoryEntries.encodeActivation(createDiscontinuity()));
+    }
+  }
+
+  @Override
+  public boolean proposeActivation(byte[] command) {
+    long index = replica.propose(command);
+    if (index >= 0) {
+      activationIndex = index;
+      resuming = true;
+      closedOwner = owner;
+      closedRules = rules;
+      closeOwner();
+    }
+    return index >= 0;
+  }
+
+  /**
+   * Logs a version that a node holds, if it shows a loss or blocks a row. False asks for a retry.
+   */
+  boolean reportHeldVersion(HeldVersion held) {
+    ActorGraph graph = state.getGraph();
+    if (!serving || graph == null || heldVersionPending) {
+      return false;
+    }
+    if (!new HistoryEntries(graph, state.getChange()).needsEntry(held)) {
+      return true;
+    }
+    heldVersionPending =
+        replica.propose(HistoryEntries.encodeHeldVersion(createDiscontinuity(), held)) >= 0;
+    if (heldVersionPending) {
+      loop.getLog()
+          .logWarning(
+              "partition "
+                  + replica.getGroupId()
+                  + ": a node holds version "
+                  + held.version()
+                  + ", which is not from this log");
+    }
+    return false;
+  }
+
+  private Discontinuity createDiscontinuity() {
+    return Discontinuity.create(loop.getRandom(), replica);
+  }
+
+  @Override
+  public void apply(long index, byte[] command) {
+    String refusal = runner.versioned.applyEntry(index, command);
+    if (isStopped()) {
+      endOwnership(runner.describeProblem());
+      return;
+    }
+    if (command[0] == EntryType.CHECKPOINT_CHUNK.ordinal()) {
+      return;
+    }
+    if (command[0] == EntryType.APPLICATION_ACTIVATION.ordinal()) {
+      activationIndex = 0;
+    }
+    if (command[0] == EntryType.CHANGE_ACTIVATION.ordinal()) {
+      activationIndex = 0;
+      return;
+    }
+    if (command[0] == EntryType.HELD_VERSION.ordinal()) {
+      heldVersionPending = false;
+      if (rules != null) {
+        rules.onRulesChanged();
+      }
+      return;
+    }
+    if (command[0] == EntryType.RULE_HOLDS.ordinal()) {
+      return;
+    }
+    if (command[0] == EntryType.CHANGE_STEP.ordinal() && leading) {
+      host.notifyChangeListener();
+    }
+    boolean ruleEntry = PartitionState.isRuleEntry(command);
+    if (rules != null && ruleEntry) {
+      runner.guard.runTask(rules::onRulesChanged);
+    } else if (rules != null) {
+      rules.onEntryApplied();
+    }
+    if (ruleEntry || PartitionState.isAdministrativeCommand(command)) {
+      completeCommand(index, refusal);
+      return;
+    }
+    ownerTime.recordEntry();
+    if (owner != null) {
+      owner.onApplied(index);
+    }
+  }
+
+  private void completeCommand(long index, String refusal) {
+    ControlCallback callback = pendingCommands.remove(index);
+    if (callback != null && refusal.isEmpty()) {
+      callback.onSuccess(new WireWriter(0));
+    } else if (callback != null) {
+      callback.onFailure(refusal);
+    }
+  }
+
+  @Override
+  public boolean isStopped() {
+    return runner.guard.hasFailed();
+  }
+
+  @Override
+  public boolean prepareSnapshot() {
+    return runner.versioned.prepareSnapshot();
+  }
+
+  @Override
+  public void writeSnapshot(WireWriter output) {
+    runner.versioned.writeSnapshot(output);
+  }
+
+  @Override
+  public void restoreSnapshot(long index, WireReader input) {
+    runner.versioned.restoreSnapshot(index, input);
+    ownerTime = new OwnerTimeEstimator(loop, replica);
+  }
+
+  @Override
+  public void applyDiscontinuity(long index, Discontinuity discontinuity) {
+    ActorGraph graph = state.getGraph();
+    if (graph != null) {
+      runner.guard.runTask(() ->
+          new HistoryEntries(graph, state.getChange()).applyDiscontinuity(index, discontinuity));
+    }
+  }
+
+  @Override
+  public void onHistoryReset(long index) {
+    ActorGraph graph = state.getGraph();
+    if (graph != null) {
+      runner.guard.runTask(() ->
+          new HistoryEntries(graph, state.getChange())
+              .applyForcedRecovery(
+                  index, createDiscontinuity(), host.topologyVersionSupplier.getAsLong()));
+      state
+          .getRules()
+          .forgetActions(index, graph.getHistory().getId(), replica.getMedianWallClockMs());
+    }
+  }
+
+  @Override
+  public void onLeaderSilent() {
+    ActorGraph graph = state.getGraph();
+    if (graph != null) {
+      runner.guard.runTask(graph.getEntries()::catchUp);
+    }
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    leading = true;
+    onProgress();
+  }
+
+  @Override
+  public void onProgress() {
+    ActorGraph graph = state.getGraph();
+    if (isStopped()) {
+      endOwnership(runner.describeProblem());
+    }
+    if (!leading || activationIndex != 0) {
+      return;
+    }
+    if (graph != null && owner == null) {
+      runner.guard.runTask(graph.getEntries()::catchUp);
+    }
+    if (!runner.prepareServing() || graph == null) {
+      return;
+    }
+    if (owner == null) {
+      graph.setGuard(runner.guard);
+      graph.getEntries().setOwned(true);
+      owner =
+          new PartitionOwner(
+              loop,
+              replica,
+              graph,
+              state.getChange(),
+              host.getRowTables(),
+              estimateElapsedMs(graph));
+      if (closedOwner != null) {
+        owner.continueFeedsFrom(closedOwner);
+        closedOwner = null;
+      } else if (host.tokenExchange != null && !graph.getFeeds().isEmpty()) {
+        host.tokenExchange.fetchFormerRanges(replica, owner);
+      }
+    }
+    owner.onProgress();
+    if (!serving && owner.isReady()) {
+      serving = true;
+      RuleContext context =
+          new RuleContext(loop, replica, owner, host::getScanService, host::getWebhookSender);
+      runner.guard.runTask(() -> rules = new RuleEvaluator(context, state.getRules(), closedRules));
+      closedRules = null;
+      host.notifyOwnershipListeners(replica.getGroupId());
+    }
+  }
+
+  @Override
+  public long estimateElapsedMs(ActorGraph graph) {
+    return ownerTime.estimateElapsedMs(graph, resuming || serving);
+  }
+
+  private void closeOwner() {
+    if (rules != null) {
+      rules.close();
+      rules = null;
+    }
+    PartitionOwner formerOwner = owner;
+    owner = null;
+    if (serving) {
+      serving = false;
+      host.notifyOwnershipListeners(replica.getGroupId());
+    }
+    if (formerOwner != null) {
+      if (host.tokenExchange != null) {
+        host.tokenExchange.recordFormerOwner(replica.getGroupId(), formerOwner);
+      }
+      formerOwner.close();
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    leading = false;
+    runner.closeActivator();
+    endOwnership("this node no longer owns partition " + replica.getGroupId());
+  }
+
+  private void endOwnership(String reason) {
+    activationIndex = 0;
+    resuming = false;
+    heldVersionPending = false;
+    closedOwner = null;
+    closedRules = null;
+    closeOwner();
+    List<ControlCallback> callbacks = List.copyOf(pendingCommands.values());
+    pendingCommands.clear();
+    callbacks.forEach(callback -> callback.onFailure(reason));
+  }
+
+  @Override
+  public void onRemoved() {
+    onLeadershipLost();
+    host.removePartition(this);
+  }
+}

@@ -1,0 +1,357 @@
+package io.tieline.engine.partition;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Application;
+import io.tieline.engine.partition.explain.Explainer;
+import io.tieline.engine.partition.explain.Explanation;
+import io.tieline.engine.partition.explain.InputList;
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.RuleEvaluator;
+import io.tieline.engine.rule.ScanService;
+import io.tieline.engine.rule.WebhookSender;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.ingest.IngestTargets;
+import io.tieline.protocol.link.HeldVersion;
+import io.tieline.protocol.link.OwnedTables;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.RowTables;
+import io.tieline.raft.Replica;
+import io.tieline.raft.StateMachine;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The data partitions of one node. Every method runs on the node's event loop. */
+public final class PartitionHost implements OwnedTables, IngestTargets {
+  /** The control method for {@link #submitCommand}: a varint partition id, then the command. */
+  public static final String SUBMIT_METHOD = "partition.submit";
+
+  @Nullable FeedTokenExchange tokenExchange;
+  LongSupplier topologyVersionSupplier = () -> 0;
+
+  Consumer<Throwable> failureListener = failure -> {};
+
+  private final EventLoop loop;
+  private final Application application;
+  private final EventColumns scratch = new EventColumns();
+  private final Map<Integer, Partition> partitions = new TreeMap<>();
+  private final List<IntConsumer> ownershipListeners = new ArrayList<>();
+  private @Nullable RowTables rowTables;
+  private @Nullable ScanService scanService;
+  private @Nullable VoterVersions voterVersions;
+  private Supplier<@Nullable ClusterMap> mapSupplier = () -> null;
+  private Runnable changeListener = () -> {};
+  private WebhookSender webhookSender =
+      (rule, command, callback) -> {
+        throw new IllegalStateException("setWebhookSender must be called before a rule is armed");
+      };
+
+  public PartitionHost(EventLoop loop, Application application) {
+    this.loop = loop;
+    this.application = application;
+  }
+
+  /** Sets where owners read their remote inputs. Call it before replication starts. */
+  public void setRowTables(RowTables rowTables) {
+    this.rowTables = rowTables;
+  }
+
+  /** Sets the source of the highest topology version in the cluster map. */
+  public void setTopologyVersionSupplier(LongSupplier supplier) {
+    topologyVersionSupplier = supplier;
+  }
+
+  /** Call it before replication starts. */
+  public void setVoterVersions(VoterVersions voterVersions) {
+    this.voterVersions = voterVersions;
+  }
+
+  /** Sets the source of the map, whose settings the owners copy into their logs. */
+  public void setMapSupplier(Supplier<@Nullable ClusterMap> mapSupplier) {
+    this.mapSupplier = mapSupplier;
+  }
+
+  /** Sets what receives each exception that stops a replica. */
+  public void setFailureListener(Consumer<Throwable> failureListener) {
+    this.failureListener = failureListener;
+  }
+
+  public Application getApplication() {
+    return application;
+  }
+
+  @Nullable ClusterMap getMap() {
+    return mapSupplier.get();
+  }
+
+  VoterVersions getVoterVersions() {
+    return Objects.requireNonNull(
+        voterVersions, "setVoterVersions must be called before a replica leads");
+  }
+
+  /**
+   * Returns the application's version if this node's replica could own the partition; otherwise an
+   * empty string.
+   */
+  String findUsableVersion(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null || partition.isStopped() ? "" : application.getVersion();
+  }
+
+  /** Returns the application version that the partition's log names; empty if there is none. */
+  public String findActiveVersion(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? "" : partition.getRunner().versioned.getActiveVersion();
+  }
+
+  /**
+   * Returns why the application keeps this node's replica from serving; otherwise an empty string.
+   */
+  public String findApplicationProblem(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? "" : partition.getRunner().describeProblem();
+  }
+
+  public void setFeedTokenExchange(FeedTokenExchange tokenExchange) {
+    this.tokenExchange = tokenExchange;
+  }
+
+  /** Sets how rules confirm their holds. Call it before replication starts. */
+  public void setScanService(ScanService scanService) {
+    this.scanService = scanService;
+  }
+
+  ScanService getScanService() {
+    return Objects.requireNonNull(scanService, "setScanService must be called before a rule holds");
+  }
+
+  /** Sets how armed rules send their commands. Call it before replication starts. */
+  public void setWebhookSender(WebhookSender webhookSender) {
+    this.webhookSender = webhookSender;
+  }
+
+  /**
+   * Sets what runs when a partition that this node leads has applied a step of a topology change.
+   */
+  public void setChangeListener(Runnable changeListener) {
+    this.changeListener = changeListener;
+  }
+
+  void notifyChangeListener() {
+    changeListener.run();
+  }
+
+  /** Returns the state of a partition that this node owns; otherwise null. */
+  public @Nullable PartitionState findOwnedState(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.findOwnedState();
+  }
+
+  /** Proposes to activate the sealed edit of a partition, if this node owns it. */
+  public void activateChange(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    if (partition != null) {
+      partition.activateChange();
+    }
+  }
+
+  WebhookSender getWebhookSender() {
+    return webhookSender;
+  }
+
+  public void registerControlMethods(ControlServer server) {
+    FeedMethods.registerMethods(server, this::findOwner);
+    server.register(
+        RuleAdministration.AUDIT_METHOD,
+        Role.VIEWER,
+        (request, reply) -> {
+          Partition partition = partitions.get(request.readVarInt());
+          if (partition == null || partition.findOwner() == null) {
+            reply.onFailure("not the owner");
+          } else {
+            reply.onSuccess(
+                partition.getRules().writeAudit(new WireWriter(), request.readVarInt()));
+          }
+        });
+    server.register(
+        RuleAdministration.LIST_METHOD,
+        Role.VIEWER,
+        (request, reply) -> {
+          RuleEvaluator evaluator = findRuleEvaluator(request.readVarInt());
+          if (evaluator == null) {
+            reply.onFailure("not the owner");
+          } else {
+            reply.onSuccess(evaluator.writeStatuses(new WireWriter()));
+          }
+        });
+    server.register(
+        SUBMIT_METHOD,
+        Role.ADMIN,
+        (request, reply) -> submitCommand(request.readVarInt(), request.readBytes(), reply));
+    server.register(
+        Explainer.INPUTS_METHOD,
+        Role.VIEWER,
+        (request, reply) -> {
+          ActorIndex index = findActorIndex(request.readVarInt());
+          InputList inputs =
+              index == null
+                  ? null
+                  : index.listInputs(MapCodec.readAddress(request), request.readVarInt());
+          if (inputs == null) {
+            reply.onFailure("no joined replica has it");
+          } else {
+            reply.onSuccess(inputs.write(new WireWriter()));
+          }
+        });
+    server.register(
+        Explainer.EXPLAIN_METHOD,
+        Role.VIEWER,
+        (request, reply) -> {
+          int partitionId = request.readVarInt();
+          Explanation explanation = explain(partitionId, MapCodec.readAddress(request));
+          if (explanation == null) {
+            String problem = findApplicationProblem(partitionId);
+            reply.onFailure(problem.isEmpty() ? "not the owner" : problem);
+          } else {
+            reply.onSuccess(explanation.write(new WireWriter()));
+          }
+        });
+  }
+
+  /** Returns this node's findings about an actor; null unless it owns the partition. */
+  public @Nullable Explanation explain(int partitionId, ActorAddress address) {
+    PartitionOwner owner = findOwner(partitionId);
+    return owner == null ? null : owner.explain(address);
+  }
+
+  /** Creates the state machine of a data partition's replica. */
+  public StateMachine createStateMachine(Replica replica) {
+    Partition partition =
+        new Partition(this, loop, replica, new PartitionState(application, scratch));
+    partitions.put(replica.getGroupId(), partition);
+    return partition;
+  }
+
+  /** Returns the partitions that have a replica on this node, in order. */
+  public List<Integer> listPartitionIds() {
+    return List.copyOf(partitions.keySet());
+  }
+
+  public @Nullable Replica findReplica(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.getReplica();
+  }
+
+  /** Like {@link #findActorIndex}, but null for a lagging replica, whose actors may have moved. */
+  public @Nullable ActorIndex findRecentActorIndex(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null || partition.getReplica().isLagging()
+        ? null
+        : findActorIndex(partitionId);
+  }
+
+  /** Returns the ids of an activated partition whose replica here has joined; otherwise null. */
+  public @Nullable ActorIndex findActorIndex(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    ActorGraph graph =
+        partition == null
+                || !partition.getReplica().hasJoined()
+                || !partition.getRunner().versioned.hasCurrentTopology()
+            ? null
+            : partition.getGraph();
+    return partition == null || graph == null
+        ? null
+        : new ActorIndex(graph, partition.isChanging());
+  }
+
+  /**
+   * Logs a command of {@link TopologyCommands} in a partition that this node leads. The reply is
+   * empty, and comes once the command is applied. A failure may be reported before this returns.
+   */
+  public void submitCommand(int partitionId, byte[] command, ControlCallback callback) {
+    Partition partition = partitions.get(partitionId);
+    if (partition == null) {
+      callback.onFailure("this node has no replica of partition " + partitionId);
+    } else {
+      partition.submitCommand(command, callback);
+    }
+  }
+
+  @Override
+  public @Nullable RowTable findOwnedTable(int partitionId) {
+    PartitionOwner owner = findOwner(partitionId);
+    return owner == null ? null : owner.getTable();
+  }
+
+  @Override
+  public @Nullable IngestTarget findIngestTarget(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.findIngestTarget();
+  }
+
+  @Override
+  public boolean reportHeldVersion(int partitionId, HeldVersion held) {
+    return Objects.requireNonNull(partitions.get(partitionId)).reportHeldVersion(held);
+  }
+
+  @Override
+  public String findStopMessage(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition != null && partition.isStopped() && partition.getReplica().isLeader()
+        ? findApplicationProblem(partitionId)
+        : "";
+  }
+
+  @Override
+  public String getOwnerHint(int partitionId) {
+    Replica replica = findReplica(partitionId);
+    return replica == null ? "" : replica.getLeaderName();
+  }
+
+  @Override
+  public void addOwnershipListener(IntConsumer listener) {
+    ownershipListeners.add(listener);
+  }
+
+  /** Returns the rules of a partition, if this node owns it. */
+  public @Nullable RuleEvaluator findRuleEvaluator(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.findRuleEvaluator();
+  }
+
+  /** Returns the serving owner of a partition, if this node has it. */
+  public @Nullable PartitionOwner findOwner(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.findOwner();
+  }
+
+  RowTables getRowTables() {
+    return Objects.requireNonNull(rowTables, "setRowTables must be called before a replica leads");
+  }
+
+  void notifyOwnershipListeners(int partitionId) {
+    ownershipListeners.forEach(listener -> listener.accept(partitionId));
+  }
+
+  void removePartition(Partition partition) {
+    partitions.remove(partition.getReplica().getGroupId(), partition);
+  }
+}

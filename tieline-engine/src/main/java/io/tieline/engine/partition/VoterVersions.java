@@ -1,0 +1,65 @@
+package io.tieline.engine.partition;
+
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the voters of a partition with which version of the application they can own it. */
+public final class VoterVersions {
+  private static final String METHOD = "partition.application-version";
+  private static final long CALL_TIMEOUT_NS = 500_000_000;
+
+  private final ControlClient control;
+  private final Function<String, @Nullable Endpoint> endpoints;
+  private boolean stopping;
+
+  public VoterVersions(
+      PartitionHost host,
+      ControlServer server,
+      ControlClient control,
+      Function<String, @Nullable Endpoint> endpoints) {
+    this.control = control;
+    this.endpoints = endpoints;
+    server.register(
+        METHOD,
+        Role.NODE,
+        (request, reply) ->
+            reply.onSuccess(
+                new WireWriter()
+                    .writeString(stopping ? "" : host.findUsableVersion(request.readVarInt()))));
+  }
+
+  /** Makes this node's version no longer delay the activation of another. */
+  public void markStopping() {
+    stopping = true;
+  }
+
+  /**
+   * Passes each voter's name and version to {@code callback}. The version is empty if the voter
+   * cannot own.
+   */
+  void fetchVersions(Replica replica, BiConsumer<String, String> callback) {
+    for (String voter : replica.getVoters()) {
+      Endpoint endpoint = endpoints.apply(voter);
+      if (endpoint == null) {
+        callback.accept(voter, "");
+      } else {
+        control.call(
+            endpoint,
+            METHOD,
+            new WireWriter().writeVarLong(replica.getGroupId()),
+            CALL_TIMEOUT_NS,
+            ControlCallback.of(
+                reply -> callback.accept(voter, reply.readString()),
+                message -> callback.accept(voter, "")));
+      }
+    }
+  }
+}

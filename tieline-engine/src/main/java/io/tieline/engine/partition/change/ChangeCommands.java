@@ -1,0 +1,80 @@
+package io.tieline.engine.partition.change;
+
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.state.EntryType;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes the commands of a topology change. Each is idempotent, and consists of the entry type, an
+ * {@link Operation}, the change, and the operation's arguments.
+ */
+public final class ChangeCommands {
+  /** The size of one part of an edit, a topology or an export. */
+  public static final int CHUNK_BYTES = 512 << 10;
+
+  /** The limit on an encoded edit. */
+  public static final int MAX_EDIT_BYTES = 128 << 20;
+
+  /** Part of the refusal of a command whose change has lost the partition's lock. */
+  public static final String CONFLICT_MESSAGE = "another topology change has locked the partition";
+
+  /** Ordinals are logged. */
+  public enum Operation {
+    LOCK,
+    STAGE,
+    IMPORT,
+    ADVANCE,
+    /** Like an advance to {@link Phase#PREPARED}, which in release 0.1.0 refused to move a rule. */
+    PREPARE,
+    IMPORT_RULES
+  }
+
+  private ChangeCommands() {}
+
+  /** Locks a partition for {@code change}, if its status is still {@code expected}. */
+  public static byte[] encodeLock(ChangeStatus change, ChangeStatus expected) {
+    return expected.write(startCommand(Operation.LOCK, change)).toByteArray();
+  }
+
+  /** Returns the commands that stage {@code edit} in a locked partition and then validate it. */
+  public static List<byte[]> encodeEdit(ChangeStatus change, PartitionEdit edit) {
+    WireWriter encoded = edit.write(new WireWriter());
+    List<byte[]> commands = new ArrayList<>();
+    for (int offset = 0; offset < encoded.getLength(); offset += CHUNK_BYTES) {
+      commands.add(
+          startCommand(Operation.STAGE, change)
+              .writeVarLong(offset)
+              .writeRaw(
+                  encoded.getArray(), offset, Math.min(CHUNK_BYTES, encoded.getLength() - offset))
+              .toByteArray());
+    }
+    commands.add(startCommand(Operation.PREPARE, change.withPhase(Phase.PREPARED)).toByteArray());
+    return commands;
+  }
+
+  /** Stages actor states that their present owner has exported. */
+  public static byte[] encodeImport(ChangeStatus change, byte[] states) {
+    return startCommand(Operation.IMPORT, change).writeRaw(states, 0, states.length).toByteArray();
+  }
+
+  /** Stages the rules of arriving actors, which their present owner has exported. */
+  public static byte[] encodeRuleImport(ChangeStatus change, byte[] rules) {
+    return startCommand(Operation.IMPORT_RULES, change)
+        .writeRaw(rules, 0, rules.length)
+        .toByteArray();
+  }
+
+  /** Enters {@code phase}, which is not {@link Phase#ACTIVATED}: only the owner proposes that. */
+  public static byte[] encodeAdvance(ChangeStatus change, Phase phase) {
+    return startCommand(Operation.ADVANCE, change.withPhase(phase)).toByteArray();
+  }
+
+  private static WireWriter startCommand(Operation operation, ChangeStatus change) {
+    return change.write(
+        new WireWriter()
+            .writeByte(EntryType.CHANGE_STEP.ordinal())
+            .writeVarLong(operation.ordinal()));
+  }
+}

@@ -1,0 +1,102 @@
+package io.tieline.engine.partition.change;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What a topology change does to one partition. A source that the edit does not name stays with its
+ * view.
+ *
+ * @param views every view and remote input after the change
+ * @param siteLinks every link from one of these views to a parent in another site
+ * @param departures the actors that are removed, or that move to another partition
+ * @param arrivals the actors whose state comes from another partition
+ * @param unprovenViews views that are stale until they have a proof from after the activation
+ * @param minimumVersion above the versions that added actors had earlier; 0 if none is added
+ * @param schedule {@link ChangeSchedule#EMPTY} except in each site's first edited partition
+ */
+public record PartitionEdit(
+    int partitionId,
+    List<ViewEntry> views,
+    List<SiteLink> siteLinks,
+    List<Move> departures,
+    List<Move> arrivals,
+    List<ActorAddress> unprovenViews,
+    long minimumVersion,
+    ChangeSchedule schedule) {
+  /**
+   * A former owner goes on marking a frozen source as silent, and updating a view, until it
+   * activates. The new owner's versions start this far above the exported one: 18 hours of 1,000
+   * entries per second.
+   */
+  public static final long VERSION_MARGIN = 1L << 26;
+
+  /** {@code peerId} is the partition at the other end of the move, or {@link #REMOVED}. */
+  public record Move(ActorAddress address, int peerId) {
+    public static final int REMOVED = -1;
+
+    private static void write(WireWriter output, Move move) {
+      MapCodec.writeAddress(output, move.address).writeVarLong(move.peerId + 1);
+    }
+
+    private static Move read(WireReader input) {
+      return new Move(MapCodec.readAddress(input), input.readVarInt() - 1);
+    }
+  }
+
+  public Set<ActorAddress> listDepartingActors() {
+    return departures.stream().map(Move::address).collect(Collectors.toSet());
+  }
+
+  public Set<ActorAddress> listRemovedActors() {
+    return departures.stream()
+        .filter(move -> move.peerId() == Move.REMOVED)
+        .map(Move::address)
+        .collect(Collectors.toSet());
+  }
+
+  public Set<ActorAddress> listArrivingActors() {
+    return arrivals.stream().map(Move::address).collect(Collectors.toSet());
+  }
+
+  /** Returns the actors of {@code moves} that change their site, or else only their partition. */
+  public List<ActorAddress> selectActors(List<Move> moves, boolean crossesSites) {
+    int siteIndex = PartitionInfo.getSiteIndex(partitionId);
+    return moves.stream()
+        .filter(move ->
+            move.peerId() != Move.REMOVED
+                && (PartitionInfo.getSiteIndex(move.peerId()) != siteIndex) == crossesSites)
+        .map(Move::address)
+        .toList();
+  }
+
+  public WireWriter write(WireWriter output) {
+    return schedule.write(
+        output
+            .writeVarLong(partitionId)
+            .writeList(views, ViewEntry::write)
+            .writeList(siteLinks, SiteLink::write)
+            .writeList(departures, Move::write)
+            .writeList(arrivals, Move::write)
+            .writeList(unprovenViews, MapCodec::writeAddress)
+            .writeVarLong(minimumVersion));
+  }
+
+  public static PartitionEdit read(WireReader input) {
+    return new PartitionEdit(
+        input.readVarInt(),
+        input.readList(ViewEntry::read),
+        input.readList(SiteLink::read),
+        input.readList(Move::read),
+        input.readList(Move::read),
+        input.readList(MapCodec::readAddress),
+        input.readVarLong(),
+        ChangeSchedule.read(input));
+  }
+}

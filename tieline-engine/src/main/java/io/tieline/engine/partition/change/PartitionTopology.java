@@ -1,0 +1,37 @@
+package io.tieline.engine.partition.change;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The actors and links of one partition.
+ *
+ * @param rules the actor of each rule, by the rule's name
+ */
+public record PartitionTopology(
+    List<ViewEntry> views, List<SiteLink> siteLinks, Map<String, ActorAddress> rules) {
+  public WireWriter write(WireWriter output) {
+    return output
+        .writeList(views, ViewEntry::write)
+        .writeList(siteLinks, SiteLink::write)
+        .writeList(
+            rules.entrySet(),
+            (writer, rule) ->
+                MapCodec.writeAddress(writer.writeString(rule.getKey()), rule.getValue()));
+  }
+
+  public static PartitionTopology read(WireReader input) {
+    List<ViewEntry> views = input.readList(ViewEntry::read);
+    List<SiteLink> siteLinks = input.readList(SiteLink::read);
+    Map<String, ActorAddress> rules = new TreeMap<>();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      rules.put(input.readString(), MapCodec.readAddress(input));
+    }
+    return new PartitionTopology(views, siteLinks, rules);
+  }
+}

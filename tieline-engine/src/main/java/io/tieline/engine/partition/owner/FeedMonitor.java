@@ -1,0 +1,327 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.engine.partition.explain.FeedSummary;
+import io.tieline.engine.partition.explain.FeedSummary.State;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.FeedStatus;
+import io.tieline.engine.partition.state.FeedTable;
+import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The proofs of a partition's feeds.
+ *
+ * <p>A token is this owner's time plus a random offset, so the token of another owner falls outside
+ * this owner's term, and counts only through a {@link TokenRange}.
+ *
+ * <p>A feed whose proof expires is logged as lost, and from then on the rows' counts decide their
+ * status. Until then the feed limits the owners' time, so that a reader which never receives those
+ * counts is stale within two staleness timeouts of the feed's proof.
+ *
+ * <p>A new owner does not know how old the proofs of its feeds are. It gives their rows no proof
+ * until each has confirmed again or is logged as lost. It waits long enough that an ordinary
+ * failover changes no value, but not until the proofs that readers retain have expired.
+ */
+final class FeedMonitor {
+
+  // In percent of the staleness timeout.
+
+  /** How far the owners' time may be ahead of the proof of a feed that is not logged as lost. */
+  private static final int MAX_LEAD_PERCENT = 90;
+
+  /** A new owner waits for a confirmation until this long after its predecessor's last entry. */
+  private static final int FAILOVER_TIMEOUT_PERCENT = 60;
+
+  /** It waits at least this long after its own start, unless the views are already stale. */
+  private static final int MIN_FAILOVER_WAIT_PERCENT = 30;
+
+  /** A lost feed is restored immediately by a proof of up to this age. */
+  private static final int RESTORE_AGE_PERCENT = 50;
+
+  /**
+   * Older proofs restore it once none has expired for this long. Each change of status updates all
+   * sources of the feed, so a feed near the timeout must not alternate.
+   */
+  private static final int RESTORE_DELAY_PERCENT = 200;
+
+  private static final class FeedProof {
+    /** {@link Proof#NO_TIME} for a feed that the partition had before this owner. */
+    private final long firstSeenNs;
+
+    /** When the feed is lost unless it has confirmed. */
+    private final long firstDeadlineNs;
+
+    private long confirmedNs = Proof.NO_TIME;
+
+    /** Stays behind {@link #confirmedNs} until the rows show that the feed is restored. */
+    private long provenNs = Proof.NO_TIME;
+
+    /** {@link #confirmedNs} as of the publication with {@link #publicationNumber}. */
+    private long publishedNs = Proof.NO_TIME;
+
+    private long publicationNumber = -1;
+
+    /** Since when {@link #confirmedNs} has not been expired. */
+    private long validSinceNs;
+
+    /** Whether the confirmations since {@link #validSinceNs} suffice to restore the feed. */
+    private boolean restorable;
+
+    FeedProof(long firstSeenNs, long firstDeadlineNs) {
+      this.firstDeadlineNs = firstDeadlineNs;
+      this.firstSeenNs = firstSeenNs;
+    }
+  }
+
+  private final OwnerLog log;
+  private final FeedTable feeds;
+  private final long inheritedProofWallClockMs;
+  private final Map<String, FeedProof> proofs = new HashMap<>();
+
+  /** The feeds that were proposed as lost, until the published rows count their sources. */
+  private final Set<String> unpublishedLosses = new HashSet<>();
+
+  private final List<TokenRange> formerRanges = new ArrayList<>();
+  private long tokenOffset;
+  private long firstTokenNs;
+  private long importNumber;
+  private long newSourcesUntilNs = Long.MIN_VALUE;
+  private long publicationNumber;
+
+  /**
+   * Creates the monitor.
+   *
+   * @param inheritedProofWallClockMs the estimate for feeds that the previous owner had not lost
+   * @param elapsedMs how long the partition has had no owner
+   */
+  FeedMonitor(
+      OwnerLog log,
+      FeedTable feeds,
+      long tokenOffset,
+      long inheritedProofWallClockMs,
+      long elapsedMs) {
+    this.log = log;
+    this.feeds = feeds;
+    this.tokenOffset = tokenOffset;
+    firstTokenNs = log.getStartNs() - 2 * FeedToken.IMPORT_MASK;
+    this.inheritedProofWallClockMs = inheritedProofWallClockMs;
+    long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
+    // After a long outage the first tick marks the feeds as lost, since their values are old.
+    long deadlineNs =
+        log.isExpired(outageStartNs)
+            ? outageStartNs
+            : Math.max(
+                outageStartNs + scaleTimeoutNs(FAILOVER_TIMEOUT_PERCENT),
+                log.getStartNs() + scaleTimeoutNs(MIN_FAILOVER_WAIT_PERCENT));
+    for (int id = 0; id < feeds.getIdBound(); id++) {
+      Feed feed = feeds.findFeed(id);
+      if (feed != null) {
+        proofs.put(feed.getName(), new FeedProof(Proof.NO_TIME, deadlineNs));
+      }
+    }
+  }
+
+  /** Takes over the tokens and proofs of a monitor in the same process and term. */
+  void continueFrom(FeedMonitor predecessor) {
+    tokenOffset = predecessor.tokenOffset;
+    firstTokenNs = predecessor.firstTokenNs;
+    importNumber = predecessor.importNumber;
+    newSourcesUntilNs = predecessor.newSourcesUntilNs;
+    formerRanges.addAll(predecessor.formerRanges);
+    predecessor.proofs.forEach((name, proof) -> {
+      if (feeds.findFeed(name) != null) {
+        FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
+        continued.confirmedNs = proof.confirmedNs;
+        continued.validSinceNs = proof.validSinceNs;
+        continued.restorable = proof.restorable;
+        continued.provenNs = proof.provenNs;
+        proofs.put(name, continued);
+      }
+    });
+  }
+
+  TokenRange getTokenRange() {
+    long lastToken = log.getNowNs() + tokenOffset;
+    return new TokenRange(firstTokenNs + tokenOffset, lastToken, lastToken, log.getNowNs());
+  }
+
+  void addFormerRange(TokenRange range) {
+    formerRanges.add(range);
+  }
+
+  private long findIssueTimeNs(long token) {
+    long timeNs = token - tokenOffset;
+    if (timeNs >= firstTokenNs && timeNs <= log.getNowNs()) {
+      return timeNs;
+    }
+    for (TokenRange range : formerRanges) {
+      timeNs = range.findIssueTimeNs(token);
+      if (timeNs != Proof.NO_TIME && !log.isExpired(timeNs)) {
+        return timeNs;
+      }
+    }
+    return Proof.NO_TIME;
+  }
+
+  /** Call this if the topology edit that created this owner has added sources. */
+  void onSourcesAdded() {
+    newSourcesUntilNs = log.getNowNs() + FeedToken.IMPORT_PERIOD_NS;
+    importNumber = importNumber % FeedToken.IMPORT_MASK + 1;
+  }
+
+  /** The import number replaces the lowest bits, and never makes the token later than now. */
+  long createToken() {
+    long token = (log.getNowNs() + tokenOffset - FeedToken.IMPORT_MASK) & ~FeedToken.IMPORT_MASK;
+    return log.getNowNs() < newSourcesUntilNs ? token | importNumber : token;
+  }
+
+  /** Records a confirmation, and returns whether it restores a feed that is logged as lost. */
+  boolean confirmFeed(String name, long token) {
+    long timeNs = findIssueTimeNs(token);
+    Feed feed = feeds.findFeed(name);
+    if (timeNs == Proof.NO_TIME || (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT)) {
+      return false;
+    }
+    FeedProof proof = getFeedProof(name);
+    proof.publishedNs = getPublishedNs(proof);
+    proof.publicationNumber = publicationNumber;
+    long nowNs = log.getNowNs();
+    if (proof.confirmedNs == Proof.NO_TIME || log.isExpired(proof.confirmedNs)) {
+      proof.validSinceNs = nowNs;
+      proof.restorable = false;
+    }
+    proof.confirmedNs = Math.max(proof.confirmedNs, timeNs);
+    proof.restorable |=
+        nowNs - proof.confirmedNs <= scaleTimeoutNs(RESTORE_AGE_PERCENT)
+            || nowNs - proof.validSinceNs >= scaleTimeoutNs(RESTORE_DELAY_PERCENT);
+    return feed != null && feed.isLost() && proof.restorable;
+  }
+
+  /**
+   * Lets the confirmations until now count. A confirmation vouches for applied events, which the
+   * views' rows may lack until they are published.
+   */
+  void onViewsPublished() {
+    publicationNumber++;
+    unpublishedLosses.removeIf(name -> {
+      Feed feed = feeds.findFeed(name);
+      return feed == null || feed.isLost();
+    });
+  }
+
+  private long getPublishedNs(FeedProof proof) {
+    return proof.publicationNumber == publicationNumber ? proof.publishedNs : proof.confirmedNs;
+  }
+
+  Proof getProof(int feedId) {
+    Feed feed = feeds.findFeed(feedId);
+    if (feed == null) {
+      return new Proof(Proof.NO_TIME, 0, StaleReason.FEED_BEHIND);
+    }
+    FeedProof proof = getFeedProof(feed.getName());
+    long publishedNs = getPublishedNs(proof);
+    if (publishedNs != Proof.NO_TIME && (!feed.isLost() || log.isExpired(publishedNs))) {
+      proof.provenNs = publishedNs;
+    }
+    long referenceNs = proof.provenNs == Proof.NO_TIME ? proof.firstSeenNs : proof.provenNs;
+    long limitNs =
+        referenceNs == Proof.NO_TIME
+            ? Proof.NO_TIME
+            : referenceNs + scaleTimeoutNs(MAX_LEAD_PERCENT);
+    // A new feed has no estimate, so that readers do not retain an earlier feed time for it.
+    long unconfirmedEstimateMs = proof.firstSeenNs == Proof.NO_TIME ? inheritedProofWallClockMs : 0;
+    return new Proof(
+        feed.isLost() && !unpublishedLosses.contains(feed.getName()) ? Long.MAX_VALUE : limitNs,
+        proof.provenNs,
+        true,
+        feed.isLost() ? feed.getProofWallClockMs() : unconfirmedEstimateMs,
+        StaleReason.FEED_BEHIND);
+  }
+
+  List<FeedSummary> listFeeds() {
+    List<FeedSummary> summaries = new ArrayList<>();
+    for (int id = 0; id < feeds.getIdBound(); id++) {
+      Feed feed = feeds.findFeed(id);
+      if (feed != null) {
+        summaries.add(summarizeFeed(feed));
+      }
+    }
+    return summaries;
+  }
+
+  private FeedSummary summarizeFeed(Feed feed) {
+    Proof proof = getProof(feed.getId());
+    boolean estimated = proof.estimatedWallClockMs() != 0;
+    long ageMs =
+        estimated
+            ? Math.max(0, log.convertToWallClockMs(log.getNowNs()) - proof.estimatedWallClockMs())
+            : Freshness.computeAgeMs(proof.feedTimeNs(), log.getNowNs());
+    State state = proof.hasFeedTime() ? State.LIVE : State.UNCONFIRMED;
+    return new FeedSummary(
+        feed.getName(),
+        feed.isLost() ? State.LOST : state,
+        ageMs,
+        estimated,
+        feed.getSourceCount(),
+        feed.isLost() ? feed.getSourceCount() : 0);
+  }
+
+  /** Writes a tick record for each feed whose logged status is out of date. */
+  void writeStatusChanges(WireWriter output) {
+    proofs
+        .entrySet()
+        .removeIf(entry -> feeds.findFeed(entry.getKey()) == null && isExpired(entry.getValue()));
+    for (int id = 0; id < feeds.getIdBound(); id++) {
+      Feed feed = feeds.findFeed(id);
+      if (feed == null) {
+        continue;
+      }
+      FeedProof proof = getFeedProof(feed.getName());
+      boolean lost = isExpired(proof) || (feed.isLost() && !proof.restorable);
+      if (lost != feed.isLost()) {
+        if (lost) {
+          unpublishedLosses.add(feed.getName());
+        }
+        ActorGraph.writeFeedStatus(
+            output,
+            feed.getName(),
+            lost ? FeedStatus.LOST : FeedStatus.RESTORED,
+            lost ? estimateWallClockMs(proof) : 0);
+      }
+    }
+  }
+
+  private FeedProof getFeedProof(String name) {
+    return proofs.computeIfAbsent(
+        name, unused -> new FeedProof(log.getNowNs(), log.getNowNs() + log.getStaleAfterNs()));
+  }
+
+  private boolean isExpired(FeedProof proof) {
+    return proof.confirmedNs == Proof.NO_TIME
+        ? log.getNowNs() >= proof.firstDeadlineNs
+        : log.isExpired(proof.confirmedNs);
+  }
+
+  private long scaleTimeoutNs(int percent) {
+    return log.getStaleAfterNs() / 100 * percent;
+  }
+
+  private long estimateWallClockMs(FeedProof proof) {
+    if (proof.confirmedNs != Proof.NO_TIME) {
+      return log.convertToWallClockMs(proof.confirmedNs);
+    }
+    return proof.firstSeenNs == Proof.NO_TIME
+        ? inheritedProofWallClockMs
+        : log.convertToWallClockMs(proof.firstSeenNs);
+  }
+}

@@ -1,0 +1,73 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.engine.partition.owner.InputTable.Group;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.StaleReason;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The combined proof of the remote inputs that one view links directly. */
+final class InputProof {
+  /** A table that has not advanced for this long may be cut off, whatever its last proof said. */
+  private static final long LIVE_TABLE_NS = 500_000_000;
+
+  private final int number;
+  private final Map<Group, Integer> inputCounts = new LinkedHashMap<>();
+  private Proof applied;
+  private Proof captured;
+
+  /** {@code number} is dense among the partition's instances. */
+  InputProof(int number, long estimatedWallClockMs) {
+    this.number = number;
+    applied = new Proof(Proof.NO_TIME, estimatedWallClockMs, StaleReason.INPUT_UNREACHABLE);
+    captured = applied;
+  }
+
+  int getNumber() {
+    return number;
+  }
+
+  /** Returns the proof that holds for the input rows that are applied. */
+  Proof getProof() {
+    return applied;
+  }
+
+  void addInputs(Group group, int delta) {
+    inputCounts.merge(group, delta, (count, added) -> count + added == 0 ? null : count + added);
+  }
+
+  /** Combines the captured proofs of the groups. The owners' time never decreases. */
+  void capture(long nowNs) {
+    Group oldest = null;
+    Proof combined = null;
+    for (Group group : inputCounts.keySet()) {
+      combined = combined == null ? group.proof : combined.combineWith(group.proof);
+      if (oldest == null || group.proof.timeNs() < oldest.proof.timeNs()) {
+        oldest = group;
+      }
+    }
+    if (oldest == null || combined == null) {
+      return;
+    }
+    boolean keepsReason =
+        oldest.proof.reason() != StaleReason.OWNER_UNREACHABLE
+            && nowNs - oldest.table.lastUpdateNs < LIVE_TABLE_NS;
+    if (!combined.hasTime()) {
+      // The logged estimate covers inputs whose table has no proof at all.
+      combined = applied;
+    }
+    captured =
+        combined
+            .retainTimes(applied)
+            .withReason(keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
+  }
+
+  boolean hasChanged() {
+    return !captured.equals(applied);
+  }
+
+  /** Call this once the rows that were read with the captured proofs are applied and published. */
+  void commit() {
+    applied = captured;
+  }
+}

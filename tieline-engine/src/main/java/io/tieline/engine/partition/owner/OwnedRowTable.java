@@ -1,0 +1,195 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.GraphObserver;
+import io.tieline.protocol.link.ObservableRowTable;
+import io.tieline.protocol.link.Proof;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The committed rows of a partition at its owner. Only actors that have a reader have a slot. */
+final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
+  private static final int NONE = -1;
+
+  private static final class Slot {
+    private final ActorAddress address;
+    private final int number;
+    private final boolean source;
+
+    /** The source handle or view index; {@link #NONE} if the partition lacks the actor. */
+    private final int handle;
+
+    private int referenceCount;
+    private int feedId;
+    private ProofGroups.@Nullable Group sourceGroup;
+
+    Slot(ActorAddress address, int number, boolean source, int handle) {
+      this.address = address;
+      this.number = number;
+      this.source = source;
+      this.handle = handle;
+    }
+  }
+
+  private final ActorGraph graph;
+  private final ProofGroups groups;
+  private final List<@Nullable Slot> slots = new ArrayList<>();
+  private final IntArrayList freeNumbers = new IntArrayList();
+  private final Map<ActorAddress, Slot> slotsByAddress = new HashMap<>();
+  private final Int2IntHashMap slotsBySource = new Int2IntHashMap(NONE);
+  private final int[] slotsByView;
+
+  /** The view of each slot, or {@link #NONE}; spares a sweep a cache miss on each {@link Slot}. */
+  private final IntArrayList viewsBySlot = new IntArrayList();
+
+  OwnedRowTable(ActorGraph graph, ProofGroups groups) {
+    this.graph = graph;
+    this.groups = groups;
+    slotsByView = new int[graph.getViews().getCount()];
+    Arrays.fill(slotsByView, NONE);
+  }
+
+  @Override
+  public int acquire(ActorAddress address) {
+    Slot slot = slotsByAddress.computeIfAbsent(address, this::createSlot);
+    slot.referenceCount++;
+    return slot.number;
+  }
+
+  private Slot createSlot(ActorAddress address) {
+    int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    int handle = graph.findHandle(typeIndex, address.id());
+    if (freeNumbers.isEmpty()) {
+      freeNumbers.addInt(slots.size());
+      slots.add(null);
+      viewsBySlot.addInt(NONE);
+    }
+    int number = freeNumbers.removeAt(freeNumbers.size() - 1);
+    Slot slot = new Slot(address, number, handle != NONE && graph.isSourceType(typeIndex), handle);
+    slots.set(number, slot);
+    viewsBySlot.setInt(number, slot.source ? NONE : handle);
+    if (slot.source) {
+      slotsBySource.put(handle, number);
+    } else if (handle != NONE) {
+      slotsByView[handle] = number;
+    }
+    return slot;
+  }
+
+  @Override
+  public void release(int number) {
+    Slot slot = getSlot(number);
+    if (--slot.referenceCount > 0) {
+      return;
+    }
+    if (slot.source) {
+      slotsBySource.remove(slot.handle);
+    } else if (slot.handle != NONE) {
+      slotsByView[slot.handle] = NONE;
+    }
+    if (slot.sourceGroup != null) {
+      groups.releaseGroup(slot.sourceGroup);
+    }
+    slotsByAddress.remove(slot.address);
+    slots.set(number, null);
+    freeNumbers.addInt(number);
+  }
+
+  @Override
+  public State getState(int number) {
+    return viewsBySlot.getInt(number) != NONE || getSlot(number).source
+        ? State.PRESENT
+        : State.GONE;
+  }
+
+  @Override
+  public boolean hasRemoteInputs(int number) {
+    int view = viewsBySlot.getInt(number);
+    return view != NONE && groups.getViewGroup(view).hasRemoteInputs();
+  }
+
+  @Override
+  public long getHistoryId() {
+    return graph.getHistory().getId();
+  }
+
+  @Override
+  public long getVersion(int number) {
+    int view = viewsBySlot.getInt(number);
+    if (view != NONE) {
+      return graph.getViews().getPublishedVersion(view);
+    }
+    return getSlot(number).source ? graph.getSources().getVersion(getSlot(number).handle) : 0;
+  }
+
+  @Override
+  public int readRow(int number, long[] destination) {
+    int view = viewsBySlot.getInt(number);
+    return view != NONE
+        ? graph.getViews().readPublishedRow(view, destination)
+        : graph.readSourceRow(getSlot(number).handle, destination);
+  }
+
+  @Override
+  public int getProofGroup(int number) {
+    int view = viewsBySlot.getInt(number);
+    if (view != NONE) {
+      return groups.getViewGroup(view).getNumber();
+    }
+    Slot slot = getSlot(number);
+    int feedId = graph.getSources().getFeedId(slot.handle);
+    ProofGroups.Group oldGroup = slot.sourceGroup;
+    if (oldGroup != null && feedId == slot.feedId) {
+      return oldGroup.getNumber();
+    }
+    ProofGroups.Group group = groups.acquireSourceGroup(feedId);
+    slot.feedId = feedId;
+    slot.sourceGroup = group;
+    if (oldGroup != null) {
+      groups.releaseGroup(oldGroup);
+    }
+    return group.getNumber();
+  }
+
+  @Override
+  public Proof getProof(int proofGroup) {
+    return groups.getProof(proofGroup);
+  }
+
+  @Override
+  public boolean observesSources() {
+    return !slotsBySource.isEmpty();
+  }
+
+  @Override
+  public void onSourceChanged(int handle) {
+    int number = slotsBySource.isEmpty() ? NONE : slotsBySource.get(handle);
+    if (number != NONE) {
+      notifySlotChanged(number);
+    }
+  }
+
+  @Override
+  public void onViewPublished(int view, long changedMask) {
+    if (slotsByView[view] != NONE) {
+      notifyValuesChanged(slotsByView[view], changedMask);
+    }
+  }
+
+  @Override
+  public void onFeedChanged(int view, int oldFeedId, int feedId) {
+    groups.onFeedChanged(view, oldFeedId, feedId);
+  }
+
+  private Slot getSlot(int number) {
+    return Objects.requireNonNull(slots.get(number), "slot is not acquired");
+  }
+}

@@ -1,0 +1,111 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.engine.partition.state.EntryQueue;
+import io.tieline.engine.partition.state.EntryType;
+import io.tieline.protocol.link.ClockDrift;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.function.ObjIntConsumer;
+
+/** Proposes the owner's entries, stamped with the owner time, and converts between its clocks. */
+final class OwnerLog {
+  static final long NS_PER_MS = 1_000_000;
+
+  private final EventLoop loop;
+  private final Replica replica;
+  private final EntryQueue entries;
+  private final WireWriter header = new WireWriter();
+  private final long startNs;
+  private final long startTimeMs;
+  private final long staleAfterNs;
+  private long lastProposalNs;
+  private long appliedIndex;
+
+  /** {@code startTimeMs} is the owner time now. */
+  OwnerLog(
+      EventLoop loop, Replica replica, EntryQueue entries, long startTimeMs, long staleAfterMs) {
+    this.loop = loop;
+    this.replica = replica;
+    this.entries = entries;
+    this.startTimeMs = startTimeMs;
+    startNs = loop.getNowNs();
+    staleAfterNs = staleAfterMs * NS_PER_MS;
+  }
+
+  long getStartNs() {
+    return startNs;
+  }
+
+  long getNowNs() {
+    return loop.getNowNs();
+  }
+
+  long getStaleAfterNs() {
+    return staleAfterNs;
+  }
+
+  /** Returns the current owner time. */
+  long getTimeMs() {
+    return startTimeMs + (loop.getNowNs() - startNs) / NS_PER_MS;
+  }
+
+  long getLastProposalNs() {
+    return lastProposalNs;
+  }
+
+  /** Returns whether a proof with the time {@code timeNs} is stale now. */
+  boolean isExpired(long timeNs) {
+    return ClockDrift.getUpperBound(loop.getNowNs() - timeNs) > staleAfterNs;
+  }
+
+  long convertToMonotonicNs(long ownerTimeMs) {
+    return startNs + (ownerTimeMs - startTimeMs) * NS_PER_MS;
+  }
+
+  long convertToWallClockMs(long timeNs) {
+    return replica.getMedianWallClockMs() - (loop.getNowNs() - timeNs) / NS_PER_MS;
+  }
+
+  /** Returns a buffer with the header of an entry, valid until the next call. */
+  WireWriter startEntry(EntryType type) {
+    return entries.writeHeader(header.reset(), type, getTimeMs(), replica.getMedianWallClockMs());
+  }
+
+  /**
+   * Proposes the started entry, followed by {@code length} bytes that {@code bodyWriter} writes
+   * into an array at an offset. Returns the entry's index, or -1 if it is refused.
+   */
+  long proposeEntry(int length, ObjIntConsumer<byte[]> bodyWriter) {
+    byte[] command = new byte[header.getLength() + length];
+    System.arraycopy(header.getArray(), 0, command, 0, header.getLength());
+    bodyWriter.accept(command, header.getLength());
+    long index = replica.propose(command);
+    if (index >= 0) {
+      lastProposalNs = loop.getNowNs();
+      entries.onProposed();
+    }
+    return index;
+  }
+
+  long proposeEntry(EntryType type, WireWriter body) {
+    startEntry(type);
+    return proposeEntry(
+        body.getLength(),
+        (command, offset) ->
+            System.arraycopy(body.getArray(), 0, command, offset, body.getLength()));
+  }
+
+  void runBeforeNextRound(Runnable task) {
+    replica.runBeforeNextRound(task);
+  }
+
+  void onApplied(long index) {
+    appliedIndex = index;
+  }
+
+  /** Returns whether this owner's entry at {@code index} is applied; true for 0. */
+  boolean isApplied(long index) {
+    return index <= appliedIndex;
+  }
+}

@@ -1,0 +1,348 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.explain.Explanation;
+import io.tieline.engine.partition.explain.FeedSummary;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.ChangeState;
+import io.tieline.engine.partition.state.EntryType;
+import io.tieline.engine.partition.state.EventApplier;
+import io.tieline.engine.partition.state.FeedStatus;
+import io.tieline.engine.partition.state.FeedTable;
+import io.tieline.engine.partition.state.GraphObserver;
+import io.tieline.protocol.ingest.EventBatchReader;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.RowTables;
+import io.tieline.protocol.link.StaleReason;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner of a partition for one term of leadership.
+ *
+ * <p>Its first entry is a tick that accounts for the time without an owner. Until that is applied
+ * the rows may show sources as active that are long silent, so the owner is not {@link #isReady}.
+ * After each run of applied entries it publishes the views, and only then renews their proofs.
+ */
+public final class PartitionOwner implements IngestTarget {
+  private static final long MAX_PENDING_BYTES = 8 << 20;
+  private static final long MAX_PENDING_BACKFILL_BYTES = 1 << 20;
+  private static final int MAX_PENDING_BATCH_COUNT = 16_384;
+  private static final int MAX_PENDING_BACKFILL_BATCH_COUNT = 2_048;
+
+  /** How often feeds and remote inputs are checked for expiry. */
+  private static final long CHECK_PERIOD_NS = 100_000_000;
+
+  /** The time without an entry after which a tick is logged, while a source can become silent. */
+  private static final int ACTIVE_TICK_INTERVAL_NS = 150_000_000;
+
+  /** The same otherwise, when ticks only keep the logged wall-clock time recent. */
+  private static final long IDLE_TICK_INTERVAL_NS = 950_000_000;
+
+  /** How far the proof may be ahead of the logged time, on which silence is decided. */
+  private static final long MAX_PROOF_LEAD_NS = 500_000_000;
+
+  /**
+   * While the replica has a backlog, most views will change again at once, so publishing waits for
+   * it, up to this long.
+   */
+  private static final int MAX_PUBLISH_INTERVAL_NS = 150_000_000;
+
+  private record PendingBatch(long index, Callback callback, int @Nullable [] order) {}
+
+  private final EventLoop loop;
+  private final Replica replica;
+  private final ActorGraph graph;
+  private final ChangeState change;
+  private final OwnerLog log;
+  private final int sourceHandleCount;
+  private final FeedMonitor feeds;
+  private final FeedRemovals feedRemovals;
+  private final RemoteInputs inputs;
+  private final ProofGroups groups;
+  private final NewLinkMonitor newLinks;
+  private final OwnedRowTable table;
+  private final Timer checkTimer;
+  private final Timer progressTimer;
+  private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private final EventBatchReader reader = new EventBatchReader();
+  private final BatchSorter sorter;
+  private final BackfillWindow backfillWindow = new BackfillWindow();
+  private final WireWriter tickRecords = new WireWriter();
+
+  /** The index of the latest tick; 0 before the first is proposed. */
+  private long tickIndex;
+
+  private boolean ready;
+
+  /**
+   * When publishing stops waiting for the backlog; {@link Long#MAX_VALUE} while it does not wait.
+   */
+  private long publishDeadlineNs = Long.MAX_VALUE;
+
+  /** {@code elapsedMs} is the time since the logged owner time. */
+  public PartitionOwner(
+      EventLoop loop,
+      Replica replica,
+      ActorGraph graph,
+      ChangeState change,
+      RowTables rowTables,
+      long elapsedMs) {
+    this.loop = loop;
+    this.replica = replica;
+    this.graph = graph;
+    this.change = change;
+    long staleAfterMs = graph.getSettings().staleAfterMs();
+    // What the previous owner had not logged as stale was proven at most staleAfterMs before.
+    long inheritedMs = Math.max(0, graph.getWallClockMs() - staleAfterMs);
+    log =
+        new OwnerLog(
+            loop, replica, graph.getEntries(), graph.getTimeMs() + elapsedMs, staleAfterMs);
+    feeds =
+        new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
+    sourceHandleCount = graph.getSources().getCount();
+    feedRemovals = new FeedRemovals(log);
+    inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
+    groups = new ProofGroups(graph, feeds, inputs);
+    newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
+    table = new OwnedRowTable(graph, groups);
+    sorter = new BatchSorter(graph);
+    graph.setObserver(table);
+    progressTimer = loop.createTimer(this::onProgress);
+    checkTimer = loop.createTimer(this::checkExpiry);
+    checkTimer.scheduleBy(loop.getNowNs());
+  }
+
+  /** Returns the feed tokens that this owner has issued until now. */
+  public TokenRange getFeedTokenRange() {
+    return feeds.getTokenRange();
+  }
+
+  /** Accepts the feed tokens of a former owner. */
+  public void addFeedTokenRange(TokenRange range) {
+    feeds.addFormerRange(range);
+  }
+
+  /** Keeps the feeds' proofs of the owner that this leader closed for a topology edit. */
+  public void continueFeedsFrom(PartitionOwner predecessor) {
+    feeds.continueFrom(predecessor.feeds);
+    if (sourceHandleCount > predecessor.sourceHandleCount) {
+      feeds.onSourcesAdded();
+    }
+  }
+
+  /** Returns whether the first tick is applied and published, so that rows may be served. */
+  public boolean isReady() {
+    return ready;
+  }
+
+  /** Proposes the first tick if that is still due, and returns whether it is in the log. */
+  public boolean proposeFirstTick() {
+    if (tickIndex == 0) {
+      checkExpiry();
+    }
+    return tickIndex > 0;
+  }
+
+  public ActorGraph getGraph() {
+    return graph;
+  }
+
+  /** Returns the current owner time, which is ahead of the logged one. */
+  public long getTimeMs() {
+    return log.getTimeMs();
+  }
+
+  /**
+   * Returns the age of a feed's proof; for a lost feed, that of the proof with which it was lost.
+   * Without a proof of this owner it is an estimate from wall clocks.
+   */
+  public long getFeedAgeMs(int feedId) {
+    FeedTable.Feed feed = graph.getFeeds().findFeed(feedId);
+    Proof proof = feeds.getProof(feedId);
+    long wallClockMs =
+        proof.hasFeedTime()
+            ? log.convertToWallClockMs(proof.feedTimeNs())
+            : proof.estimatedWallClockMs();
+    return Math.max(
+        0,
+        replica.getMedianWallClockMs()
+            - (feed != null && feed.isLost() ? feed.getProofWallClockMs() : wallClockMs));
+  }
+
+  public RowTable getTable() {
+    return table;
+  }
+
+  /**
+   * Returns what makes an actor stale or degraded here. Links to other partitions are not followed.
+   */
+  public Explanation explain(ActorAddress address) {
+    return new ViewInspector(replica.getGroupId(), graph, log, groups, feeds, inputs)
+        .explain(address);
+  }
+
+  @Override
+  public void submit(
+      String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback) {
+    // A batch that cannot be decoded would stop every replica.
+    reader.openBatch(bytes, offset, length);
+    if ((backfill && backfillWindow.isFull())
+        || replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
+        || pendingBatches.size()
+            >= (backfill
+                ? loop.varyConstant(MAX_PENDING_BACKFILL_BATCH_COUNT, 2, 8)
+                : loop.varyConstant(MAX_PENDING_BATCH_COUNT, 4, 16))) {
+      callback.onRefused(EventResult.OVERLOADED);
+      return;
+    }
+    log.startEntry(EntryType.EVENTS).writeString(feed).writeBoolean(backfill);
+    int[] order = sorter.sortEvents(reader);
+    long index =
+        log.proposeEntry(
+            length, (command, bodyOffset) -> reader.copyBatch(order, command, bodyOffset));
+    reader.closeBatch();
+    if (index < 0) {
+      callback.onRefused(EventResult.OWNER_UNREACHABLE);
+    } else {
+      pendingBatches.add(new PendingBatch(index, callback, order));
+      if (backfill) {
+        backfillWindow.addBatch(index, length, loop.getNowNs());
+      }
+    }
+  }
+
+  @Override
+  public long createFeedToken() {
+    return feeds.createToken();
+  }
+
+  @Override
+  public void confirmFeed(String feed, long token) {
+    if (feeds.confirmFeed(feed, token)) {
+      checkTimer.scheduleBy(loop.getNowNs());
+    }
+    progressTimer.scheduleBy(loop.getNowNs());
+  }
+
+  @Override
+  public boolean hasFeed(String feed) {
+    // A feed asks when the map has the new topology version, which can be before the activation.
+    return graph.getFeeds().findFeed(feed) != null || change.importsFeed(feed);
+  }
+
+  @Override
+  public void closeFeed(String feed) {
+    if (graph.getFeeds().findFeed(feed) != null) {
+      feedRemovals.removeFeed(feed, FeedStatus.CLOSED, committed -> {});
+    }
+  }
+
+  /** {@code callback} gets whether the retirement of {@code feed} is known to be committed. */
+  public void retireFeed(String feed, Consumer<Boolean> callback) {
+    feedRemovals.removeFeed(feed, FeedStatus.RETIRED, callback);
+  }
+
+  public List<FeedSummary> listFeeds() {
+    return feeds.listFeeds();
+  }
+
+  /** Returns whether a majority has confirmed this owner within the staleness timeout. */
+  public boolean hasCurrentProof() {
+    Proof proof = groups.getOwnerProof();
+    return proof.hasTime() && !log.isExpired(proof.timeNs());
+  }
+
+  /** Call this right after an entry with an owner time was applied to the graph. */
+  public void onApplied(long index) {
+    log.onApplied(index);
+    feedRemovals.onApplied(index);
+    backfillWindow.onApplied(index, loop.getNowNs());
+    PendingBatch batch = pendingBatches.peek();
+    if (batch != null && batch.index() == index) {
+      pendingBatches.poll();
+      EventApplier applier = graph.getEventApplier();
+      byte[] results = applier.getResults();
+      if (results != null && batch.order() != null) {
+        results = BatchSorter.restoreOrder(results, batch.order());
+      }
+      batch.callback().onApplied(results, applier.getEventCount());
+    }
+  }
+
+  /** Publishes what is applied, and renews the proofs. */
+  public void onProgress() {
+    progressTimer.cancel();
+    if (!pendingBatches.isEmpty() && replica.hasBacklog()) {
+      publishDeadlineNs =
+          Math.min(
+              publishDeadlineNs,
+              loop.getNowNs() + loop.varyConstant(MAX_PUBLISH_INTERVAL_NS, 1_000_000, 100_000_000));
+      if (ready && loop.getNowNs() < publishDeadlineNs) {
+        progressTimer.scheduleBy(publishDeadlineNs);
+        return;
+      }
+    }
+    publishDeadlineNs = Long.MAX_VALUE;
+    if (!graph.runGuarded(graph::publishViews)) {
+      return;
+    }
+    ready |= tickIndex > 0 && log.isApplied(tickIndex);
+    groups.regroupViews(view -> table.onViewPublished(view, 0));
+    feeds.onViewsPublished();
+    inputs.onProgress();
+    groups.renewProofs(createOwnerProof());
+    newLinks.proposeProvenViews();
+    table.notifyUpdate();
+  }
+
+  private Proof createOwnerProof() {
+    long timeNs = replica.getProofNs();
+    if (timeNs == Replica.NO_TIME) {
+      return new Proof(Proof.NO_TIME, graph.getWallClockMs(), StaleReason.OWNER_UNREACHABLE);
+    }
+    if (graph.hasActiveSources()) {
+      timeNs = Math.min(timeNs, log.convertToMonotonicNs(graph.getTimeMs()) + MAX_PROOF_LEAD_NS);
+    }
+    return new Proof(timeNs, 0, StaleReason.OWNER_UNREACHABLE);
+  }
+
+  private void checkExpiry() {
+    long nowNs = loop.getNowNs();
+    checkTimer.scheduleBy((nowNs / CHECK_PERIOD_NS + 1) * CHECK_PERIOD_NS);
+    inputs.requestSweep();
+    if (!log.isApplied(tickIndex)) {
+      return;
+    }
+    feeds.writeStatusChanges(tickRecords.reset());
+    long intervalNs =
+        graph.hasActiveSources()
+            ? loop.varyConstant(ACTIVE_TICK_INTERVAL_NS, 50_000_000, 250_000_000)
+            : IDLE_TICK_INTERVAL_NS;
+    if (!ready || tickRecords.getLength() > 0 || nowNs - log.getLastProposalNs() >= intervalNs) {
+      tickIndex = Math.max(tickIndex, log.proposeEntry(EntryType.TICK, tickRecords));
+    }
+  }
+
+  /** Ends the term: closes the links, and refuses the batches whose outcome is unknown. */
+  public void close() {
+    graph.setObserver(GraphObserver.NONE);
+    graph.getEntries().setOwned(false);
+    checkTimer.cancel();
+    progressTimer.cancel();
+    inputs.close();
+    feedRemovals.close();
+    while (!pendingBatches.isEmpty()) {
+      pendingBatches.remove().callback().onRefused(EventResult.OWNER_UNREACHABLE);
+    }
+  }
+}

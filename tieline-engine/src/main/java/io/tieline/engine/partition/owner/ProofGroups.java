@@ -1,0 +1,172 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.FeedTable;
+import io.tieline.engine.partition.state.ViewNode;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowTable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/**
+ * Groups the rows of a partition by what their proofs depend on.
+ *
+ * <p>Every row depends on the owner. A source also depends on its feed. A view depends on all that
+ * its local inputs depend on, and on its own {@link InputProof}. So a view never inherits the
+ * dependencies of a view that it does not link, and two partitions whose regions link each other's
+ * transformers do not wait for each other.
+ */
+final class ProofGroups {
+  /** In {@code dependencies}, feed {@code n} is bit 2n, and input proof {@code n} is bit 2n + 1. */
+  static final class Group {
+    private final int number;
+    private BitSet dependencies = new BitSet();
+    private int referenceCount;
+    private Proof proof = Proof.NONE;
+    private long proofEpoch;
+
+    private Group(int number) {
+      this.number = number;
+    }
+
+    boolean hasRemoteInputs() {
+      return dependencies.stream().anyMatch(bit -> bit % 2 == 1);
+    }
+
+    int getNumber() {
+      return number;
+    }
+  }
+
+  private final ActorGraph graph;
+  private final FeedMonitor feeds;
+  private final RemoteInputs inputs;
+  private final List<Group> groups = new ArrayList<>();
+  private final Map<BitSet, Group> groupsByDependencies = new HashMap<>();
+  private final ArrayDeque<Group> freeGroups = new ArrayDeque<>();
+  private final Group[] groupsByView;
+  private final BitSet outdatedViews = new BitSet();
+  private final BitSet scratch = new BitSet();
+  private Proof ownerProof = Proof.NONE;
+  private long epoch = 1;
+
+  ProofGroups(ActorGraph graph, FeedMonitor feeds, RemoteInputs inputs) {
+    this.graph = graph;
+    this.feeds = feeds;
+    this.inputs = inputs;
+    groupsByView = new Group[graph.getViews().getCount()];
+    for (int view = 0; view < groupsByView.length; view++) {
+      groupsByView[view] = acquireGroup();
+      outdatedViews.set(view, !graph.getViews().getNode(view).isRemote());
+    }
+  }
+
+  Group getViewGroup(int view) {
+    return groupsByView[view];
+  }
+
+  /** Returns the group of a source that depends on {@code feedId}. The caller releases it. */
+  Group acquireSourceGroup(int feedId) {
+    scratch.clear();
+    addFeed(feedId);
+    return acquireGroup();
+  }
+
+  void releaseGroup(Group group) {
+    if (--group.referenceCount == 0) {
+      groupsByDependencies.remove(group.dependencies);
+      freeGroups.add(group);
+    }
+  }
+
+  void onFeedChanged(int view, int oldFeedId, int feedId) {
+    // When a gateway returns, only the first of a view's sources can change the view's group.
+    if (oldFeedId != FeedTable.NO_FEED || !groupsByView[view].dependencies.get(2 * feedId)) {
+      outdatedViews.set(view);
+    }
+  }
+
+  /** Regroups the outdated views, passing each whose group changed to {@code listener}. */
+  void regroupViews(IntConsumer listener) {
+    for (int view = outdatedViews.nextSetBit(0); view >= 0; view = outdatedViews.nextSetBit(0)) {
+      outdatedViews.clear(view);
+      collectDependencies(view);
+      Group oldGroup = groupsByView[view];
+      if (!scratch.equals(oldGroup.dependencies)) {
+        groupsByView[view] = acquireGroup();
+        releaseGroup(oldGroup);
+        graph.getViews().getNode(view).parents().forEachInt(outdatedViews::set);
+        listener.accept(view);
+      }
+    }
+  }
+
+  /** Starts a new epoch, in which each group's proof is computed again when it is first read. */
+  void renewProofs(Proof ownerProof) {
+    this.ownerProof = ownerProof;
+    epoch++;
+  }
+
+  Proof getOwnerProof() {
+    return ownerProof;
+  }
+
+  Proof getProof(int groupNumber) {
+    Group group = groups.get(groupNumber);
+    if (group.proofEpoch != epoch) {
+      Proof proof = ownerProof;
+      for (int bit = group.dependencies.nextSetBit(0);
+          bit >= 0;
+          bit = group.dependencies.nextSetBit(bit + 1)) {
+        proof =
+            proof.combineWith(bit % 2 == 0 ? feeds.getProof(bit / 2) : inputs.getProof(bit / 2));
+      }
+      group.proof = proof;
+      group.proofEpoch = epoch;
+    }
+    return group.proof;
+  }
+
+  private void collectDependencies(int view) {
+    scratch.clear();
+    ViewNode node = graph.getViews().getNode(view);
+    for (int index = 0; index < node.sources().size(); index++) {
+      addFeed(graph.getSources().getFeedId(node.sources().getInt(index)));
+    }
+    for (int index = 0; index < node.inputs().size(); index++) {
+      scratch.or(groupsByView[node.inputs().getInt(index)].dependencies);
+    }
+    InputProof inputProof = inputs.findInputProof(view);
+    if (inputProof != null) {
+      scratch.set(2 * inputProof.getNumber() + 1);
+    }
+  }
+
+  private void addFeed(int feedId) {
+    if (feedId != FeedTable.NO_FEED) {
+      scratch.set(2 * feedId);
+    }
+  }
+
+  /** Returns the group whose dependencies are those in {@link #scratch}. */
+  private Group acquireGroup() {
+    Group group = groupsByDependencies.get(scratch);
+    if (group == null) {
+      group = freeGroups.size() > RowTable.GROUP_REUSE_DISTANCE ? freeGroups.poll() : null;
+      if (group == null) {
+        group = new Group(groups.size());
+        groups.add(group);
+      }
+      group.dependencies = (BitSet) scratch.clone();
+      group.proofEpoch = 0;
+      groupsByDependencies.put(group.dependencies, group);
+    }
+    group.referenceCount++;
+    return group;
+  }
+}

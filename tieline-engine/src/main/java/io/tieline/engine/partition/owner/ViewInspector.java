@@ -1,0 +1,248 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.explain.Explanation;
+import io.tieline.engine.partition.explain.Explanation.Kind;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.partition.state.ViewNode;
+import io.tieline.engine.partition.state.ViewTable;
+import io.tieline.protocol.link.DegradedReason;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.link.ViewStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Answers one request for an explanation, from what the owner of one partition knows. */
+final class ViewInspector {
+  private static final int MAX_EXAMPLE_COUNT = 5;
+  private static final int MAX_LINK_COUNT = 32;
+  private static final int MAX_DEPTH = 4;
+
+  private final int partitionId;
+  private final ActorGraph graph;
+  private final ViewTable views;
+  private final SourceTable sources;
+  private final OwnerLog log;
+  private final ProofGroups groups;
+  private final FeedMonitor feeds;
+  private final RemoteInputs inputs;
+  private final long[] row = new long[RowLayout.MAX_LENGTH];
+
+  ViewInspector(
+      int partitionId,
+      ActorGraph graph,
+      OwnerLog log,
+      ProofGroups groups,
+      FeedMonitor feeds,
+      RemoteInputs inputs) {
+    this.partitionId = partitionId;
+    this.graph = graph;
+    this.log = log;
+    this.groups = groups;
+    this.feeds = feeds;
+    this.inputs = inputs;
+    views = graph.getViews();
+    sources = graph.getSources();
+  }
+
+  Explanation explain(ActorAddress address) {
+    int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    int handle = graph.findHandle(typeIndex, address.id());
+    if (handle < 0) {
+      return Explanation.createFailure(
+          Kind.NOT_FOUND,
+          address.toString(),
+          partitionId,
+          "partition " + partitionId + " does not have it");
+    }
+    if (isExpired(groups.getOwnerProof().timeNs())) {
+      return createFinding(
+          Kind.OWNER,
+          address.toString(),
+          ViewStatus.STALE,
+          getAgeMs(groups.getOwnerProof().timeNs()),
+          "no majority of partition " + partitionId + " has confirmed its owner recently");
+    }
+    return graph.isSourceType(typeIndex) ? explainSource(address, handle) : explainView(handle, 0);
+  }
+
+  private Explanation explainSource(ActorAddress address, int handle) {
+    int feedId = sources.getFeedId(handle);
+    Proof proof = groups.getOwnerProof();
+    if (graph.getFeeds().findFeed(feedId) != null) {
+      proof = proof.combineWith(feeds.getProof(feedId));
+    }
+    List<Explanation> causes = new ArrayList<>();
+    addSourceCauses(address, List.of(handle), true, causes);
+    graph.readSourceRow(handle, row);
+    Freshness freshness = computeFreshness(proof);
+    return createFinding(
+            Kind.VIEW, address.toString(), freshness.status(), freshness.ageMs(), "at its owner")
+        .withCauses(causes);
+  }
+
+  private Explanation explainView(int view, int depth) {
+    ViewNode node = views.getNode(view);
+    boolean degraded = views.isDegraded(view);
+    List<Integer> nonFreshInputs =
+        node.inputs().stream()
+            .filter(input -> isBehind(input) || (degraded && views.isDegraded(input)))
+            .sorted(
+                Comparator.<Integer, Boolean>comparing(
+                        input -> !isExpired(getProof(input).timeNs()))
+                    .thenComparingLong(input -> getProof(input).feedTimeNs()))
+            .toList();
+    List<Explanation> causes = new ArrayList<>();
+    addSourceCauses(node.address(), node.sources(), degraded, causes);
+    addLinkCauses(nonFreshInputs, causes);
+    nonFreshInputs.stream()
+        .filter(input -> depth < MAX_DEPTH && !views.getNode(input).isRemote())
+        .limit(MAX_EXAMPLE_COUNT)
+        .forEach(input -> causes.add(explainView(input, depth + 1)));
+    String message = "at its owner";
+    if (!nonFreshInputs.isEmpty()) {
+      message += ", with " + describeInputs(nonFreshInputs) + " of " + node.inputs().size();
+    }
+    if (views.hasMixedTopology(view)) {
+      message += "; a topology change has not yet reached all of its inputs";
+    }
+    Freshness freshness = getFreshness(view);
+    return createFinding(
+            Kind.VIEW, node.address().toString(), freshness.status(), freshness.ageMs(), message)
+        .withCauses(causes);
+  }
+
+  /**
+   * Adds a finding for each partition of non-fresh remote inputs, which names the oldest of them.
+   */
+  private void addLinkCauses(List<Integer> nonFreshInputs, List<Explanation> causes) {
+    Map<Integer, List<Integer>> inputsByPartition =
+        nonFreshInputs.stream()
+            .filter(input -> views.getNode(input).isRemote())
+            .collect(
+                Collectors.groupingBy(
+                    input -> views.getNode(input).remotePartitionId(),
+                    TreeMap::new,
+                    Collectors.toList()));
+    for (List<Integer> linked :
+        inputsByPartition.values().stream().limit(MAX_LINK_COUNT).toList()) {
+      ViewNode oldest = views.getNode(linked.getFirst());
+      Freshness freshness = getFreshness(linked.getFirst());
+      causes.add(
+          new Explanation(
+              Kind.LINK,
+              oldest.address().toString(),
+              oldest.remotePartitionId(),
+              freshness.status(),
+              freshness.ageMs(),
+              describeInputs(linked) + " on the link from partition " + oldest.remotePartitionId(),
+              List.of()));
+    }
+  }
+
+  private String describeInputs(List<Integer> nonFreshInputs) {
+    long staleCount =
+        nonFreshInputs.stream()
+            .filter(input -> getFreshness(input).status() == ViewStatus.STALE)
+            .count();
+    return staleCount + " stale and " + (nonFreshInputs.size() - staleCount) + " degraded inputs";
+  }
+
+  private void addSourceCauses(
+      ActorAddress address, List<Integer> handles, boolean degraded, List<Explanation> causes) {
+    Map<Integer, List<Integer>> handlesByFeed =
+        handles.stream()
+            .collect(Collectors.groupingBy(sources::getFeedId, TreeMap::new, Collectors.toList()));
+    handlesByFeed.forEach((feedId, written) -> {
+      Feed feed = graph.getFeeds().findFeed(feedId);
+      List<Integer> silent = written.stream().filter(sources::isSilent).toList();
+      if (causes.size() >= MAX_LINK_COUNT) {
+        return;
+      }
+      long feedTimeNs = feeds.getProof(feedId).feedTimeNs();
+      if (feed != null && (feed.isLost() || isExpired(feedTimeNs))) {
+        causes.add(
+            createFinding(
+                Kind.FEED,
+                feed.getName(),
+                ViewStatus.STALE,
+                getAgeMs(feedTimeNs),
+                "cut off or behind; it last wrote "
+                    + written.size()
+                    + " of the "
+                    + handles.size()
+                    + " sources of "
+                    + address));
+      }
+      if (degraded && !silent.isEmpty()) {
+        String feedText =
+            feed == null
+                ? "without a feed"
+                : "behind the " + (feed.isLost() ? "lost" : "healthy") + " feed " + feed.getName();
+        String examples =
+            silent.stream()
+                .limit(MAX_EXAMPLE_COUNT)
+                .map(sources::getId)
+                .collect(Collectors.joining(", "));
+        causes.add(
+            createFinding(
+                Kind.SILENCE,
+                address.toString(),
+                ViewStatus.DEGRADED,
+                getAgeMs(groups.getOwnerProof().timeNs()),
+                silent.size()
+                    + " of "
+                    + handles.size()
+                    + " sources are silent "
+                    + feedText
+                    + ": "
+                    + examples
+                    + (silent.size() > MAX_EXAMPLE_COUNT ? ", ..." : "")));
+      }
+    });
+  }
+
+  private Proof getProof(int view) {
+    return views.getNode(view).isRemote()
+        ? inputs.getInputProof(view)
+        : groups.getProof(groups.getViewGroup(view).getNumber());
+  }
+
+  /** Returns whether the view is stale, or degraded by a feed. */
+  private boolean isBehind(int view) {
+    Freshness freshness = getFreshness(view);
+    return freshness.status() == ViewStatus.STALE
+        || freshness.degradedReason() == DegradedReason.FEED_BEHIND;
+  }
+
+  private Freshness getFreshness(int view) {
+    views.readPublishedRow(view, row);
+    return computeFreshness(getProof(view));
+  }
+
+  /** Returns the freshness of {@link #row}. Findings use no estimate, and so no wall clock. */
+  private Freshness computeFreshness(Proof proof) {
+    return Freshness.compute(row, proof, log.getNowNs(), 0, graph.getSettings().staleAfterMs());
+  }
+
+  private Explanation createFinding(
+      Kind kind, String subject, ViewStatus status, long ageMs, String message) {
+    return new Explanation(kind, subject, partitionId, status, ageMs, message, List.of());
+  }
+
+  private boolean isExpired(long timeNs) {
+    return timeNs == Proof.NO_TIME || log.isExpired(timeNs);
+  }
+
+  private long getAgeMs(long timeNs) {
+    return Freshness.computeAgeMs(timeNs, log.getNowNs());
+  }
+}

@@ -1,0 +1,402 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorType;
+import io.tieline.api.Application;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The actors of an activated partition, and the owner time.
+ *
+ * <p>An actor's version is the log index of its last change plus the partition's version offset.
+ * The offset changes when a {@link VersionHistory} starts.
+ */
+public final class ActorGraph {
+  /** Silence is evaluated whenever the owner time enters a new interval of this length. */
+  private static final long SILENCE_RESOLUTION_MS = 100;
+
+  final ActorTypes types;
+  final ViewEvaluator evaluator;
+  final SourceStatuses statuses;
+  GraphObserver observer = GraphObserver.NONE;
+
+  private final ClusterSettings settings;
+  private final SourceTable sources;
+  private final ViewTable views;
+  private final FeedTable feeds;
+  private final EventColumns scratch;
+  private final EventApplier eventApplier;
+  private final SourceCursor publishedSource;
+  private final InputCodec inputCodec;
+  private final EntryQueue entries;
+  private @Nullable FailureGuard guard;
+  private long topologyVersion;
+  private VersionHistory history = new VersionHistory();
+  private long versionOffset;
+  private long timeMs;
+  private long wallClockMs;
+
+  private ActorGraph(
+      Application application, ClusterSettings settings, EventColumns scratch, long index) {
+    ActorTypes types = new ActorTypes(application, settings);
+    this(
+        settings,
+        types,
+        new SourceTable(types),
+        new FeedTable(),
+        new ViewTable(types),
+        scratch,
+        index);
+  }
+
+  private ActorGraph(
+      ClusterSettings settings,
+      ActorTypes types,
+      SourceTable sources,
+      FeedTable feeds,
+      ViewTable views,
+      EventColumns scratch,
+      long index) {
+    this.settings = settings;
+    this.types = types;
+    this.sources = sources;
+    this.feeds = feeds;
+    this.views = views;
+    this.scratch = scratch;
+    DerivedChanges derivedChanges = new DerivedChanges(views);
+    evaluator = new ViewEvaluator(types, sources, views, derivedChanges);
+    entries = new EntryQueue(this, derivedChanges, index);
+    publishedSource = new SourceCursor(sources, types);
+    inputCodec = new InputCodec(views);
+    statuses = new SourceStatuses(this);
+    eventApplier = new EventApplier(this, scratch);
+  }
+
+  /** Builds the graph that {@link DefinitionCodec} describes, at the log index {@code index}. */
+  static ActorGraph create(
+      Application application,
+      EventColumns scratch,
+      WireReader definition,
+      long topologyVersion,
+      long index) {
+    ActorGraph graph =
+        new ActorGraph(application, MapCodec.readSettings(definition), scratch, index);
+    graph.topologyVersion = topologyVersion;
+    DefinitionCodec.readActors(definition, graph, index);
+    for (int view = 0; view < graph.views.getCount(); view++) {
+      graph.views.topologyVersions[view] = topologyVersion;
+      graph.views.setRowTopologyVersion(view, topologyVersion);
+      graph.evaluator.initializeView(view, index);
+    }
+    graph.evaluator.onTopologyChanged();
+    graph.publishViews();
+    return graph;
+  }
+
+  /** Returns a graph with other views. */
+  ActorGraph createSuccessor(ViewTable newViews, long index) {
+    ActorGraph graph = new ActorGraph(settings, types, sources, feeds, newViews, scratch, index);
+    graph.topologyVersion = topologyVersion;
+    graph.history = history;
+    graph.versionOffset = versionOffset;
+    graph.timeMs = timeMs;
+    graph.wallClockMs = wallClockMs;
+    return graph;
+  }
+
+  /** Lists each source in its view, in a table whose views list none yet. */
+  void indexSources() {
+    sources.tombstoneCount = 0;
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      if (sources.isRemoved(handle)) {
+        sources.tombstoneCount++;
+      } else {
+        views
+            .getNode(SourceTable.extractView(sources.getMetadata(handle)))
+            .sources()
+            .addInt(handle);
+      }
+    }
+    statuses.indexSources();
+    evaluator.onTopologyChanged();
+  }
+
+  /** Returns the number of sources that are not removed. */
+  public int getSourceCount() {
+    return sources.getCount() - sources.tombstoneCount;
+  }
+
+  long getVersion(long index) {
+    return index + versionOffset;
+  }
+
+  /** Returns a bound on the versions of all actors. On a follower, catch up first. */
+  public long getNewestVersion() {
+    return getVersion(entries.getAppliedIndex());
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public SourceTable getSources() {
+    return sources;
+  }
+
+  public ViewTable getViews() {
+    return views;
+  }
+
+  public FeedTable getFeeds() {
+    return feeds;
+  }
+
+  public EventApplier getEventApplier() {
+    return eventApplier;
+  }
+
+  public EntryQueue getEntries() {
+    return entries;
+  }
+
+  /** Returns the topology version of the first definition, which the rows of sources carry. */
+  public long getTopologyVersion() {
+    return topologyVersion;
+  }
+
+  /** Returns the latest logged owner time. */
+  public long getTimeMs() {
+    return timeMs;
+  }
+
+  /** Returns the wall-clock time of the latest entry that has one; 0 before the first. */
+  public long getWallClockMs() {
+    return wallClockMs;
+  }
+
+  /** Returns whether some source is not silent, so that time alone can change a view. */
+  public boolean hasActiveSources() {
+    return statuses.getActiveCount() > 0;
+  }
+
+  /** Call this before an owner uses the graph. */
+  public void setGuard(FailureGuard guard) {
+    this.guard = guard;
+  }
+
+  /**
+   * Runs a task of the owner that calls application code. After false the partition has stopped,
+   * and the caller must renew no proof and decide nothing.
+   */
+  public boolean runGuarded(Runnable task) {
+    return Objects.requireNonNull(guard).runTask(task);
+  }
+
+  public void setObserver(GraphObserver observer) {
+    this.observer = observer;
+  }
+
+  public ActorType getType(int typeIndex) {
+    return isSourceType(typeIndex)
+        ? types.getSourceType(typeIndex)
+        : types.getLayout(typeIndex).type();
+  }
+
+  public boolean isSourceType(int typeIndex) {
+    return types.isSource(typeIndex);
+  }
+
+  /** Returns the handle of a source, or the index of a view that this partition owns; or -1. */
+  public int findHandle(int typeIndex, String id) {
+    return findHandle(new ActorKey(typeIndex, id));
+  }
+
+  public int findHandle(ActorKey key) {
+    int typeIndex = key.typeIndex;
+    if (typeIndex < 0 || typeIndex >= types.getCount()) {
+      return -1;
+    }
+    return types.isSource(typeIndex)
+        ? sources.findHandle(key)
+        : views.findOwnedView(new ActorAddress(types.getSchema(typeIndex).name(), key.id));
+  }
+
+  int findHandle(ActorAddress address) {
+    return findHandle(settings.findTypeIndex(address.type()), address.id());
+  }
+
+  public ActorAddress getSourceAddress(int handle) {
+    return new ActorAddress(
+        types.getSchema(sources.getTypeIndex(handle)).name(), sources.getId(handle));
+  }
+
+  /** Copies a source's row in {@link RowLayout} and returns its length. */
+  public int readSourceRow(int handle, long[] destination) {
+    return publishedSource
+        .moveTo(handle)
+        .readRow(topologyVersion, destination, Objects.requireNonNull(guard));
+  }
+
+  /** Brings the published row of every view up to date. On a follower, catch up first. */
+  public void publishViews() {
+    evaluator.publishViews(observer);
+  }
+
+  public VersionHistory getHistory() {
+    return history;
+  }
+
+  /**
+   * Starts a history at the log index {@code index}. Every version exceeds {@code minimumVersion}.
+   */
+  void startHistory(long index, long historyId, long minimumVersion) {
+    entries.catchUp();
+    versionOffset = history.startNext(historyId, getNewestVersion(), minimumVersion) - index;
+    resetVersions(index);
+  }
+
+  /** Makes the version of the log index {@code index} at least {@code minimumVersion}. */
+  void raiseVersion(long index, long minimumVersion) {
+    versionOffset = Math.max(versionOffset, minimumVersion - index);
+  }
+
+  /** Gives every actor the version of the log index {@code index}. */
+  public void resetVersions(long index) {
+    entries.skipTo(index);
+    long version = index + versionOffset;
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
+      observer.onSourceChanged(handle);
+    }
+    for (int view = 0; view < views.getCount(); view++) {
+      evaluator.markDirty(view, version);
+    }
+    publishViews();
+  }
+
+  /** Applies an entry of the owner, from the time in its header on. */
+  void applyEntry(EntryType type, long index, WireReader input) {
+    long version = index + versionOffset;
+    long previousTimeMs = timeMs;
+    setClocks(input.readVarLong(), input.readVarLong());
+    switch (type) {
+      case EVENTS, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
+      case INPUTS, INPUTS_V1 -> inputCodec.applyBlocks(type, input, evaluator, version);
+      default -> statuses.applyFeedStatuses(input, version);
+    }
+    if (timeMs / SILENCE_RESOLUTION_MS != previousTimeMs / SILENCE_RESOLUTION_MS) {
+      statuses.markSilentSources(timeMs, version);
+    }
+    if (evaluator.publishesEachEntry()) {
+      publishViews();
+    }
+  }
+
+  /** Returns the least step of the owner time over an outage of unknown length. */
+  public long getMinUnknownOutageMs() {
+    return 2 * settings.silentAfterMs();
+  }
+
+  private void setClocks(long newTimeMs, long newWallClockMs) {
+    long stepMs = Math.max(0, newTimeMs - timeMs);
+    statuses.onTimeAdvanced(stepMs, newWallClockMs - wallClockMs);
+    timeMs += stepMs;
+    wallClockMs = newWallClockMs;
+  }
+
+  /** Writes one record of a {@link EntryType#TICK} entry. */
+  public static void writeFeedStatus(
+      WireWriter output, String name, FeedStatus status, long proofWallClockMs) {
+    output.writeString(name).writeByte(status.ordinal()).writeVarLong(proofWallClockMs);
+  }
+
+  /**
+   * Continues from a snapshot that another version of the application may have written. Aggregates
+   * are recomputed, because this version could retract other contributions than that one added.
+   */
+  void adaptRows() {
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      sources.initializeFields(
+          handle, types.getLoggedSchema(sources.getTypeIndex(handle)).fields().size());
+    }
+    evaluator.suspend();
+    evaluator.rebuildViews();
+  }
+
+  /**
+   * Returns a copy whose types were created for {@code newSettings}, and have computed every view.
+   */
+  ActorGraph withSettings(Application application, ClusterSettings newSettings, long index) {
+    entries.catchUp();
+    boolean changesSchemas = !newSettings.schemas().equals(settings.schemas());
+    if (changesSchemas) {
+      adaptRows();
+    }
+    publishViews();
+    WireWriter snapshot = new WireWriter();
+    writeActors(MapCodec.writeSettings(snapshot, newSettings));
+    ActorGraph graph =
+        restoreSnapshot(
+            application,
+            scratch,
+            index,
+            new WireReader(snapshot.getArray(), 0, snapshot.getLength()),
+            PartitionState.SNAPSHOT_VERSION);
+    graph.adaptRows();
+    graph.evaluator.deriveAllViews();
+    Arrays.fill(graph.views.silenceDeadlinesMs, 0);
+    if (changesSchemas) {
+      graph.views.requestRemoteRows();
+    }
+    return graph;
+  }
+
+  void advanceTime(long newTimeMs, long newWallClockMs, long index) {
+    setClocks(newTimeMs, newWallClockMs);
+    statuses.markSilentSources(timeMs, getVersion(index));
+  }
+
+  void writeSnapshot(WireWriter output) {
+    entries.catchUp();
+    publishViews();
+    writeActors(MapCodec.writeSettings(output, settings));
+  }
+
+  private void writeActors(WireWriter output) {
+    output.writeVarLong(topologyVersion).writeVarLong(versionOffset);
+    output.writeVarLong(timeMs).writeVarLong(wallClockMs);
+    history.writeSnapshot(output);
+    feeds.writeSnapshot(output);
+    new ViewTableCodec(views, types).writeSnapshot(output);
+    sources.writeSnapshot(output);
+  }
+
+  static ActorGraph restoreSnapshot(
+      Application application,
+      EventColumns scratch,
+      long index,
+      WireReader input,
+      int formatVersion) {
+    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(input), scratch, index);
+    graph.topologyVersion = input.readVarLong();
+    graph.versionOffset = input.readVarLong();
+    graph.timeMs = input.readVarLong();
+    graph.wallClockMs = input.readVarLong();
+    if (formatVersion > 1) {
+      graph.history.restoreSnapshot(input);
+    }
+    graph.feeds.restoreSnapshot(input, formatVersion);
+    new ViewTableCodec(graph.views, graph.types).restoreSnapshot(input, formatVersion);
+    graph.sources.restoreSnapshot(input, formatVersion);
+    graph.indexSources();
+    return graph;
+  }
+}

@@ -1,0 +1,151 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.engine.sequence.SequenceTracker;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * What moves with an actor: a view's fields, or a source's fields, deduplication state, feed and
+ * time of last activity. Owner times differ between partitions, so that time is encoded as an age.
+ */
+final class ActorState {
+  private static final long FLAG_MASK =
+      SourceTable.SILENT
+          | SourceTable.NOT_CURRENT
+          | SourceTable.HAS_CLOCK_RECORD
+          | SourceTable.DELAYED;
+  private static final int FLAG_SHIFT = Long.numberOfTrailingZeros(FLAG_MASK);
+
+  final ActorAddress address;
+
+  /** A view's fields, or a source's row from {@link SourceTable#SEQUENCE_STATE} on. */
+  long[] values = new long[0];
+
+  /** A bound on the versions in the former partition at the export. */
+  long version;
+
+  private byte[] sequences = new byte[0];
+  private long activityMs;
+  private long[] clockRecord = new long[0];
+
+  /** The source's bits of {@link #FLAG_MASK}. */
+  private long flags;
+
+  String feedName = "";
+  private boolean feedLost;
+  private long feedProofWallClockMs;
+
+  private ActorState(ActorAddress address) {
+    this.address = address;
+  }
+
+  /** Copies the state of an actor that {@code graph} owns. */
+  static ActorState export(ActorGraph graph, ActorAddress address) {
+    ActorState state = new ActorState(address);
+    state.version = graph.getNewestVersion();
+    int handle = graph.findHandle(address);
+    int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    if (!graph.isSourceType(typeIndex)) {
+      state.values = graph.getViews().copyFields(handle);
+      return state;
+    }
+    SourceTable sources = graph.getSources();
+    int offset = handle * sources.stride;
+    state.values =
+        Arrays.copyOfRange(
+            sources.rows, offset + SourceTable.SEQUENCE_STATE, offset + sources.stride);
+    WireWriter sequences = new WireWriter();
+    sources.sequences.exportSource(handle, sequences);
+    state.sequences = sequences.toByteArray();
+    state.activityMs = sources.getActivityMs(handle);
+    state.clockRecord = sources.clocks.exportRecord(handle);
+    state.flags = sources.getMetadata(handle) & FLAG_MASK;
+    Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
+    if (feed != null) {
+      state.feedName = feed.getName();
+      state.feedLost = feed.isLost();
+      state.feedProofWallClockMs = feed.getProofWallClockMs();
+    }
+    return state;
+  }
+
+  /** Throws unless {@code graph} can import this state, whose address has a known type. */
+  void validate(ActorGraph graph) {
+    int typeIndex = graph.getSettings().findTypeIndex(address.type());
+    int minimumCount = 0;
+    int expectedCount = graph.types.getSchema(typeIndex).fields().size();
+    if (graph.isSourceType(typeIndex)) {
+      minimumCount = SequenceTracker.ROW_LENGTH;
+      expectedCount = graph.getSources().stride - SourceTable.SEQUENCE_STATE;
+      new SequenceTracker().importSource(0, new WireReader(sequences));
+    }
+    if (values.length < minimumCount || values.length > expectedCount) {
+      throw new IllegalArgumentException(
+          "the state of "
+              + address
+              + " has "
+              + values.length
+              + " values; expected "
+              + minimumCount
+              + " to "
+              + expectedCount);
+    }
+  }
+
+  /** Gives this state to a new source, which stays frozen. */
+  void importSource(ActorGraph graph, int handle) {
+    SourceTable sources = graph.getSources();
+    int offset = handle * sources.stride;
+    System.arraycopy(values, 0, sources.rows, offset + SourceTable.SEQUENCE_STATE, values.length);
+    sources.initializeFields(handle, values.length - SequenceTracker.ROW_LENGTH);
+    sources.sequences.importSource(handle, new WireReader(sequences));
+    sources.rows[offset + SourceTable.ACTIVITY] = activityMs << SourceTable.LAG_BITS;
+    sources.clocks.importRecord(handle, clockRecord);
+    Feed feed = graph.getFeeds().findFeed(feedName);
+    // The feed finds this partition when the site's map announces the change.
+    if (feed == null && !feedName.isEmpty()) {
+      feed = graph.getFeeds().findOrAddFeed(feedName);
+      if (feed != null) {
+        feed.setStatus(feedLost, feedProofWallClockMs);
+      } else {
+        feed = graph.getFeeds().findOrAddEvictedFeeds(feedProofWallClockMs);
+      }
+    }
+    graph.statuses.setStatus(
+        handle, SourceStatuses.createActiveStatus(feed) | SourceTable.FROZEN | flags);
+  }
+
+  void write(WireWriter output, long timeMs) {
+    MapCodec.writeAddress(output, address).writeVarLong(version).writeVarLong(values.length);
+    for (long value : values) {
+      output.writeSignedVarLong(value);
+    }
+    output
+        .writeBytes(sequences)
+        .writeSignedVarLong(timeMs - activityMs)
+        .writeByte((int) (flags >>> FLAG_SHIFT));
+    SourceClocks.writeRecord(output, clockRecord, timeMs);
+    output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
+  }
+
+  static ActorState read(WireReader input, long timeMs) {
+    ActorState state = new ActorState(MapCodec.readAddress(input));
+    state.version = input.readVarLong();
+    state.values = new long[input.readCount()];
+    Arrays.setAll(state.values, index -> input.readSignedVarLong());
+    state.sequences = input.readBytes();
+    state.activityMs = timeMs - input.readSignedVarLong();
+    state.flags = ((long) input.readByte() << FLAG_SHIFT) & FLAG_MASK;
+    if ((state.flags & SourceTable.HAS_CLOCK_RECORD) != 0) {
+      state.clockRecord = SourceClocks.readRecord(input, timeMs);
+    }
+    state.feedName = input.readString();
+    state.feedLost = input.readBoolean();
+    state.feedProofWallClockMs = input.readVarLong();
+    return state;
+  }
+}

@@ -1,0 +1,113 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.ActorType;
+import io.tieline.api.Application;
+import io.tieline.api.SourceType;
+import io.tieline.api.ViewType;
+import io.tieline.protocol.cluster.ClusterSettings;
+import java.util.List;
+
+/**
+ * The types of this node's application, by type index. They can have more fields than the logged
+ * schemas until their version is activated.
+ */
+final class ActorTypes {
+  private static final int MAX_TYPE_COUNT = 256;
+
+  private final List<ActorType> types;
+  private final ViewLayout[] layouts;
+  private final List<ActorSchema> loggedSchemas;
+  private final boolean hasLoggedSchemas;
+
+  /**
+   * Creates the types.
+   *
+   * @throws IllegalStateException if this node's application is not the cluster's, or lacks a
+   *     logged type or field
+   */
+  ActorTypes(Application application, ClusterSettings settings) {
+    if (!application.getName().equals(settings.application())) {
+      throw new IllegalStateException(
+          "the cluster runs application '"
+              + settings.application()
+              + "', but this node runs '"
+              + application.getName()
+              + "'");
+    }
+    types = List.copyOf(application.createTypes(settings.applicationSettings()));
+    List<ActorSchema> schemas = types.stream().map(ActorType::getSchema).toList();
+    int expectedCount = settings.schemas().size();
+    loggedSchemas = settings.schemas();
+    hasLoggedSchemas = schemas.equals(loggedSchemas);
+    String conflict = settings.findSchemaConflict(schemas);
+    if (!conflict.isEmpty()) {
+      throw new IllegalStateException(
+          "the application may only append to the stored schemas: " + conflict);
+    }
+    if (expectedCount > MAX_TYPE_COUNT) {
+      throw new IllegalArgumentException(
+          "application has " + expectedCount + " types; the limit is " + MAX_TYPE_COUNT);
+    }
+    layouts = new ViewLayout[expectedCount];
+    for (int typeIndex = 0; typeIndex < expectedCount; typeIndex++) {
+      ActorType type = types.get(typeIndex);
+      if (type instanceof SourceType != type.getSchema().isSource()) {
+        throw new IllegalArgumentException(
+            "type "
+                + type.getSchema().name()
+                + " must have an event schema if and only if it is a SourceType");
+      }
+      if (type instanceof ViewType viewType) {
+        layouts[typeIndex] = ViewLayout.create(viewType);
+      }
+    }
+  }
+
+  int getCount() {
+    return layouts.length;
+  }
+
+  boolean isSource(int typeIndex) {
+    return layouts[typeIndex] == null;
+  }
+
+  ActorSchema getSchema(int typeIndex) {
+    return types.get(typeIndex).getSchema();
+  }
+
+  boolean hasLoggedSchemas() {
+    return hasLoggedSchemas;
+  }
+
+  ActorSchema getLoggedSchema(int typeIndex) {
+    return loggedSchemas.get(typeIndex);
+  }
+
+  SourceType getSourceType(int typeIndex) {
+    return (SourceType) types.get(typeIndex);
+  }
+
+  ViewLayout getLayout(int typeIndex) {
+    return layouts[typeIndex];
+  }
+
+  /** Returns the highest field count among the source types, or among the view types. */
+  int getMaxFieldCount(boolean sources) {
+    int maximum = 0;
+    for (int typeIndex = 0; typeIndex < getCount(); typeIndex++) {
+      if (isSource(typeIndex) == sources) {
+        maximum = Math.max(maximum, getSchema(typeIndex).fields().size());
+      }
+    }
+    return maximum;
+  }
+
+  int getMaxExtremeCount() {
+    int maximum = 0;
+    for (ViewLayout layout : layouts) {
+      maximum = Math.max(maximum, layout == null ? 0 : Long.bitCount(layout.extremeMask()));
+    }
+    return maximum;
+  }
+}

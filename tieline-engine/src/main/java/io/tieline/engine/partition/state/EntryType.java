@@ -1,0 +1,59 @@
+package io.tieline.engine.partition.state;
+
+/**
+ * The kinds of log entries. An entry starts with its kind's ordinal, so a changed format gets a new
+ * constant. See docs/formats/partition.md.
+ */
+public enum EntryType {
+  /** A part of a definition, which waits for its activation. */
+  TOPOLOGY_CHUNK,
+  /** Applies all parts of a definition at once. */
+  TOPOLOGY_ACTIVATION,
+  /** The time, and the feeds that were lost, restored or retired. */
+  TICK,
+  /** {@link #EVENTS} as release 0.1.0 wrote and applied it: every newest event is current. */
+  EVENTS_V1,
+  /** {@link #INPUTS} as release 0.1.0 wrote it, with rows that lack the engine's counts. */
+  INPUTS_V1,
+  /** Replaces the partition's rules, in the format of release 0.1.0. */
+  RULES_V1,
+  /** {@link #RULE_DECISION} as release 0.1.0 wrote it, with the log index as its sequence. */
+  RULE_DECISION_V1,
+  /** {@link #RULE_DELIVERY} as release 0.1.0 wrote it, without the rule's name. */
+  RULE_DELIVERY_V1,
+  /** One of the commands of a topology change. */
+  CHANGE_STEP,
+  /** Applies the sealed edit of a topology change. No earlier owner's entry may follow it. */
+  CHANGE_ACTIVATION,
+  /** The time, a feed name, whether the events are backfill, and a batch of events. */
+  EVENTS,
+  /** The time, and changes of remote inputs. */
+  INPUTS,
+  /** A node holds a version of another history: records a loss, starts a history, or both. */
+  HELD_VERSION,
+  /** An operator has acknowledged the recorded loss. */
+  LOSS_ACKNOWLEDGEMENT,
+  /** Adds, replaces and removes rules. */
+  RULE_EDIT,
+  /** A rule's decision. */
+  RULE_DECISION,
+  /** The end of a command's delivery. */
+  RULE_DELIVERY,
+  /** The progress of the rules' holds. */
+  RULE_HOLDS,
+  /** A part of the leader's state, which waits for an {@link #APPLICATION_ACTIVATION}. */
+  CHECKPOINT_CHUNK,
+  /** Changes the application's version or the settings; see {@link VersionedState}. */
+  APPLICATION_ACTIVATION;
+
+  static final EntryType[] VALUES = values();
+
+  /** Returns whether the entry starts with the header of {@link EntryQueue#writeHeader}. */
+  public boolean hasOwnerTime() {
+    return this == EVENTS
+        || this == INPUTS
+        || this == TICK
+        || this == EVENTS_V1
+        || this == INPUTS_V1;
+  }
+}

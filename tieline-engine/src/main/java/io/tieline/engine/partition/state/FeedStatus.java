@@ -1,0 +1,18 @@
+package io.tieline.engine.partition.state;
+
+/** What a record of an {@link EntryType#TICK} entry states about a feed. Ordinals are stored. */
+public enum FeedStatus {
+  /** The feed is confirmed again. */
+  RESTORED,
+  /** The feed is cut off or behind, so its sources are unreachable. */
+  LOST,
+  /** An operator has removed the feed. Its sources have no feed, and are silent immediately. */
+  RETIRED,
+  /**
+   * The feed's writer has closed. Its sources have no feed, and become silent after the timeout.
+   * For a lost feed this equals {@link #RETIRED}.
+   */
+  CLOSED;
+
+  static final FeedStatus[] VALUES = values();
+}

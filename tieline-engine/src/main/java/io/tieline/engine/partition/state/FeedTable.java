@@ -1,0 +1,188 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The feeds that wrote the last current event of some source, under small ids that are reused. */
+public final class FeedTable {
+  /** The id that stands for events without a feed. */
+  public static final int NO_FEED = 0;
+
+  /**
+   * The name of the lost feed that takes the sources of the feeds that a full table has evicted.
+   * They stay unreachable until they report, or an operator retires this feed.
+   */
+  public static final String EVICTED_FEEDS = "(evicted feeds)";
+
+  /** The limit on the number of feeds, apart from {@link #EVICTED_FEEDS}. */
+  public static final int MAX_FEED_COUNT = 8191;
+
+  /** Feed ids are below this limit. */
+  public static final int ID_LIMIT = MAX_FEED_COUNT + 2;
+
+  /** The replicated state of one feed. */
+  public static final class Feed {
+    private final int id;
+    private final String name;
+    private int sourceCount;
+    private boolean lost;
+    private long proofWallClockMs;
+
+    private Feed(int id, String name) {
+      this.id = id;
+      this.name = name;
+    }
+
+    public int getId() {
+      return id;
+    }
+
+    public String getName() {
+      return name;
+    }
+
+    /** Returns the number of this partition's sources that are behind the feed. */
+    public int getSourceCount() {
+      return sourceCount;
+    }
+
+    /** Returns whether an owner has logged that the feed is cut off or behind. */
+    public boolean isLost() {
+      return lost;
+    }
+
+    /** Returns the wall-clock time of a lost feed's last proof; 0 if unknown. */
+    public long getProofWallClockMs() {
+      return proofWallClockMs;
+    }
+
+    void setStatus(boolean lost, long proofWallClockMs) {
+      this.lost = lost;
+      this.proofWallClockMs = proofWallClockMs;
+    }
+  }
+
+  final FeedMembers members = new FeedMembers();
+
+  private final List<@Nullable Feed> feedsById = new ArrayList<>();
+  private final Map<String, Feed> feedsByName = new HashMap<>();
+
+  FeedTable() {
+    feedsById.add(null);
+  }
+
+  public @Nullable Feed findFeed(String name) {
+    return feedsByName.get(name);
+  }
+
+  public @Nullable Feed findFeed(int id) {
+    return id < feedsById.size() ? feedsById.get(id) : null;
+  }
+
+  public boolean isEmpty() {
+    return feedsByName.isEmpty();
+  }
+
+  /** Returns a bound above every id in use. */
+  public int getIdBound() {
+    return feedsById.size();
+  }
+
+  /** Returns the feed, which is added if it is new; null if the table is full. */
+  @Nullable Feed findOrAddFeed(String name) {
+    Feed feed = feedsByName.get(name);
+    return feed != null || isFull() ? feed : addFeed(findFreeId(), name);
+  }
+
+  /** Returns {@link #EVICTED_FEEDS}. If it is new, it has the proof {@code proofWallClockMs}. */
+  Feed findOrAddEvictedFeeds(long proofWallClockMs) {
+    Feed feed = feedsByName.get(EVICTED_FEEDS);
+    if (feed == null) {
+      feed = addFeed(findFreeId(), EVICTED_FEEDS);
+      feed.setStatus(true, proofWallClockMs);
+    }
+    feed.proofWallClockMs = Math.min(feed.proofWallClockMs, proofWallClockMs);
+    return feed;
+  }
+
+  /** Returns the feed that has been lost for the longest time, or null if none can be evicted. */
+  @Nullable Feed findEvictionCandidate() {
+    Feed oldest = null;
+    for (Feed feed : feedsById) {
+      if (feed != null
+          && feed.lost
+          && (oldest == null || feed.proofWallClockMs < oldest.proofWallClockMs)
+          && !feed.name.equals(EVICTED_FEEDS)) {
+        oldest = feed;
+      }
+    }
+    return oldest;
+  }
+
+  private boolean isFull() {
+    return feedsByName.size() - (feedsByName.containsKey(EVICTED_FEEDS) ? 1 : 0) >= MAX_FEED_COUNT;
+  }
+
+  private int findFreeId() {
+    int id = NO_FEED + 1;
+    while (findFeed(id) != null) {
+      id++;
+    }
+    return id;
+  }
+
+  /** Moves a source between two different feeds, either of which may be {@link #NO_FEED}. */
+  void moveSource(int handle, int oldFeedId, int feedId) {
+    if (oldFeedId != NO_FEED) {
+      members.removeSource(oldFeedId, handle);
+      addReferences(oldFeedId, -1);
+    }
+    if (feedId != NO_FEED) {
+      members.addSource(feedId, handle);
+      addReferences(feedId, 1);
+    }
+  }
+
+  /** Changes the number of references to a feed, and removes it if none remains. */
+  void addReferences(int id, int delta) {
+    Feed feed = findFeed(id);
+    if (feed != null && (feed.sourceCount += delta) == 0) {
+      feedsById.set(id, null);
+      feedsByName.remove(feed.name);
+    }
+  }
+
+  private Feed addFeed(int id, String name) {
+    while (feedsById.size() <= id) {
+      feedsById.add(null);
+    }
+    Feed feed = new Feed(id, name);
+    feedsById.set(id, feed);
+    feedsByName.put(name, feed);
+    return feed;
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output.writeVarLong(feedsByName.size());
+    for (Feed feed : feedsById) {
+      if (feed != null) {
+        output.writeVarLong(feed.id).writeString(feed.name).writeVarLong(feed.sourceCount);
+        output.writeBoolean(feed.lost).writeVarLong(feed.proofWallClockMs);
+      }
+    }
+  }
+
+  /** Fills an empty table. */
+  void restoreSnapshot(WireReader input, int formatVersion) {
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      Feed feed = addFeed(input.readIndex(ID_LIMIT), input.readString());
+      feed.sourceCount = input.readVarInt();
+      feed.setStatus(input.readBoolean(), input.readVarLong());
+    }
+  }
+}

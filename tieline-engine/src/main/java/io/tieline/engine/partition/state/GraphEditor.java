@@ -1,0 +1,273 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.partition.change.PartitionEdit.Move;
+import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a {@link PartitionEdit}. The result is a new graph with a new {@link ViewTable} over the
+ * same sources, so view indexes change and handles do not. A removed source keeps its handle as a
+ * tombstone, which only the same id can take again.
+ */
+final class GraphEditor {
+  private final ActorGraph graph;
+  private final PartitionEdit edit;
+  private final ViewTable views;
+
+  /** The new index of each owned view that remains; otherwise -1. */
+  private final int[] viewIndexes;
+
+  /**
+   * Builds the new views, and changes nothing in {@code graph}.
+   *
+   * @throws IllegalArgumentException if the edit does not fit the graph
+   */
+  GraphEditor(ActorGraph graph, PartitionEdit edit) {
+    this.graph = graph;
+    this.edit = edit;
+    views = new ViewTable(graph.types);
+    views.ensureCapacity(edit.views().size());
+    WireWriter definition = new WireWriter();
+    for (ViewEntry entry : edit.views()) {
+      ViewTable.writeDefinition(
+          definition.reset(),
+          getTypeIndex(entry.address().type()),
+          entry.address().id(),
+          entry.remotePartitionId(),
+          entry.parameters(),
+          entry.inputs());
+      int view = views.addView(new WireReader(definition.getArray(), 0, definition.getLength()));
+      views.topologyVersions[view] = entry.topologyVersion();
+    }
+    viewIndexes = new int[graph.getViews().getCount()];
+    Arrays.setAll(
+        viewIndexes, view -> views.findOwnedView(graph.getViews().getNode(view).address()));
+  }
+
+  /** Lists the views of {@code graph}, each with all of its sources or with none. */
+  static List<ViewEntry> listViews(ActorGraph graph, boolean listsSources) {
+    ViewTable views = graph.getViews();
+    SourceTable sources = graph.getSources();
+    List<ViewEntry> entries = new ArrayList<>();
+    for (int view = 0; view < views.getCount(); view++) {
+      ViewNode node = views.getNode(view);
+      String sourceType =
+          node.sources().isEmpty()
+              ? ""
+              : graph.types.getSchema(sources.getTypeIndex(node.sources().getInt(0))).name();
+      entries.add(
+          new ViewEntry(
+              node.address(),
+              node.remotePartitionId(),
+              views.topologyVersions[view],
+              ViewEntry.trimParameters(views.listParameters(view)),
+              List.copyOf(node.inputs()),
+              sourceType,
+              listsSources ? node.sources().stream().map(sources::getId).toList() : List.of()));
+    }
+    return entries;
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the edit accounts for every actor once. */
+  void validateEdit() {
+    Set<ActorAddress> named = new HashSet<>();
+    for (ViewEntry entry : edit.views()) {
+      requireCondition(
+          entry.isRemote() || named.add(entry.address()), entry.address(), "is listed twice");
+      for (ActorAddress source : entry.listSources()) {
+        requireCondition(
+            !entry.isRemote()
+                && graph.isSourceType(getTypeIndex(source.type()))
+                && ActorAddress.isValidId(source.id()),
+            source,
+            "is not a valid source");
+        requireCondition(named.add(source), source, "is listed twice");
+      }
+    }
+    for (Move move : edit.arrivals()) {
+      ActorAddress arrival = move.address();
+      requireCondition(
+          named.contains(arrival) && graph.findHandle(arrival) < 0, arrival, "cannot arrive");
+    }
+    for (Move departure : edit.departures()) {
+      requireCondition(
+          graph.findHandle(departure.address()) >= 0 && named.add(departure.address()),
+          departure.address(),
+          "cannot depart");
+    }
+    for (int view = 0; view < viewIndexes.length; view++) {
+      ViewNode node = graph.getViews().getNode(view);
+      if (viewIndexes[view] < 0 && !node.isRemote()) {
+        requireCondition(named.contains(node.address()), node.address(), "is missing");
+        node.sources()
+            .forEachInt(handle -> {
+              ActorAddress source = graph.getSourceAddress(handle);
+              requireCondition(named.contains(source), source, "would have no view");
+            });
+      }
+    }
+  }
+
+  /** Freezes the sources that move, and those that could change the fields of a view that moves. */
+  static void freezeSources(ActorGraph graph, List<ActorAddress> movingActors) {
+    for (ActorAddress actor : movingActors) {
+      int view = graph.getViews().findOwnedView(actor);
+      if (view >= 0) {
+        graph.getViews().getNode(view).sources().forEachInt(graph.getSources()::freezeSource);
+      } else {
+        graph.getSources().freezeSource(graph.findHandle(actor));
+      }
+    }
+  }
+
+  /** Applies the validated edit at the log index {@code index}. The old graph becomes invalid. */
+  ActorGraph applyEdit(Map<ActorAddress, ActorState> imports, long index) {
+    // A view that leaves becomes a remote input, whose row is the base of later differences.
+    // It must be the same on every replica, however recently each has published.
+    graph.publishViews();
+    ActorGraph edited = graph.createSuccessor(views, index);
+    long version = edited.getVersion(index);
+    editSources(edited, imports, version);
+    edited.indexSources();
+    Set<ActorAddress> unprovenViews = new HashSet<>(edit.unprovenViews());
+    for (int view = 0; view < views.getCount(); view++) {
+      ViewNode node = views.getNode(view);
+      if (node.isRemote()) {
+        copyRemoteInput(view);
+      } else {
+        copyDerivedFields(view, imports.get(node.address()));
+        views.silenceDeadlinesMs[view] = 0;
+        // The inputs of a view that arrives may be older here than its readers have seen.
+        boolean arrivesWithInputs = imports.containsKey(node.address()) && !node.inputs().isEmpty();
+        int oldView = graph.getViews().findOwnedView(node.address());
+        views.arrivingViews.set(
+            view,
+            arrivesWithInputs || (oldView >= 0 && graph.getViews().arrivingViews.get(oldView)));
+        views.unprovenViews.set(
+            view,
+            arrivesWithInputs || unprovenViews.contains(node.address()) || hasUnprovenInput(node));
+      }
+      edited.evaluator.initializeView(view, version);
+    }
+    TopologyAgreement.updateViews(views, edited.evaluator, version);
+    edited.statuses.markSilentSources(edited.getTimeMs(), version);
+    edited.publishViews();
+    return edited;
+  }
+
+  private void editSources(ActorGraph edited, Map<ActorAddress, ActorState> imports, long version) {
+    SourceTable sources = graph.getSources();
+    for (Move departure : edit.departures()) {
+      if (graph.getViews().findOwnedView(departure.address()) < 0) {
+        int handle = graph.findHandle(departure.address());
+        edited.statuses.setStatus(
+            handle, SourceTable.SILENT | SourceTable.FROZEN | SourceTable.REMOVED);
+        sources.sequences.removeSource(handle);
+        sources.tombstoneCount++;
+      }
+    }
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      // A source without a view is removed, or gets one below.
+      sources.setView(
+          handle,
+          sources.isRemoved(handle)
+              ? 0
+              : Math.max(0, viewIndexes[SourceTable.extractView(sources.getMetadata(handle))]));
+    }
+    SourceCursor cursor = new SourceCursor(sources, graph.types);
+    for (int view = 0; view < views.getCount(); view++) {
+      for (ActorAddress address : edit.views().get(view).listSources()) {
+        int handle = graph.findHandle(address);
+        if (handle >= 0) {
+          sources.setView(handle, view);
+          continue;
+        }
+        int typeIndex = getTypeIndex(address.type());
+        handle = sources.addOrRestoreSource(typeIndex, view, address.id());
+        sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
+        ActorState state = imports.get(address);
+        if (state == null) {
+          graph.types.getSourceType(typeIndex).initializeRow(cursor.moveTo(handle));
+        } else {
+          state.importSource(edited, handle);
+        }
+      }
+    }
+  }
+
+  /** An input whose partition changed holds its last row, which agrees with no topology. */
+  private void copyRemoteInput(int view) {
+    ViewTable oldViews = graph.getViews();
+    ViewNode node = views.getNode(view);
+    int oldView = oldViews.findView(node.address());
+    if (oldView >= 0) {
+      System.arraycopy(
+          oldViews.working,
+          oldViews.getOffset(oldView) + ViewTable.STALE_COUNT,
+          views.working,
+          views.getOffset(view) + ViewTable.STALE_COUNT,
+          ViewTable.ROW - ViewTable.STALE_COUNT + views.getRowLength(view));
+      views.proofWallClocksMs[view] = oldViews.proofWallClocksMs[oldView];
+    }
+    if (oldView >= 0 && oldViews.getNode(oldView).remotePartitionId() == node.remotePartitionId()) {
+      views.remoteVersions[view] = oldViews.remoteVersions[oldView];
+    } else {
+      views.setRowTopologyVersion(view, RowLayout.MIXED_TOPOLOGY);
+    }
+  }
+
+  /** Returns whether the view links something that its earlier proofs here did not cover. */
+  private boolean hasUnprovenInput(ViewNode node) {
+    ViewTable oldViews = graph.getViews();
+    int oldView = oldViews.findOwnedView(node.address());
+    return oldView >= 0
+        && (oldViews.unprovenViews.get(oldView)
+            || !listLinks(oldViews, oldViews.getNode(oldView)).containsAll(listLinks(views, node)));
+  }
+
+  /** Returns the address and the partition of each input. */
+  private static Set<Map.Entry<ActorAddress, Integer>> listLinks(ViewTable table, ViewNode node) {
+    return node.inputs().stream()
+        .map(table::getNode)
+        .map(input -> Map.entry(input.address(), input.remotePartitionId()))
+        .collect(Collectors.toSet());
+  }
+
+  private void copyDerivedFields(int view, @Nullable ActorState imported) {
+    int oldView = graph.getViews().findOwnedView(views.getNode(view).address());
+    long[] fields =
+        oldView >= 0
+            ? graph.getViews().copyFields(oldView)
+            : imported == null ? null : imported.values;
+    for (long mask = views.getLayout(view).derivedMask();
+        fields != null && mask != 0;
+        mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      if (field < fields.length) {
+        views.working[views.getOffset(view) + ViewTable.FIRST_FIELD + field] = fields[field];
+      }
+    }
+  }
+
+  private int getTypeIndex(String typeName) {
+    return DefinitionCodec.getTypeIndex(graph.getSettings(), typeName);
+  }
+
+  private static void requireCondition(boolean condition, ActorAddress address, String problem) {
+    if (!condition) {
+      throw new IllegalArgumentException("invalid edit: " + address + " " + problem);
+    }
+  }
+}

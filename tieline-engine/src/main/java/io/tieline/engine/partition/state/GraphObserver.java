@@ -1,0 +1,24 @@
+package io.tieline.engine.partition.state;
+
+/** Follows the changes of an {@link ActorGraph} at its owner. It must not call the graph. */
+public interface GraphObserver {
+  /** The observer of a follower. */
+  GraphObserver NONE = new GraphObserver() {};
+
+  /** Returns whether {@link #onSourceChanged} has any effect at present. */
+  default boolean observesSources() {
+    return false;
+  }
+
+  /** The source has a new version. */
+  default void onSourceChanged(int handle) {}
+
+  /**
+   * The published row of the view or remote input has a new version. {@code changedMask} has a bit
+   * for each index in {@code RowLayout} whose value changed.
+   */
+  default void onViewPublished(int view, long changedMask) {}
+
+  /** {@link SourceTable#getFeedId} changed for one of the view's sources. */
+  default void onFeedChanged(int view, int oldFeedId, int feedId) {}
+}

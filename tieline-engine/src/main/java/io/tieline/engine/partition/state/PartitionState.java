@@ -1,0 +1,231 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.Application;
+import io.tieline.engine.partition.change.PartitionTopology;
+import io.tieline.engine.rule.RuleBook;
+import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole replicated state of a partition: the staged chunks of a definition, and the graph once
+ * a definition is activated.
+ *
+ * <p>Chunks change no actor. An activation applies all of them in one entry, or is refused and
+ * changes nothing, so a half-defined partition is never visible. Both commands name their
+ * definition by its checksum, and are idempotent.
+ */
+public final class PartitionState {
+  /** The limit on the number of chunks in a definition. */
+  public static final int MAX_CHUNK_COUNT = 256;
+
+  /** Starts the message about a command that was logged and had no effect. */
+  public static final String REFUSAL_PREFIX = "command refused: ";
+
+  /** The format version that is written. Version 1, of release 0.1.0, is also read. */
+  static final int SNAPSHOT_VERSION = 2;
+
+  /**
+   * The application version of the leader that logged the definition. It is not part of a snapshot.
+   */
+  String definingVersion = "";
+
+  private final Application application;
+  private final EventColumns scratch;
+  private final TreeMap<Integer, byte[]> chunks = new TreeMap<>();
+
+  private final RuleBook rules = new RuleBook();
+  private final ChangeState change = new ChangeState();
+
+  /** The checksum of the staged chunks, or of the active definition. */
+  private int checksum;
+
+  private @Nullable ActorGraph graph;
+
+  /** {@code scratch} may be shared by all partitions of an event loop. */
+  public PartitionState(Application application, EventColumns scratch) {
+    this.application = application;
+    this.scratch = scratch;
+  }
+
+  /** Returns the graph, or null before the activation. A restored snapshot replaces it. */
+  public @Nullable ActorGraph getGraph() {
+    return graph;
+  }
+
+  public ChangeState getChange() {
+    return change;
+  }
+
+  /** Describes an activated partition. */
+  public PartitionTopology describeTopology(boolean listsSources) {
+    return new PartitionTopology(
+        GraphEditor.listViews(Objects.requireNonNull(graph), listsSources),
+        change.getSiteLinks(),
+        rules.listRuleActors());
+  }
+
+  public RuleBook getRules() {
+    return rules;
+  }
+
+  /** Returns whether {@code command} is one that an administrator may submit. */
+  public static boolean isAdministrativeCommand(byte[] command) {
+    return isTopologyCommand(command)
+        || (command.length > 0
+            && (command[0] == EntryType.RULE_EDIT.ordinal()
+                || command[0] == EntryType.LOSS_ACKNOWLEDGEMENT.ordinal()
+                || command[0] == EntryType.CHANGE_STEP.ordinal()));
+  }
+
+  public static boolean isRuleEntry(byte[] command) {
+    return switch (EntryType.VALUES[command[0]]) {
+      case RULES_V1, RULE_DECISION_V1, RULE_DELIVERY_V1, RULE_EDIT, RULE_DECISION, RULE_DELIVERY ->
+          true;
+      default -> false;
+    };
+  }
+
+  private static boolean isTopologyCommand(byte[] command) {
+    return command.length > 0
+        && (command[0] == EntryType.TOPOLOGY_CHUNK.ordinal()
+            || command[0] == EntryType.TOPOLOGY_ACTIVATION.ordinal());
+  }
+
+  /**
+   * Applies an entry. Returns why an administrative command was refused; otherwise an empty string.
+   */
+  public String applyEntry(long index, byte[] command) {
+    WireReader input = new WireReader(command);
+    EntryType type = input.readEnum(EntryType.VALUES);
+    if (graph != null && type.hasOwnerTime()) {
+      graph.getEntries().addEntry(type, index, input);
+      return "";
+    }
+    if (type == EntryType.RULE_HOLDS) {
+      // It does not read the graph, so a follower keeps deferring its events.
+      rules.applyHolds(input);
+      return "";
+    }
+    if (graph != null) {
+      graph.getEntries().catchUp();
+    }
+    if (isAdministrativeCommand(command) || type == EntryType.RULES_V1) {
+      try {
+        if (isTopologyCommand(command)) {
+          applyTopologyCommand(type, index, input);
+        } else if (graph == null) {
+          return REFUSAL_PREFIX + "the partition has no topology yet";
+        } else if (type == EntryType.LOSS_ACKNOWLEDGEMENT) {
+          graph.getHistory().acknowledgeLoss();
+        } else if (type == EntryType.RULES_V1) {
+          rules.editRules(index, input, 1, graph, change.listDepartingActors(), Set.of());
+        } else if (type == EntryType.RULE_EDIT) {
+          rules.editRules(
+              index, input, 2, graph, change.listRemovedActors(), change.listFrozenActors());
+        } else {
+          change.applyCommand(input, graph, rules);
+        }
+      } catch (MalformedDataException | IllegalArgumentException exception) {
+        return REFUSAL_PREFIX + exception.getMessage();
+      }
+    } else if (graph != null
+        && (type == EntryType.RULE_DECISION || type == EntryType.RULE_DECISION_V1)) {
+      rules.applyDecision(
+          index, graph.getVersion(index), input, type == EntryType.RULE_DECISION ? 2 : 1, graph);
+    } else if (graph != null && type == EntryType.HELD_VERSION) {
+      new HistoryEntries(graph, change).applyHeldVersion(index, input, rules);
+    } else if (graph != null && type == EntryType.CHANGE_ACTIVATION) {
+      new HistoryEntries(graph, change).prepareActivation(index, input);
+      graph = change.activateEdit(graph, rules, index);
+    } else if (type == EntryType.RULE_DELIVERY || type == EntryType.RULE_DELIVERY_V1) {
+      rules.applyDelivery(index, input, type == EntryType.RULE_DELIVERY ? 2 : 1);
+    }
+    return "";
+  }
+
+  void activateApplication(long index, ApplicationActivation activation) {
+    graph = Objects.requireNonNull(graph).withSettings(application, activation.settings(), index);
+    graph.advanceTime(activation.timeMs(), activation.discontinuity().wallClockMs(), index);
+    new HistoryEntries(graph, change).applyApplicationChange(index, activation.discontinuity());
+  }
+
+  private void applyTopologyCommand(EntryType type, long index, WireReader input) {
+    long topologyVersion = input.readVarLong();
+    int definitionChecksum = input.readInt();
+    if (graph != null) {
+      if (topologyVersion != graph.getTopologyVersion() || definitionChecksum != checksum) {
+        throw new IllegalArgumentException(
+            "the partition already has another definition, at topology version "
+                + graph.getTopologyVersion());
+      }
+    } else if (type == EntryType.TOPOLOGY_CHUNK) {
+      int chunkIndex = input.readIndex(MAX_CHUNK_COUNT);
+      if (definitionChecksum != checksum) {
+        chunks.clear();
+        checksum = definitionChecksum;
+      }
+      chunks.put(chunkIndex, input.readRaw(input.getRemaining()));
+    } else {
+      WireReader definition = joinChunks(definitionChecksum, input.readVarInt());
+      ActorGraph defined =
+          ActorGraph.create(application, scratch, definition, topologyVersion, index);
+      change.readSiteLinks(definition);
+      graph = defined;
+      definingVersion = input.hasRemaining() ? input.readString() : "";
+      chunks.clear();
+    }
+  }
+
+  private WireReader joinChunks(int definitionChecksum, int chunkCount) {
+    WireWriter definition = new WireWriter();
+    for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
+      byte[] chunk = chunks.get(chunkIndex);
+      if (chunk == null || definitionChecksum != checksum) {
+        throw new IllegalArgumentException(
+            "chunk " + chunkIndex + " of " + chunkCount + " is missing");
+      }
+      definition.writeRaw(chunk, 0, chunk.length);
+    }
+    return new WireReader(definition.getArray(), 0, definition.getLength());
+  }
+
+  /** Writes the state. Replicas that applied the same entries write the same bytes. */
+  public void writeSnapshot(WireWriter output) {
+    output.writeByte(SNAPSHOT_VERSION).writeInt(checksum).writeVarLong(chunks.size());
+    chunks.forEach((chunkIndex, chunk) -> output.writeVarLong(chunkIndex).writeBytes(chunk));
+    rules.writeSnapshot(output);
+    change.writeSnapshot(output);
+    output.writeBoolean(graph != null);
+    if (graph != null) {
+      graph.writeSnapshot(output);
+    }
+  }
+
+  public void restoreSnapshot(long index, WireReader input) {
+    int formatVersion = input.readByte();
+    if (formatVersion < 1 || formatVersion > SNAPSHOT_VERSION) {
+      throw new MalformedDataException(
+          "partition snapshot has format version "
+              + formatVersion
+              + "; expected 1 to "
+              + SNAPSHOT_VERSION);
+    }
+    checksum = input.readInt();
+    chunks.clear();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      chunks.put(input.readIndex(MAX_CHUNK_COUNT), input.readBytes());
+    }
+    rules.restoreSnapshot(input, formatVersion);
+    change.restoreSnapshot(input, formatVersion);
+    graph =
+        input.readBoolean()
+            ? ActorGraph.restoreSnapshot(application, scratch, index, input, formatVersion)
+            : null;
+  }
+}

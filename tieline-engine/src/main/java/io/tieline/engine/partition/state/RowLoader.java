@@ -1,0 +1,37 @@
+package io.tieline.engine.partition.state;
+
+/**
+ * Brings rows into the cache before they are used; Java has no prefetch instruction. In a short
+ * loop of calls the loads do not depend on each other, so their cache misses overlap.
+ */
+final class RowLoader {
+  /** Never read. Storing it keeps the compiler from removing the loads. */
+  long loadedSum;
+
+  private int rangeStart;
+  private int rangeEnd;
+
+  /** Reads from each cache line of a range, except for the part that the previous range had. */
+  void loadRange(long[] rows, int start, int end) {
+    long sum = 0;
+    for (int offset = start >= rangeStart ? Math.max(start, rangeEnd) : start;
+        offset < end;
+        offset += 8) {
+      sum += rows[offset];
+    }
+    loadedSum = sum;
+    rangeStart = start;
+    rangeEnd = end;
+  }
+
+  /** Reads from each cache line of a row of up to 32 values. */
+  void loadRow(long[] rows, int offset, int length) {
+    int last = offset + length - 1;
+    loadedSum +=
+        rows[offset]
+            + rows[Math.min(last, offset + 8)]
+            + rows[Math.min(last, offset + 16)]
+            + rows[Math.min(last, offset + 24)]
+            + rows[last];
+  }
+}

@@ -1,0 +1,176 @@
+package io.tieline.engine.partition.state;
+
+import static io.tieline.engine.partition.state.SourceTable.FEED_LOST;
+import static io.tieline.engine.partition.state.SourceTable.NOT_CURRENT;
+import static io.tieline.engine.partition.state.SourceTable.SILENT;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.Input;
+import io.tieline.api.MutableRow;
+import io.tieline.api.SourceType;
+import io.tieline.engine.sequence.SequenceTracker;
+import io.tieline.protocol.link.RowLayout;
+import java.util.Objects;
+
+/** A flyweight that shows one source row to the application. */
+sealed class SourceCursor implements Input, MutableRow {
+  /**
+   * For sources that are neither silent nor held. The compiler drops the application's code for the
+   * other statuses, with which a loop over events is too large to be inlined and optimized.
+   */
+  static final class Healthy extends SourceCursor {
+    Healthy(SourceTable sources, ActorTypes types) {
+      super(sources, types);
+    }
+
+    @Override
+    public boolean isSilent() {
+      return false;
+    }
+
+    @Override
+    public boolean isUnreachable() {
+      return false;
+    }
+
+    @Override
+    public boolean isHeld() {
+      return false;
+    }
+
+    @Override
+    public boolean isStale() {
+      return false;
+    }
+  }
+
+  private final SourceTable sources;
+  private final ActorTypes types;
+  private final int fieldCapacity;
+  private int offset;
+
+  SourceCursor(SourceTable sources, ActorTypes types) {
+    this.sources = sources;
+    this.types = types;
+    fieldCapacity = sources.stride - SourceTable.FIRST_FIELD;
+  }
+
+  SourceCursor moveTo(int handle) {
+    offset = handle * sources.stride;
+    return this;
+  }
+
+  @Override
+  public long get(int field) {
+    return sources.rows[getFieldOffset(field)];
+  }
+
+  @Override
+  public void set(int field, long value) {
+    sources.rows[getFieldOffset(field)] = value;
+  }
+
+  @Override
+  public ActorSchema getSchema() {
+    return types.getSchema(SourceTable.extractTypeIndex(getMetadata()));
+  }
+
+  @Override
+  public boolean isSilent() {
+    return (getMetadata() & SILENT) != 0;
+  }
+
+  @Override
+  public boolean isUnreachable() {
+    return (getMetadata() & FEED_LOST) != 0;
+  }
+
+  @Override
+  public boolean isHeld() {
+    return !isHealthy()
+        && ((getMetadata() & (FEED_LOST | NOT_CURRENT)) != 0 || getType().isHeldWhileSilent());
+  }
+
+  @Override
+  public boolean isStale() {
+    return isUnreachable();
+  }
+
+  /** Returns whether {@link Healthy} may show this source. */
+  final boolean isHealthy() {
+    return (getMetadata() & (SILENT | FEED_LOST | NOT_CURRENT)) == 0;
+  }
+
+  /** Returns whether a confirmed feed vouches that the row's announced silence continues. */
+  boolean isKnownZero() {
+    long metadata = getMetadata();
+    return (metadata & (FEED_LOST | NOT_CURRENT)) == 0
+        && SourceTable.extractFeedId(metadata) != FeedTable.NO_FEED
+        && getType().isKnownZero(this);
+  }
+
+  /** Copies the row in {@link RowLayout} and returns its length. */
+  int readRow(long topologyVersion, long[] destination, FailureGuard guard) {
+    int fieldCount = getSchema().fields().size();
+    destination[RowLayout.FLAGS] = isSilent() || isHeld() ? RowLayout.FLAG_DEGRADED : 0;
+    destination[RowLayout.TOPOLOGY_VERSION] = topologyVersion;
+    destination[RowLayout.SOURCE_COUNT] = 1;
+    destination[RowLayout.UNREACHABLE_COUNT] = isUnreachable() ? 1 : 0;
+    try {
+      destination[RowLayout.HELD_COUNT] = isHeld() && !isKnownZero() ? 1 : 0;
+    } catch (Throwable thrown) {
+      destination[RowLayout.HELD_COUNT] = 1;
+      guard.recordFailure(thrown);
+    }
+    System.arraycopy(
+        sources.rows,
+        offset + SourceTable.FIRST_FIELD,
+        destination,
+        RowLayout.FIRST_FIELD,
+        fieldCount);
+    return RowLayout.FIRST_FIELD + fieldCount;
+  }
+
+  private SourceType getType() {
+    return types.getSourceType(SourceTable.extractTypeIndex(getMetadata()));
+  }
+
+  int getSequenceOffset() {
+    return offset + SourceTable.SEQUENCE_STATE;
+  }
+
+  /** Returns the timestamp that the sequence tracker holds; 0 before the first event. */
+  long getHeadTimestampMs() {
+    return SequenceTracker.getHeadTimestampMs(sources.rows, getSequenceOffset());
+  }
+
+  long getActivityMs() {
+    return sources.rows[offset + SourceTable.ACTIVITY] >> SourceTable.LAG_BITS;
+  }
+
+  long getLagMs() {
+    return (short) sources.rows[offset + SourceTable.ACTIVITY];
+  }
+
+  /** Returns the lag of the next event, for a source without a record in {@link SourceClocks}. */
+  long computeLagMs(long timeMs, long timestampMs) {
+    return getLagMs() + (timeMs - getActivityMs()) - (timestampMs - getHeadTimestampMs());
+  }
+
+  /** Records a current event; {@code lagMs} must fit in {@link SourceTable#LAG_BITS} bits. */
+  void setActivity(long timeMs, long lagMs) {
+    sources.rows[offset + SourceTable.ACTIVITY] = timeMs << SourceTable.LAG_BITS | (char) lagMs;
+  }
+
+  void setVersion(long version) {
+    sources.rows[offset + SourceTable.VERSION] = version;
+  }
+
+  long getMetadata() {
+    return sources.rows[offset + SourceTable.METADATA];
+  }
+
+  private int getFieldOffset(int field) {
+    return offset + SourceTable.FIRST_FIELD + Objects.checkIndex(field, fieldCapacity);
+  }
+}

@@ -1,0 +1,187 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.runtime.wire.IdHash;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
+
+/**
+ * Maps (type, id) to a source handle and back, without an object per source.
+ *
+ * <p>Keys lie back to back in one array, in handle order: the id's length, the type index, and the
+ * id in UTF-8. An open-addressing table holds the handles; a snapshot omits it.
+ */
+final class SourceIds {
+  private static final int HEADER_BYTES = 2;
+  private static final int MAX_ID_BYTES = 255;
+
+  private byte[] keys = new byte[0];
+  private int keysLength;
+  private int[] keyOffsets = new int[0];
+  private int count;
+
+  /** Handles plus one; 0 marks an empty bucket. At most three quarters full. */
+  private int[] buckets = new int[16];
+
+  /**
+   * For each bucket, a byte of its key's hash, never 0; most look-ups of absent ids read only this.
+   */
+  private byte[] tags = new byte[16];
+
+  /** Adds an id and returns its handle, which is the number of ids that were added before. */
+  int addId(int typeIndex, byte[] bytes, int offset, int length) {
+    if (length > MAX_ID_BYTES) {
+      throw new IllegalArgumentException(
+          "source id has " + length + " bytes; the limit is " + MAX_ID_BYTES);
+    }
+    long hash = IdHash.computeHash(typeIndex, bytes, offset, length);
+    int bucket = findBucket(hash, typeIndex, bytes, offset, length);
+    if (buckets[bucket] != 0) {
+      throw new IllegalArgumentException(
+          "source '" + getId(buckets[bucket] - 1) + "' is defined twice");
+    }
+    if (keysLength + HEADER_BYTES + length > keys.length) {
+      keys = Arrays.copyOf(keys, 2 * keysLength + HEADER_BYTES + length);
+    }
+    if (count == keyOffsets.length) {
+      keyOffsets = Arrays.copyOf(keyOffsets, 2 * count + 1);
+    }
+    keyOffsets[count] = keysLength;
+    keys[keysLength] = (byte) length;
+    keys[keysLength + 1] = (byte) typeIndex;
+    System.arraycopy(bytes, offset, keys, keysLength + HEADER_BYTES, length);
+    keysLength += HEADER_BYTES + length;
+    buckets[bucket] = ++count;
+    tags[bucket] = getTag(hash);
+    if (4L * count > 3L * buckets.length) {
+      growBuckets();
+    }
+    return count - 1;
+  }
+
+  /** Returns the handle, or -1. */
+  int findHandle(ActorKey key) {
+    int bucket = findBucket(key.hash, key.typeIndex, key.idBytes, 0, key.idBytes.length);
+    return tags[bucket] == 0 ? -1 : buckets[bucket] - 1;
+  }
+
+  String getId(int handle) {
+    return new String(keys, getIdOffset(handle), getIdLength(handle), StandardCharsets.UTF_8);
+  }
+
+  int getTypeIndex(int handle) {
+    return keys[keyOffsets[handle] + 1] & 0xFF;
+  }
+
+  /**
+   * Returns the lowest {@code limit} ids above {@code afterId} whose handles pass {@code filter},
+   * in the order of {@link String#compareTo}. It compares every key, but decodes only the results.
+   */
+  List<String> listIds(int typeIndex, String afterId, int limit, IntPredicate filter) {
+    byte[] after = afterId.getBytes(StandardCharsets.UTF_8);
+    Comparator<Integer> order = this::compareHandles;
+    PriorityQueue<Integer> lowest = new PriorityQueue<>(order.reversed());
+    for (int handle = 0; handle < count && limit > 0; handle++) {
+      if (getTypeIndex(handle) == typeIndex
+          && (lowest.size() < limit || compareHandles(handle, lowest.element()) < 0)
+          && compareId(handle, after, 0, after.length) > 0
+          && filter.test(handle)) {
+        lowest.add(handle);
+        if (lowest.size() > limit) {
+          lowest.remove();
+        }
+      }
+    }
+    return lowest.stream().sorted(order).map(this::getId).toList();
+  }
+
+  private int compareHandles(int first, int second) {
+    return compareId(first, keys, getIdOffset(second), getIdLength(second));
+  }
+
+  private int compareId(int handle, byte[] other, int otherOffset, int otherLength) {
+    int offset = getIdOffset(handle);
+    int length = getIdLength(handle);
+    int index =
+        Arrays.mismatch(
+            keys, offset, offset + length, other, otherOffset, otherOffset + otherLength);
+    return index < 0 || index == Math.min(length, otherLength)
+        ? length - otherLength
+        : rankByte(keys[offset + index]) - rankByte(other[otherOffset + index]);
+  }
+
+  /** In UTF-16, U+E000 to U+FFFF (lead bytes EE and EF) sort above the supplementary characters. */
+  private static int rankByte(byte value) {
+    int unsigned = value & 0xFF;
+    return unsigned == 0xEE || unsigned == 0xEF ? unsigned + 0x10 : unsigned;
+  }
+
+  void trimToSize() {
+    keys = Arrays.copyOf(keys, keysLength);
+    keyOffsets = Arrays.copyOf(keyOffsets, count);
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output.writeVarLong(keysLength).writeRaw(keys, 0, keysLength);
+  }
+
+  /** Fills an empty instance. */
+  void restoreSnapshot(WireReader input) {
+    int length = input.readVarInt();
+    WireReader keyInput = new WireReader(input.getArray(), input.skipBytes(length), length);
+    while (keyInput.hasRemaining()) {
+      int idLength = keyInput.readByte();
+      addId(keyInput.readByte(), keyInput.getArray(), keyInput.skipBytes(idLength), idLength);
+    }
+    trimToSize();
+  }
+
+  private int getIdOffset(int handle) {
+    return keyOffsets[handle] + HEADER_BYTES;
+  }
+
+  private int getIdLength(int handle) {
+    return keys[keyOffsets[handle]] & 0xFF;
+  }
+
+  /** Returns the bucket that holds the key, or the empty one that would. */
+  private int findBucket(long hash, int typeIndex, byte[] bytes, int offset, int length) {
+    int mask = buckets.length - 1;
+    for (int bucket = (int) hash & mask; ; bucket = (bucket + 1) & mask) {
+      if (tags[bucket] == 0) {
+        return bucket;
+      }
+      if (tags[bucket] != getTag(hash)) {
+        continue;
+      }
+      int handle = buckets[bucket] - 1;
+      int start = getIdOffset(handle);
+      if (getTypeIndex(handle) == typeIndex
+          && Arrays.equals(
+              keys, start, start + getIdLength(handle), bytes, offset, offset + length)) {
+        return bucket;
+      }
+    }
+  }
+
+  private static byte getTag(long hash) {
+    return (byte) (hash >>> 56 | 1);
+  }
+
+  private void growBuckets() {
+    buckets = new int[2 * buckets.length];
+    tags = new byte[buckets.length];
+    for (int handle = 0; handle < count; handle++) {
+      int typeIndex = getTypeIndex(handle);
+      long hash = IdHash.computeHash(typeIndex, keys, getIdOffset(handle), getIdLength(handle));
+      int bucket = findBucket(hash, typeIndex, keys, getIdOffset(handle), getIdLength(handle));
+      buckets[bucket] = handle + 1;
+      tags[bucket] = getTag(hash);
+    }
+  }
+}

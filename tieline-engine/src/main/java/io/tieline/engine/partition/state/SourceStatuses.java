@@ -1,0 +1,193 @@
+package io.tieline.engine.partition.state;
+
+import static io.tieline.engine.partition.state.SourceTable.FEED_LOST;
+import static io.tieline.engine.partition.state.SourceTable.FEED_MASK;
+import static io.tieline.engine.partition.state.SourceTable.SILENT;
+import static io.tieline.engine.partition.state.SourceTable.STATUS_MASK;
+
+import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.runtime.wire.WireReader;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maintains the status of each source: whether it is silent, its feed, and whether that is lost.
+ *
+ * <p>An event costs silence detection one store, its time. Each view has a lower bound on the time
+ * at which one of its sources becomes silent. Only when that passes are its sources read, to mark
+ * the silent ones and renew the bound. Sources that report every 2 s, with a timeout of 6 s, are
+ * thus read once in 4 s.
+ */
+final class SourceStatuses {
+  /** Reading this many rows in order costs less than following and sorting one link of a list. */
+  private static final int MAX_SCANNED_ROWS_PER_MEMBER = 16;
+
+  /** A step of the owner time that exceeds that of the wall clock by more is artificial. */
+  private static final long MAX_TIME_ERROR_MS = 250;
+
+  private final ActorGraph graph;
+  private final SourceTable sources;
+  private final ViewTable views;
+  private final SourceCursor source;
+  private final long silentAfterMs;
+  private int activeCount;
+
+  SourceStatuses(ActorGraph graph) {
+    this.graph = graph;
+    sources = graph.getSources();
+    views = graph.getViews();
+    source = new SourceCursor(sources, graph.types);
+    silentAfterMs = graph.getSettings().silentAfterMs();
+  }
+
+  /** Returns the status of a source whose current event just came from {@code feed}. */
+  static long createActiveStatus(@Nullable Feed feed) {
+    return feed == null
+        ? 0
+        : (long) feed.getId() << SourceTable.FEED_SHIFT | (feed.isLost() ? FEED_LOST : 0);
+  }
+
+  /** Returns the number of sources that are not silent. */
+  int getActiveCount() {
+    return activeCount;
+  }
+
+  /** Rebuilds the count of active sources and the feeds' lists of sources. */
+  void indexSources() {
+    activeCount = 0;
+    graph.getFeeds().members.clear();
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      activeCount += sources.isSilent(handle) ? 0 : 1;
+      if (sources.getFeedId(handle) != FeedTable.NO_FEED) {
+        graph.getFeeds().members.addSource(sources.getFeedId(handle), handle);
+      }
+    }
+  }
+
+  /** Replaces the status of a source that is retracted from its view. */
+  void setStatus(int handle, long status) {
+    int offset = handle * sources.stride;
+    long oldMetadata = sources.rows[offset + SourceTable.METADATA];
+    long metadata = oldMetadata & ~STATUS_MASK | status;
+    int view = SourceTable.extractView(metadata);
+    sources.rows[offset + SourceTable.METADATA] = metadata;
+    if ((metadata & ~oldMetadata & SILENT) != 0) {
+      activeCount--;
+    } else if ((oldMetadata & ~metadata & SILENT) != 0) {
+      activeCount++;
+      long deadlineMs = sources.getActivityMs(handle) + silentAfterMs;
+      views.silenceDeadlinesMs[view] = Math.min(views.silenceDeadlinesMs[view], deadlineMs);
+    }
+    int oldFeedId = SourceTable.extractFeedId(oldMetadata);
+    int feedId = SourceTable.extractFeedId(metadata);
+    if (feedId != oldFeedId) {
+      graph.getFeeds().moveSource(handle, oldFeedId, feedId);
+      graph.observer.onFeedChanged(view, oldFeedId, feedId);
+    }
+  }
+
+  /** Marks the sources whose silence timeout has passed at the owner time {@code timeMs}. */
+  void markSilentSources(long timeMs, long version) {
+    long[] deadlinesMs = views.silenceDeadlinesMs;
+    for (int view = 0; view < views.getCount(); view++) {
+      if (deadlinesMs[view] <= timeMs) {
+        deadlinesMs[view] = scanSources(views.getNode(view).sources(), timeMs, version);
+      }
+    }
+  }
+
+  /** Marks the silent sources among {@code handles}, and returns the next deadline. */
+  private long scanSources(IntArrayList handles, long timeMs, long version) {
+    long nextDeadlineMs = Long.MAX_VALUE;
+    for (int index = 0; index < handles.size(); index++) {
+      int handle = handles.getInt(index);
+      if (sources.isSilent(handle)) {
+        continue;
+      }
+      long deadlineMs = sources.getActivityMs(handle) + silentAfterMs;
+      if (deadlineMs <= timeMs) {
+        changeStatus(handle, 0, SILENT, version);
+      } else {
+        nextDeadlineMs = Math.min(nextDeadlineMs, deadlineMs);
+      }
+    }
+    return nextDeadlineMs;
+  }
+
+  /** Keeps a jump of the owner time after an outage from looking like a delay of every source. */
+  void onTimeAdvanced(long stepMs, long wallClockStepMs) {
+    long excessMs = stepMs - wallClockStepMs;
+    long jumpMs = graph.getMinUnknownOutageMs();
+    if (stepMs >= jumpMs && excessMs > MAX_TIME_ERROR_MS && excessMs <= jumpMs) {
+      sources.clocks.shiftBaselines(source, excessMs);
+    }
+  }
+
+  /** Applies the records of a {@link EntryType#TICK} entry. */
+  void applyFeedStatuses(WireReader input, long version) {
+    while (input.hasRemaining()) {
+      Feed feed = graph.getFeeds().findFeed(input.readString());
+      FeedStatus status = input.readEnum(FeedStatus.VALUES);
+      long proofWallClockMs = input.readVarLong();
+      if (feed != null) {
+        applyFeedStatus(feed, status, proofWallClockMs, version);
+      }
+    }
+  }
+
+  private void applyFeedStatus(Feed feed, FeedStatus status, long proofWallClockMs, long version) {
+    if (status == FeedStatus.RETIRED || status == FeedStatus.CLOSED) {
+      replaceFeedStatus(feed, status == FeedStatus.RETIRED || feed.isLost() ? SILENT : 0, version);
+    } else if (feed.isLost() != (status == FeedStatus.LOST)) {
+      feed.setStatus(status == FeedStatus.LOST, proofWallClockMs);
+      replaceFeedStatus(feed, createActiveStatus(feed), version);
+    }
+  }
+
+  /**
+   * Returns the feed, which is added if it is new. A full table evicts a lost feed for it. Returns
+   * null if the table is full of confirmed feeds.
+   */
+  @Nullable Feed admitFeed(String name, long version) {
+    FeedTable feeds = graph.getFeeds();
+    Feed feed = feeds.findOrAddFeed(name);
+    Feed evicted = feed == null ? feeds.findEvictionCandidate() : null;
+    if (evicted == null) {
+      return feed;
+    }
+    Feed successor = feeds.findOrAddEvictedFeeds(evicted.getProofWallClockMs());
+    replaceFeedStatus(evicted, createActiveStatus(successor), version);
+    return feeds.findOrAddFeed(name);
+  }
+
+  /** Changes the feed's sources in the order of their handles. */
+  private void replaceFeedStatus(Feed feed, long status, long version) {
+    if (feed.getSourceCount() < sources.getCount() / MAX_SCANNED_ROWS_PER_MEMBER) {
+      for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
+        changeStatus(handle, FEED_MASK | FEED_LOST, status, version);
+      }
+      return;
+    }
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      if (sources.getFeedId(handle) == feed.getId()) {
+        changeStatus(handle, FEED_MASK | FEED_LOST, status, version);
+      }
+    }
+  }
+
+  private void changeStatus(int handle, long clearedBits, long setBits, long version) {
+    long metadata = source.moveTo(handle).getMetadata();
+    int view = SourceTable.extractView(metadata);
+    if (!graph.evaluator.isSuspended()) {
+      graph.evaluator.markDirty(view, version);
+      graph.evaluator.selectView(view);
+      graph.evaluator.retractSource(source);
+    }
+    setStatus(handle, (metadata & STATUS_MASK & ~clearedBits) | setBits);
+    source.setVersion(version);
+    if (!graph.evaluator.isSuspended()) {
+      graph.evaluator.addSource(source);
+    }
+    graph.observer.onSourceChanged(handle);
+  }
+}

@@ -1,0 +1,270 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.engine.sequence.SequenceTracker;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * The sources of a partition, by handle. Everything that the next event in order touches is in one
+ * row of one array: 96 bytes for a type with six fields.
+ */
+public final class SourceTable {
+  /** The view in bits 0-31, the type index in bits 32-39, and the status above. */
+  static final int METADATA = 0;
+
+  /**
+   * The owner time of the last current event, above {@link #LAG_BITS} bits with its signed lag; see
+   * {@link SourceClocks}.
+   */
+  static final int ACTIVITY = 1;
+
+  static final int LAG_BITS = Short.SIZE;
+
+  static final int VERSION = 2;
+  static final int SEQUENCE_STATE = 3;
+  static final int FIRST_FIELD = SEQUENCE_STATE + SequenceTracker.ROW_LENGTH;
+
+  static final long SILENT = 1L << 40;
+  static final long FEED_LOST = 1L << 41;
+
+  /** The source refuses events, because it is being moved or is removed. */
+  static final long FROZEN = 1L << 42;
+
+  /** The row is a tombstone, which belongs to no view. */
+  static final long REMOVED = 1L << 43;
+
+  /** The newest event was not current. */
+  static final long NOT_CURRENT = 1L << 44;
+
+  /** {@link SourceClocks} has a record of the source. */
+  static final long HAS_CLOCK_RECORD = 1L << 45;
+
+  /** The timestamp of the newest event, apart from backfill, showed that it was not current. */
+  static final long DELAYED = 1L << 46;
+
+  static final int FEED_SHIFT = 48;
+  static final long FEED_MASK = -1L << FEED_SHIFT;
+
+  /** The flags and the id of the feed that wrote the last current event. */
+  static final long STATUS_MASK = -SILENT;
+
+  private static final int TYPE_SHIFT = 32;
+  private static final int MAX_DENSE_STEP = 5;
+
+  final SequenceTracker sequences = new SequenceTracker();
+  final SourceClocks clocks = new SourceClocks(this);
+  final SourceIds ids = new SourceIds();
+  final int stride;
+  long[] rows = new long[0];
+
+  private final ActorTypes types;
+  private final RowLoader loader = new RowLoader();
+  private int count;
+
+  /** While it is 0, a look-up need not read the row. */
+  int tombstoneCount;
+
+  SourceTable(ActorTypes types) {
+    this.types = types;
+    stride = FIRST_FIELD + types.getMaxFieldCount(true);
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  public String getId(int handle) {
+    return ids.getId(handle);
+  }
+
+  public int getTypeIndex(int handle) {
+    return extractTypeIndex(getMetadata(handle));
+  }
+
+  public boolean isRemoved(int handle) {
+    return (getMetadata(handle) & REMOVED) != 0;
+  }
+
+  boolean hasHandle(long handle) {
+    return handle >= 0 && handle < count;
+  }
+
+  /** Returns whether a source has the type {@code typeIndex} and is not frozen. */
+  static boolean acceptsEvents(long metadata, int typeIndex) {
+    return (metadata & (FROZEN | 0xFFL << TYPE_SHIFT)) == (long) typeIndex << TYPE_SHIFT;
+  }
+
+  /** Returns the handle of a source that is not removed, or -1. */
+  int findHandle(ActorKey key) {
+    int handle = ids.findHandle(key);
+    return handle >= 0 && tombstoneCount > 0 && isRemoved(handle) ? -1 : handle;
+  }
+
+  /** Returns the lowest {@code limit} ids above {@code afterId}, in order, without removed ones. */
+  public List<String> listIds(int typeIndex, String afterId, int limit) {
+    return ids.listIds(
+        typeIndex, afterId, limit, handle -> tombstoneCount == 0 || !isRemoved(handle));
+  }
+
+  public long getVersion(int handle) {
+    return rows[handle * stride + VERSION];
+  }
+
+  /** Returns the owner time of the last current event. */
+  public long getActivityMs(int handle) {
+    return rows[handle * stride + ACTIVITY] >> LAG_BITS;
+  }
+
+  public boolean isSilent(int handle) {
+    return (getMetadata(handle) & SILENT) != 0;
+  }
+
+  /** Returns the feed that wrote the last current event, or {@link FeedTable#NO_FEED}. */
+  public int getFeedId(int handle) {
+    return extractFeedId(getMetadata(handle));
+  }
+
+  /** Returns whether the newest event was not current, so that the row may be out of date. */
+  public boolean isNotCurrent(int handle) {
+    return (getMetadata(handle) & NOT_CURRENT) != 0;
+  }
+
+  /**
+   * Loads the rows of the valid handles, in as few instructions per miss as possible. Returns
+   * whether the handles are dense.
+   */
+  boolean loadRows(long[] handles, int handleCount) {
+    long first = Long.MAX_VALUE;
+    long last = Long.MIN_VALUE;
+    for (int index = 0; index < handleCount; index++) {
+      first = Math.min(first, handles[index]);
+      last = Math.max(last, handles[index]);
+    }
+    // A batch that is sorted by view is in nearly ascending order. If it is also dense, loading
+    // every row is faster, because the processor then prefetches the rows that follow.
+    if (first >= 0 && last < count && last - first < MAX_DENSE_STEP * (handleCount - 1)) {
+      loader.loadRange(rows, (int) first * stride, (int) (last + 1) * stride);
+      return true;
+    }
+    long sum = 0;
+    for (int index = 0; index < handleCount; index++) {
+      if (hasHandle(handles[index])) {
+        sum += sampleRow((int) handles[index]);
+      }
+    }
+    loader.loadedSum = sum;
+    return false;
+  }
+
+  void loadRows(IntArrayList handles) {
+    long sum = 0;
+    for (int index = 0; index < handles.size(); index++) {
+      sum += sampleRow(handles.getInt(index));
+    }
+    loader.loadedSum = sum;
+  }
+
+  /** Reads from each cache line of a row of up to 16 values. */
+  private long sampleRow(int handle) {
+    int offset = handle * stride;
+    return rows[offset] + rows[offset + (stride >> 1)] + rows[offset + stride - 1];
+  }
+
+  long getMetadata(int handle) {
+    return rows[handle * stride + METADATA];
+  }
+
+  static int extractView(long metadata) {
+    return (int) metadata;
+  }
+
+  static int extractTypeIndex(long metadata) {
+    return (int) (metadata >>> TYPE_SHIFT) & 0xFF;
+  }
+
+  static int extractFeedId(long metadata) {
+    return (int) (metadata >>> FEED_SHIFT);
+  }
+
+  /** Adds a silent source whose id is the next string of {@code input}. Its fields are 0. */
+  int addSource(int typeIndex, int view, WireReader input) {
+    int idLength = input.readVarInt();
+    int handle = ids.addId(typeIndex, input.getArray(), input.skipBytes(idLength), idLength);
+    ensureCapacity(++count);
+    rows[handle * stride + METADATA] = view | (long) typeIndex << TYPE_SHIFT | SILENT;
+    return handle;
+  }
+
+  /** Like {@link #addSource}, but an id that has a tombstone gets its former handle. */
+  int addOrRestoreSource(int typeIndex, int view, String id) {
+    int handle = ids.findHandle(new ActorKey(typeIndex, id));
+    if (handle < 0) {
+      return addSource(
+          typeIndex, view, new WireReader(new WireWriter().writeString(id).toByteArray()));
+    }
+    Arrays.fill(rows, handle * stride, (handle + 1) * stride, 0);
+    rows[handle * stride + METADATA] = view | (long) typeIndex << TYPE_SHIFT | SILENT;
+    return handle;
+  }
+
+  void setView(int handle, int view) {
+    rows[handle * stride + METADATA] = getMetadata(handle) & -(1L << TYPE_SHIFT) | view;
+  }
+
+  void freezeSource(int handle) {
+    rows[handle * stride + METADATA] |= FROZEN;
+  }
+
+  void unfreezeSources() {
+    for (int handle = 0; handle < count; handle++) {
+      if (!isRemoved(handle)) {
+        rows[handle * stride + METADATA] &= ~FROZEN;
+      }
+    }
+  }
+
+  void ensureCapacity(int sourceCount) {
+    int length = Math.multiplyExact(sourceCount, stride);
+    if (length > rows.length) {
+      rows = Arrays.copyOf(rows, Math.max(length, rows.length + rows.length / 8));
+    }
+  }
+
+  /** Gives the fields of a source from {@code firstField} on their initial values. */
+  void initializeFields(int handle, int firstField) {
+    int offset = handle * stride + FIRST_FIELD;
+    if (firstField < types.getSchema(getTypeIndex(handle)).fields().size()) {
+      long[] keptValues = Arrays.copyOfRange(rows, offset, offset + firstField);
+      Arrays.fill(rows, offset, (handle + 1) * stride, 0);
+      types
+          .getSourceType(getTypeIndex(handle))
+          .initializeRow(new SourceCursor(this, types).moveTo(handle));
+      System.arraycopy(keptValues, 0, rows, offset, firstField);
+    }
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output.writeVarLong(count).writeVarLong(stride).writeLongs(rows, 0, count * stride);
+    clocks.writeSnapshot(output);
+    ids.writeSnapshot(output);
+    sequences.writeSnapshot(output);
+  }
+
+  /** Fills an empty table. */
+  void restoreSnapshot(WireReader input, int formatVersion) {
+    SnapshotRows stored = SnapshotRows.read(input, "source", FIRST_FIELD);
+    count = stored.count();
+    ensureCapacity(count);
+    int length = Math.min(stride, stored.stride());
+    for (int handle = 0; handle < count; handle++) {
+      input.readLongs(rows, handle * stride, length);
+      input.skipBytes((stored.stride() - length) * Long.BYTES);
+    }
+    clocks.restoreSnapshot(input, formatVersion);
+    ids.restoreSnapshot(input);
+    sequences.restoreSnapshot(input);
+  }
+}

@@ -1,0 +1,120 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.protocol.link.HeldVersion;
+import io.tieline.raft.Discontinuity;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * The history to which a partition's versions belong, and where its predecessors ended. Each {@link
+ * Discontinuity} starts a history; the first has the id 0. See docs/versions.md.
+ */
+public final class VersionHistory {
+  /** The least jump. It covers the loss of this many entries without any clock. */
+  private static final long MIN_JUMP = 1L << 20;
+
+  /** These bits of the id are added to a jump, so that two jumps from one state differ. */
+  private static final long RANDOM_JUMP_MASK = (1L << 18) - 1;
+
+  /** No jump goes above a higher version, which keeps versions exact as JSON numbers. */
+  private static final long MAX_JUMP_BASE = (1L << 53) - (1L << 48);
+
+  private static final int MAX_FORMER_HISTORY_COUNT = 64;
+
+  /** By id, oldest first. {@link Long#MAX_VALUE} once a loss in that history is recorded. */
+  private final SequencedMap<Long, Long> lastVersions = new LinkedHashMap<>();
+
+  private long id;
+  private long firstVersion;
+
+  /** From this version on, {@link #lastVersions} lists every former history of this log. */
+  private long listedSinceVersion;
+
+  private long lossWallClockMs;
+
+  VersionHistory() {}
+
+  /**
+   * Returns a version above all that any partition had before {@code discontinuity}, if the clocks
+   * are correct. Each topology change can add one margin to a version.
+   */
+  static long getClockFloor(Discontinuity discontinuity, long topologyVersion) {
+    return discontinuity.getClockFloor() + PartitionEdit.VERSION_MARGIN * topologyVersion;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  /** Returns when a loss of committed entries was detected; 0 if none is unacknowledged. */
+  public long getLossWallClockMs() {
+    return lossWallClockMs;
+  }
+
+  /** Ends this history at {@code lastVersion}, and returns the first version of the next. */
+  long startNext(long nextId, long lastVersion, long minimumVersion) {
+    addFormerHistory(id, lastVersion);
+    id = nextId;
+    firstVersion =
+        Math.max(lastVersion, Math.min(minimumVersion, MAX_JUMP_BASE))
+            + MIN_JUMP
+            + (nextId & RANDOM_JUMP_MASK);
+    return firstVersion;
+  }
+
+  /** Returns whether some actor's version may be too low to replace {@code held}. */
+  boolean conflictsWith(HeldVersion held) {
+    return held.historyId() != id
+        && held.version() >= firstVersion
+        && held.version() <= MAX_JUMP_BASE;
+  }
+
+  /** Returns whether {@code held} shows a loss of committed entries that is not yet recorded. */
+  boolean revealsLoss(HeldVersion held) {
+    return !held.moved()
+        && held.historyId() != id
+        && held.version() > lastVersions.getOrDefault(held.historyId(), listedSinceVersion - 1);
+  }
+
+  void recordLoss(HeldVersion held, long wallClockMs) {
+    addFormerHistory(held.historyId(), Long.MAX_VALUE);
+    lossWallClockMs = Math.max(1, wallClockMs);
+  }
+
+  void acknowledgeLoss() {
+    lossWallClockMs = 0;
+  }
+
+  /** Stops the detection of losses below the current history, which an operator has accepted. */
+  void forgetFormerHistories() {
+    lastVersions.clear();
+    listedSinceVersion = firstVersion;
+  }
+
+  private void addFormerHistory(long formerId, long lastVersion) {
+    lastVersions.put(formerId, lastVersion);
+    if (lastVersions.size() > MAX_FORMER_HISTORY_COUNT) {
+      long evictedVersion = Math.min(lastVersions.pollFirstEntry().getValue(), firstVersion);
+      listedSinceVersion = Math.max(listedSinceVersion, evictedVersion + 1);
+    }
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output.writeLong(id).writeVarLong(firstVersion).writeVarLong(listedSinceVersion);
+    output.writeVarLong(lossWallClockMs).writeVarLong(lastVersions.size());
+    lastVersions.forEach((formerId, version) -> output.writeLong(formerId).writeVarLong(version));
+  }
+
+  void restoreSnapshot(WireReader input) {
+    id = input.readLong();
+    firstVersion = input.readVarLong();
+    listedSinceVersion = input.readVarLong();
+    lossWallClockMs = input.readVarLong();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      lastVersions.put(input.readLong(), input.readVarLong());
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Objects;
+
+/**
+ * Applies the log to a {@link PartitionState}, and tracks which version of the application computed
+ * that state.
+ *
+ * <p>The log names the active version. A replica whose node has another version still applies the
+ * entries, and is then <i>divergent</i>: its rows may differ from those that readers hold under the
+ * same versions, so it must not serve them. To serve, a leader logs its own state as a checkpoint
+ * and activates its version. Every replica then continues from that checkpoint in a new version
+ * history, also one that an exception had stopped.
+ */
+public final class VersionedState {
+  private final PartitionState state;
+  private final FailureGuard guard;
+  private final String nodeVersion;
+
+  /** Empty in the data of release 0.1.0, and before the partition is defined. */
+  private String activeVersion = "";
+
+  private long settingsRevision;
+  private boolean divergent;
+  private WireWriter checkpoint = new WireWriter(0);
+  private boolean skippedTopology;
+  private String refusal = "";
+
+  public VersionedState(PartitionState state, FailureGuard guard, String nodeVersion) {
+    if (nodeVersion.isEmpty()) {
+      throw new IllegalArgumentException("Application.getVersion must not return an empty string");
+    }
+    this.state = state;
+    this.guard = guard;
+    this.nodeVersion = nodeVersion;
+  }
+
+  public String getNodeVersion() {
+    return nodeVersion;
+  }
+
+  public String getActiveVersion() {
+    return activeVersion;
+  }
+
+  public long getSettingsRevision() {
+    return settingsRevision;
+  }
+
+  /** Returns whether a leader must log a checkpoint before it serves. */
+  public boolean needsCheckpoint() {
+    ActorGraph graph = state.getGraph();
+    return graph != null
+        && (divergent || !nodeVersion.equals(activeVersion) || !graph.types.hasLoggedSchemas());
+  }
+
+  /** Returns false if a failure may have kept an actor from being added or removed. */
+  public boolean hasCurrentTopology() {
+    return !skippedTopology;
+  }
+
+  /**
+   * Returns an administrator's command as it is logged: a definition's activation gets this node's
+   * version.
+   */
+  public byte[] stampCommand(byte[] command) {
+    return command[0] != EntryType.TOPOLOGY_ACTIVATION.ordinal()
+        ? command
+        : new WireWriter()
+            .writeRaw(command, 0, command.length)
+            .writeString(nodeVersion)
+            .toByteArray();
+  }
+
+  /** Encodes {@code length} bytes of a checkpoint, from {@code offset} on. */
+  public static byte[] encodeCheckpointChunk(WireWriter snapshot, int offset, int length) {
+    return new WireWriter(length + 16)
+        .writeByte(EntryType.CHECKPOINT_CHUNK.ordinal())
+        .writeVarLong(offset)
+        .writeRaw(snapshot.getArray(), offset, length)
+        .toByteArray();
+  }
+
+  /** Like {@link PartitionState#applyEntry}, but an exception goes to the guard. */
+  public String applyEntry(long index, byte[] command) {
+    WireReader input = new WireReader(command);
+    EntryType type = input.readEnum(EntryType.VALUES);
+    if (type == EntryType.CHECKPOINT_CHUNK) {
+      stageChunk(input);
+    } else if (type == EntryType.APPLICATION_ACTIVATION) {
+      applyActivation(index, ApplicationActivation.read(input));
+    } else if (!guard.runTask(() -> applyToState(type, index, command))) {
+      skippedTopology |= type == EntryType.CHANGE_STEP || type == EntryType.CHANGE_ACTIVATION;
+    }
+    return refusal;
+  }
+
+  private void applyToState(EntryType type, long index, byte[] command) {
+    boolean defined = state.getGraph() != null;
+    if (!defined && type.hasOwnerTime()) {
+      throw new IllegalStateException("the application refused the logged definition: " + refusal);
+    }
+    refusal = state.applyEntry(index, command);
+    ActorGraph graph = state.getGraph();
+    if (graph != null && !defined) {
+      activeVersion = state.definingVersion;
+      divergent = needsCheckpoint();
+    }
+    if (graph != null && divergent) {
+      // Deferred entries would take their derived fields from another version's records.
+      graph.getEntries().catchUp();
+    }
+  }
+
+  private void stageChunk(WireReader input) {
+    int offset = input.readVarInt();
+    if (offset == 0) {
+      checkpoint.reset();
+    }
+    if (offset == checkpoint.getLength()) {
+      checkpoint.writeRaw(input.getArray(), input.getPosition(), input.getRemaining());
+    }
+  }
+
+  private void applyActivation(long index, ApplicationActivation activation) {
+    WireReader staged = new WireReader(checkpoint.getArray(), 0, checkpoint.getLength());
+    checkpoint = new WireWriter(0);
+    activeVersion = activation.version();
+    settingsRevision = activation.settingsRevision();
+    // Chunks are missing only after a snapshot that failed to load, and the guard has that failure.
+    if (activation.checkpointBytes() > 0 && activation.checkpointBytes() == staged.getRemaining()) {
+      divergent = false;
+      replaceState(() -> state.restoreSnapshot(index, staged));
+    }
+    guard.runTask(() -> state.activateApplication(index, activation));
+    divergent = needsCheckpoint();
+  }
+
+  private void replaceState(Runnable loader) {
+    guard.clearFailure();
+    skippedTopology = !guard.runTask(loader);
+  }
+
+  /** Runs the application code that a snapshot needs, and returns whether the state is valid. */
+  public boolean prepareSnapshot() {
+    return guard.runTask(() -> {
+      ActorGraph graph = state.getGraph();
+      if (graph != null) {
+        graph.getEntries().catchUp();
+        graph.publishViews();
+      }
+    });
+  }
+
+  public void writeSnapshot(WireWriter output) {
+    state.writeSnapshot(output);
+    output.writeString(activeVersion).writeVarLong(settingsRevision).writeBoolean(divergent);
+    output
+        .writeVarLong(checkpoint.getLength())
+        .writeRaw(checkpoint.getArray(), 0, checkpoint.getLength());
+  }
+
+  public void restoreSnapshot(long index, WireReader input) {
+    checkpoint = new WireWriter(0);
+    replaceState(() -> {
+      state.restoreSnapshot(index, input);
+      // A snapshot of format version 1 ends here.
+      if (input.hasRemaining()) {
+        activeVersion = input.readString();
+        settingsRevision = input.readVarLong();
+        divergent = input.readBoolean();
+        int length = input.readVarInt();
+        checkpoint.writeRaw(input.getArray(), input.skipBytes(length), length);
+      }
+      divergent = needsCheckpoint();
+      if (divergent) {
+        Objects.requireNonNull(state.getGraph()).adaptRows();
+      }
+    });
+  }
+}

@@ -1,0 +1,246 @@
+package io.tieline.engine.partition.state;
+
+import static io.tieline.api.ActorSchema.NULL;
+import static io.tieline.engine.partition.state.ViewTable.FIRST_FIELD;
+
+import io.tieline.api.Accumulator;
+import io.tieline.api.ActorSchema;
+import io.tieline.api.Row;
+import io.tieline.api.ViewType;
+import io.tieline.protocol.link.RowLayout;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * A flyweight that adds or retracts contributions in the working row of one view.
+ *
+ * <p>An extreme is stored with its multiplicity: the number of contributions that equal it. When
+ * the last of them is retracted, the value remains as a bound that every contribution lies beyond.
+ * A contribution at or past the bound makes it exact again. Otherwise the view's inputs are scanned
+ * when the extreme is next read.
+ */
+final class ViewCursor implements Accumulator {
+  static final int ADD = 1;
+  static final int RETRACT = -1;
+
+  private static final long COUNT_MASK =
+      (1L << RowLayout.FIRST_FIELD) - (1L << RowLayout.SOURCE_COUNT);
+
+  private final ViewTable views;
+
+  @SuppressWarnings("NullAway.Init") // Set by the first moveTo.
+  private ViewLayout layout;
+
+  private long typeIndex = -1;
+  private int view;
+  private int offset;
+  private long extremeMask;
+  private long sign;
+
+  // The fields that addInput may add to.
+  private long sumMask;
+  private long minimumMask;
+  private long maximumMask;
+
+  ViewCursor(ViewTable views) {
+    this.views = views;
+  }
+
+  /** Moves to {@code view} and returns its layout. */
+  ViewLayout moveTo(int view) {
+    this.view = view;
+    offset = views.getOffset(view);
+    if (views.working[offset + ViewTable.TYPE_INDEX] != typeIndex) {
+      typeIndex = views.working[offset + ViewTable.TYPE_INDEX];
+      layout = views.getLayout(view);
+      extremeMask = layout.extremeMask();
+      sumMask = layout.sumMask() & ~layout.inheritedMask();
+      minimumMask = layout.minimumMask() & ~layout.inheritedMask();
+      maximumMask = extremeMask & ~layout.minimumMask() & ~layout.inheritedMask();
+    }
+    return layout;
+  }
+
+  int getView() {
+    return view;
+  }
+
+  ViewType getType() {
+    return layout.type();
+  }
+
+  ViewLayout getLayout() {
+    return layout;
+  }
+
+  /**
+   * Starts the contribution of a source; {@code sign} is one of this class's constants. It leaves
+   * out {@link RowLayout#SOURCE_COUNT}, which no event changes.
+   */
+  ViewCursor startSource(int sign, SourceCursor source) {
+    this.sign = sign;
+    if (source.isHeld()) {
+      addToCount(RowLayout.UNREACHABLE_COUNT, source.isUnreachable() ? sign : 0);
+      addToCount(RowLayout.HELD_COUNT, source.isKnownZero() ? 0 : sign);
+    }
+    return this;
+  }
+
+  /** Starts the contribution of a linked view, apart from its counts and inherited fields. */
+  ViewCursor startView(int sign, ViewInput input) {
+    this.sign = sign;
+    if (input.isCutOff()) {
+      views.working[offset + ViewTable.STALE_COUNT] += sign;
+    }
+    return this;
+  }
+
+  /** Adds the engine's counts of a linked view. */
+  void addCounts(ViewInput input) {
+    for (int index = RowLayout.SOURCE_COUNT; index < RowLayout.FIRST_FIELD; index++) {
+      addToCount(index, input.getRowValue(index));
+    }
+  }
+
+  /**
+   * Replaces the engine's counts of a linked view that are in {@code changedMask}. Its old row in
+   * {@link RowLayout} starts at {@code oldOffset} of {@code oldRows}.
+   */
+  void replaceCounts(long changedMask, long[] oldRows, int oldOffset, ViewInput input) {
+    for (long mask = changedMask & COUNT_MASK; mask != 0; mask &= mask - 1) {
+      int index = Long.numberOfTrailingZeros(mask);
+      addToCount(index, input.getRowValue(index) - oldRows[oldOffset + index]);
+    }
+  }
+
+  /** Adds to the engine's count at {@code index} in {@link RowLayout}. */
+  void addToCount(int index, long value) {
+    views.working[offset + ViewTable.ROW + index] += value;
+  }
+
+  @Override
+  public void addToSum(int field, long value) {
+    views.working[getFieldOffset(field, sumMask)] += value == NULL ? 0 : sign * value;
+  }
+
+  @Override
+  public void addToMinimum(int field, long value) {
+    // NULL - 1 wraps to the highest value, so any value is at or below an absent minimum.
+    if (value - 1 <= views.working[getFieldOffset(field, minimumMask)] - 1) {
+      updateExtreme(field, value);
+    }
+  }
+
+  @Override
+  public void addToMaximum(int field, long value) {
+    if (value >= views.working[getFieldOffset(field, maximumMask)]) {
+      updateExtreme(field, value);
+    }
+  }
+
+  /** Adds the inherited fields of a linked view, among those in {@code fieldMask}. */
+  void addInheritedFields(Row input, long fieldMask) {
+    sign = ADD;
+    for (long mask = fieldMask & layout.inheritedMask(); mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      if ((extremeMask >>> field & 1) == 0) {
+        views.working[offset + FIRST_FIELD + field] += replaceNull(input.get(field));
+      } else {
+        addToInheritedExtreme(field, input.get(field));
+      }
+    }
+  }
+
+  /**
+   * Replaces the contribution of a linked view to the inherited fields in {@code changedFields}.
+   * Its old fields start at {@code oldOffset} of {@code oldRows}.
+   */
+  void replaceInheritedFields(long changedFields, long[] oldRows, int oldOffset, Row input) {
+    long fieldMask = changedFields & layout.inheritedMask();
+    for (long mask = fieldMask & ~extremeMask; mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      views.working[offset + FIRST_FIELD + field] +=
+          replaceNull(input.get(field)) - replaceNull(oldRows[oldOffset + field]);
+    }
+    for (long mask = fieldMask & extremeMask; mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      sign = RETRACT;
+      addToInheritedExtreme(field, oldRows[oldOffset + field]);
+      sign = ADD;
+      addToInheritedExtreme(field, input.get(field));
+    }
+  }
+
+  private static long replaceNull(long value) {
+    return value == NULL ? 0 : value;
+  }
+
+  private void addToInheritedExtreme(int field, long value) {
+    long extreme = views.working[offset + FIRST_FIELD + field];
+    if ((layout.minimumMask() >>> field & 1) != 0 ? value - 1 <= extreme - 1 : value >= extreme) {
+      updateExtreme(field, value);
+    }
+  }
+
+  /** Records a value that is at or beyond the extreme. A retracted value is never beyond it. */
+  private void updateExtreme(int field, long value) {
+    long[] rows = views.working;
+    int multiplicityOffset = getMultiplicityOffset(1L << field);
+    if (value != rows[offset + FIRST_FIELD + field]) {
+      rows[offset + FIRST_FIELD + field] = value;
+      rows[multiplicityOffset] = 1;
+    } else if (value != NULL) {
+      rows[multiplicityOffset] += sign;
+    }
+  }
+
+  /** Returns where {@code field} is in the working rows, if it is one of {@code allowedMask}. */
+  int getFieldOffset(int field, long allowedMask) {
+    if ((allowedMask & 1L << Objects.checkIndex(field, ActorSchema.MAX_FIELD_COUNT)) == 0) {
+      throw createFieldException(field);
+    }
+    return offset + FIRST_FIELD + field;
+  }
+
+  /** Returns whether some extreme is only a bound. */
+  boolean needsRescan() {
+    for (long mask = extremeMask; mask != 0; mask &= mask - 1) {
+      if (views.working[getMultiplicityOffset(Long.lowestOneBit(mask))] == 0
+          && views.working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] != NULL) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void clearSums() {
+    views.working[offset + ViewTable.STALE_COUNT] = 0;
+    Arrays.fill(
+        views.working, offset + ViewTable.ROW + RowLayout.SOURCE_COUNT, offset + FIRST_FIELD, 0);
+    for (long mask = layout.sumMask(); mask != 0; mask &= mask - 1) {
+      views.working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = 0;
+    }
+  }
+
+  /** Clears the extremes, so that every input can be added to them. */
+  void clearExtremes() {
+    sign = ADD;
+    for (long mask = extremeMask; mask != 0; mask &= mask - 1) {
+      views.working[getMultiplicityOffset(Long.lowestOneBit(mask))] = 0;
+      views.working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = NULL;
+    }
+  }
+
+  private int getMultiplicityOffset(long bit) {
+    return offset - 1 - Long.bitCount(extremeMask & (bit - 1));
+  }
+
+  private IllegalArgumentException createFieldException(int field) {
+    return new IllegalArgumentException(
+        "field "
+            + field
+            + " of "
+            + views.getNode(view).address()
+            + " has another aggregation, is inherited or does not exist");
+  }
+}

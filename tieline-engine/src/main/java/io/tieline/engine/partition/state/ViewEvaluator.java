@@ -1,0 +1,368 @@
+package io.tieline.engine.partition.state;
+
+import static io.tieline.engine.partition.state.ViewCursor.ADD;
+import static io.tieline.engine.partition.state.ViewCursor.RETRACT;
+
+import io.tieline.api.Accumulator;
+import io.tieline.api.MutableRow;
+import io.tieline.api.Row;
+import io.tieline.api.ViewType;
+import io.tieline.protocol.link.RowLayout;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Keeps the views equal to the aggregate of their inputs.
+ *
+ * <p>A change of a source goes into the working row of its view at once, and marks the view dirty.
+ * {@link #publishViews} carries the dirty views to their parents. A view's aggregates depend only
+ * on the present rows of its inputs, and its version is the highest version among its inputs'
+ * changes, so the result is the same however seldom that runs: the owner runs it before readers
+ * look, and a follower only for a snapshot. Derived fields depend on history, so if a view with
+ * derived fields links other views, every replica publishes after each entry.
+ */
+final class ViewEvaluator {
+  private static final int MAX_CACHED_SOURCE_COUNT = 1024;
+
+  private final SourceTable sources;
+  private final ViewTable views;
+  private final DerivedChanges derivedChanges;
+  private final ViewCursor cursor;
+  private final SourceCursor scannedSource;
+  private final SourceCursor.Healthy healthySource;
+  private final ViewInput oldInput;
+  private final ViewInput newInput;
+  private final ViewInput scannedInput;
+  private final DerivedRow derivedRow = new DerivedRow();
+  private final ExtremeAccumulator extremeAccumulator = new ExtremeAccumulator();
+  private final Row parameters = derivedRow::getParameter;
+
+  /** By type index, which is a topological order. */
+  private final IntArrayList[] dirtyViews;
+
+  private LinkIndex links;
+  private boolean publishesEachEntry;
+  private boolean suspended;
+
+  ViewEvaluator(
+      ActorTypes types, SourceTable sources, ViewTable views, DerivedChanges derivedChanges) {
+    this.sources = sources;
+    this.derivedChanges = derivedChanges;
+    this.views = views;
+    links = new LinkIndex(views);
+    cursor = new ViewCursor(views);
+    scannedSource = new SourceCursor(sources, types);
+    healthySource = new SourceCursor.Healthy(sources, types);
+    oldInput = new ViewInput(views);
+    newInput = new ViewInput(views);
+    scannedInput = new ViewInput(views);
+    dirtyViews = new IntArrayList[types.getCount()];
+    for (int typeIndex = 0; typeIndex < dirtyViews.length; typeIndex++) {
+      dirtyViews[typeIndex] = new IntArrayList();
+    }
+  }
+
+  /** Call this after the set of views or their links changed. */
+  void onTopologyChanged() {
+    links = new LinkIndex(views);
+    derivedChanges.resize();
+    publishesEachEntry = false;
+    for (int view = 0; view < views.getCount(); view++) {
+      publishesEachEntry |=
+          views.getLayout(view).derivedMask() != 0 && !views.getNode(view).inputs().isEmpty();
+    }
+  }
+
+  boolean publishesEachEntry() {
+    return publishesEachEntry && !suspended;
+  }
+
+  /** Stops accumulating the changes of sources, until {@link #rebuildViews}. */
+  void suspend() {
+    suspended = true;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  /** Recomputes the aggregates and versions of all views, and keeps their derived fields. */
+  void rebuildViews() {
+    for (int view = 0; view < views.getCount(); view++) {
+      ViewNode node = views.getNode(view);
+      if (node.isRemote()) {
+        continue;
+      }
+      long version = 0;
+      for (int index = 0; index < node.sources().size(); index++) {
+        version = Math.max(version, sources.getVersion(node.sources().getInt(index)));
+      }
+      markDirty(view, version);
+      cursor.moveTo(view);
+      cursor.clearSums();
+      cursor.clearExtremes();
+      accumulateAllInputs(view);
+    }
+    publishViews(GraphObserver.NONE);
+    suspended = false;
+  }
+
+  /**
+   * Derives the fields of each view of sources. The other views derive theirs when they are
+   * published.
+   */
+  void deriveAllViews() {
+    for (int view = 0; view < views.getCount(); view++) {
+      if (!links.isRemote(view) && !links.hasViewInputs(view)) {
+        markDirty(view, 0);
+        cursor.moveTo(view);
+        deriveFields();
+      }
+    }
+  }
+
+  /** Selects the dirty view whose sources change next. */
+  void selectView(int view) {
+    cursor.moveTo(view);
+  }
+
+  /**
+   * Retracts a source from the selected view. Change the source, then call {@link #addSource}.
+   * Neither may be called while evaluation is suspended. They do not test that, because the
+   * compiler moves no check out of a loop from behind a branch that other callers take both ways.
+   */
+  void retractSource(SourceCursor source) {
+    cursor.getType().addInput(source, cursor.startSource(RETRACT, source));
+  }
+
+  /** Adds a source to the selected view, and derives that view's fields. */
+  void addSource(SourceCursor source) {
+    cursor.getType().addInput(source, cursor.startSource(ADD, source));
+    if (cursor.getLayout().derivedMask() != 0) {
+      cursor.getType().deriveFields(derivedRow, parameters);
+    }
+  }
+
+  /**
+   * Call this before changing the working row of a remote input. If it returns true, the row was
+   * retracted from its parents while it is in the cache, and {@link #finishInputChange} must follow
+   * the change. Otherwise the view is dirty, and is published later.
+   */
+  boolean startInputChange(int view, long version) {
+    if (suspended || views.isDirty(view) || !links.isRemote(view)) {
+      markDirty(view, version);
+      return false;
+    }
+    int versionOffset = views.getOffset(view) + ViewTable.VERSION;
+    views.working[versionOffset] = Math.max(views.working[versionOffset], version);
+    newInput.moveToWorkingRow(view);
+    retractFromParents(view, newInput);
+    return true;
+  }
+
+  /**
+   * Ends the change of a remote input. {@code oldRow} has the former values at the indexes in
+   * {@code changedMask}; both follow {@link RowLayout}.
+   */
+  void finishInputChange(int view, long changedMask, long[] oldRow) {
+    replaceInParents(view, changedMask, oldRow, 0);
+  }
+
+  /** Retracts what {@code addInput} contributes. {@link #replaceInParents} must follow. */
+  private void retractFromParents(int view, ViewInput input) {
+    long version = views.working[views.getOffset(view) + ViewTable.VERSION];
+    for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
+      int parent = links.getParent(link);
+      markDirty(parent, version);
+      cursor.moveTo(parent).type().addInput(input, cursor.startView(RETRACT, input));
+    }
+  }
+
+  /** Adds {@link #newInput}, whose old row in {@link RowLayout} starts at {@code oldOffset}. */
+  private void replaceInParents(int view, long changedMask, long[] oldRows, int oldOffset) {
+    long changedFields = changedMask >>> RowLayout.FIRST_FIELD;
+    for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
+      ViewType type = cursor.moveTo(links.getParent(link)).type();
+      type.addInput(newInput, cursor.startView(ADD, newInput));
+      cursor.replaceCounts(changedMask, oldRows, oldOffset, newInput);
+      cursor.replaceInheritedFields(
+          changedFields, oldRows, oldOffset + RowLayout.FIRST_FIELD, newInput);
+    }
+  }
+
+  /** Accumulates every input of a view that has none accumulated yet. */
+  void initializeView(int view, long version) {
+    derivedChanges.resize();
+    markDirty(view, version);
+    if (!views.getNode(view).isRemote()) {
+      accumulateAllInputs(view);
+      if (views.getNode(view).inputs().isEmpty()) {
+        deriveFields();
+      }
+    }
+  }
+
+  /** Call this <b>before</b> changing the working row of {@code view} at {@code version}. */
+  void markDirty(int view, long version) {
+    long[] rows = views.working;
+    int offset = views.getOffset(view);
+    if (!views.isDirty(view)) {
+      views.copyRow(view);
+      dirtyViews[(int) rows[offset + ViewTable.TYPE_INDEX]].addInt(view);
+    }
+    rows[offset + ViewTable.VERSION] = Math.max(rows[offset + ViewTable.VERSION], version);
+  }
+
+  /** Makes every published row equal to its working row, inputs before their parents. */
+  void publishViews(GraphObserver observer) {
+    for (IntArrayList dirty : dirtyViews) {
+      for (int index = 0; index < dirty.size(); index++) {
+        int view = dirty.getInt(index);
+        observer.onViewPublished(view, publishView(view));
+      }
+      dirty.clear();
+    }
+    views.clearCopies();
+  }
+
+  /** Returns the indexes in {@link RowLayout} whose values changed, as a bit mask. */
+  private long publishView(int view) {
+    long[] rows = views.working;
+    int offset = views.getOffset(view);
+    newInput.moveToWorkingRow(view);
+    if (!links.isRemote(view)) {
+      repairExtremes(view);
+      if (links.hasViewInputs(view)) {
+        deriveFields();
+      }
+      rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
+          cursor.getLayout().type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
+    }
+    long[] oldRows = views.getPublishedRows(view);
+    int oldOffset = views.getPublishedOffset(view) + ViewTable.ROW;
+    long changedMask = views.compareRow(view, oldRows, oldOffset);
+    retractFromParents(view, oldInput.moveToPublishedRow(view));
+    replaceInParents(view, changedMask, oldRows, oldOffset);
+    views.markClean(view);
+    return changedMask;
+  }
+
+  /**
+   * Makes the selected view's extremes exact after a dense batch has passed through its sources.
+   * Unless it has very many, they are in the cache now, which they will not be when it is
+   * published.
+   */
+  void repairCachedExtremes() {
+    if (cursor.needsRescan()
+        && views.getNode(cursor.getView()).sources().size() <= MAX_CACHED_SOURCE_COUNT) {
+      scanExtremes(cursor.getView());
+    }
+  }
+
+  private void repairExtremes(int view) {
+    cursor.moveTo(view);
+    if (cursor.needsRescan()) {
+      sources.loadRows(views.getNode(view).sources());
+      scanExtremes(view);
+    }
+  }
+
+  /**
+   * Has call sites of its own, so that the compiler drops the code of {@code addInput} for sums.
+   */
+  private void scanExtremes(int view) {
+    ViewType type = cursor.getType();
+    ViewNode node = views.getNode(view);
+    IntArrayList handles = node.sources();
+    cursor.clearExtremes();
+    int index = 0;
+    // This loop has none of the application's code for held sources.
+    for (;
+        index < handles.size() && healthySource.moveTo(handles.getInt(index)).isHealthy();
+        index++) {
+      type.addInput(healthySource, extremeAccumulator);
+    }
+    for (; index < handles.size(); index++) {
+      type.addInput(scannedSource.moveTo(handles.getInt(index)), extremeAccumulator);
+    }
+    if (!node.inputs().isEmpty()) {
+      scanLinkedViews(node.inputs());
+    }
+  }
+
+  private void scanLinkedViews(IntArrayList inputs) {
+    ViewLayout layout = cursor.getLayout();
+    boolean allInherited = (layout.extremeMask() & ~layout.inheritedMask()) == 0;
+    for (int index = 0; index < inputs.size(); index++) {
+      scannedInput.moveToPublishedRow(inputs.getInt(index));
+      cursor.addInheritedFields(scannedInput, layout.extremeMask());
+      if (!allInherited) {
+        layout.type().addInput(scannedInput, extremeAccumulator);
+      }
+    }
+  }
+
+  private void accumulateAllInputs(int view) {
+    ViewType type = cursor.moveTo(view).type();
+    ViewNode node = views.getNode(view);
+    cursor.addToCount(RowLayout.SOURCE_COUNT, node.sources().size());
+    for (int index = 0; index < node.sources().size(); index++) {
+      scannedSource.moveTo(node.sources().getInt(index));
+      type.addInput(scannedSource, cursor.startSource(ADD, scannedSource));
+    }
+    for (int index = 0; index < node.inputs().size(); index++) {
+      scannedInput.moveToPublishedRow(node.inputs().getInt(index));
+      type.addInput(scannedInput, cursor.startView(ADD, scannedInput));
+      cursor.addCounts(scannedInput);
+      cursor.addInheritedFields(scannedInput, cursor.getLayout().fieldMask());
+    }
+  }
+
+  /** Derives the fields of the selected view, whose inputs are views or absent. */
+  private void deriveFields() {
+    if (!suspended && cursor.getLayout().derivedMask() != 0) {
+      cursor.getType().deriveFields(derivedRow, parameters);
+    }
+  }
+
+  /** Passes the extremes on to the cursor, and ignores the sums. */
+  private final class ExtremeAccumulator implements Accumulator {
+    @Override
+    public void addToSum(int field, long value) {}
+
+    @Override
+    public void addToMinimum(int field, long value) {
+      cursor.addToMinimum(field, value);
+    }
+
+    @Override
+    public void addToMaximum(int field, long value) {
+      cursor.addToMaximum(field, value);
+    }
+  }
+
+  /** Shows the cursor's row with exact extremes, and lets only the derived fields change. */
+  private final class DerivedRow implements MutableRow {
+    @Override
+    public long get(int field) {
+      ViewLayout layout = cursor.getLayout();
+      int fieldOffset = cursor.getFieldOffset(field, layout.fieldMask());
+      if ((layout.extremeMask() >>> field & 1) != 0) {
+        repairExtremes(cursor.getView());
+      }
+      return views.working[fieldOffset];
+    }
+
+    @Override
+    public void set(int field, long value) {
+      int fieldOffset = cursor.getFieldOffset(field, cursor.getLayout().derivedMask());
+      if (views.working[fieldOffset] != value) {
+        views.working[fieldOffset] = value;
+        derivedChanges.markChanged(cursor.getView());
+      }
+    }
+
+    long getParameter(int parameter) {
+      return views.getParameter(cursor.getView(), parameter);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.Aggregation;
+import io.tieline.api.ViewType;
+import java.util.List;
+
+/**
+ * A view type with its aggregations as masks: bit {@code n} stands for field {@code n}. An extreme
+ * is a minimum or a maximum.
+ */
+record ViewLayout(
+    ViewType type,
+    int fieldCount,
+    long sumMask,
+    long extremeMask,
+    long minimumMask,
+    long derivedMask,
+    long inheritedMask) {
+
+  static ViewLayout create(ViewType type) {
+    List<Aggregation> aggregations = type.getAggregations();
+    int fieldCount = type.getSchema().fields().size();
+    if (aggregations.size() != fieldCount) {
+      throw new IllegalArgumentException(
+          "type "
+              + type.getSchema().name()
+              + " has "
+              + fieldCount
+              + " fields but "
+              + aggregations.size()
+              + " aggregations");
+    }
+    long minimumMask = createMask(aggregations, Aggregation.MINIMUM);
+    long derivedMask = createMask(aggregations, Aggregation.DERIVED);
+    long inheritedMask = type.getInheritedFieldMask();
+    if (inheritedMask >>> fieldCount != 0 || (inheritedMask & derivedMask) != 0) {
+      throw new IllegalArgumentException(
+          String.format(
+              "inherited field mask 0x%x of type %s has a field that is derived or does not exist",
+              inheritedMask, type.getSchema().name()));
+    }
+    return new ViewLayout(
+        type,
+        fieldCount,
+        createMask(aggregations, Aggregation.SUM),
+        minimumMask | createMask(aggregations, Aggregation.MAXIMUM),
+        minimumMask,
+        derivedMask,
+        inheritedMask);
+  }
+
+  long fieldMask() {
+    return sumMask | extremeMask | derivedMask;
+  }
+
+  private static long createMask(List<Aggregation> aggregations, Aggregation expected) {
+    long mask = 0;
+    for (int field = 0; field < aggregations.size(); field++) {
+      mask |= aggregations.get(field) == expected ? 1L << field : 0;
+    }
+    return mask;
+  }
+}

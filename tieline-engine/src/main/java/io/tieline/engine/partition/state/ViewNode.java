@@ -1,0 +1,37 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorAddress;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * The topology of one view: a view that this partition owns, or a remote input, which is the logged
+ * copy of a view that another partition owns. The lists are read-only outside this package.
+ *
+ * @param remotePartitionId the partition of a remote input; otherwise {@link #LOCAL}
+ * @param sources the handles of the linked sources
+ * @param inputs the indexes of the linked views, which all have lower type indexes
+ * @param parents the indexes of the views that link this one
+ */
+public record ViewNode(
+    ActorAddress address,
+    int typeIndex,
+    int remotePartitionId,
+    IntArrayList sources,
+    IntArrayList inputs,
+    IntArrayList parents) {
+  public static final int LOCAL = -1;
+
+  ViewNode(ActorAddress address, int typeIndex, int remotePartitionId) {
+    this(
+        address,
+        typeIndex,
+        remotePartitionId,
+        new IntArrayList(),
+        new IntArrayList(),
+        new IntArrayList());
+  }
+
+  public boolean isRemote() {
+    return remotePartitionId != LOCAL;
+  }
+}

@@ -1,0 +1,344 @@
+package io.tieline.engine.partition.state;
+
+import static io.tieline.api.ActorSchema.NULL;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The views and remote inputs of a partition, by view index.
+ *
+ * <p>The working row follows every log entry. The published row is what the view's parents have
+ * accumulated and what readers see. The two differ only while the view is dirty, so the published
+ * row is then a copy in a small array that stays in the cache; {@link ViewEvaluator#publishViews}
+ * drops the copies. The constants are offsets from {@link #getOffset}. Below that offset lie the
+ * multiplicities of the extremes; see {@link ViewCursor}.
+ */
+public final class ViewTable {
+  static final int TYPE_INDEX = 0;
+  static final int VERSION = 1;
+
+  /** While the view is dirty, one more than the offset of its copy; otherwise 0. */
+  private static final int COPY = 2;
+
+  /** The number of direct inputs that are cut off; for a remote input, 1 if it is cut off. */
+  static final int STALE_COUNT = 3;
+
+  /** The start of the row in {@link RowLayout}. */
+  static final int ROW = 4;
+
+  static final int FIRST_FIELD = ROW + RowLayout.FIRST_FIELD;
+
+  private static final int MAX_PARAMETER_COUNT = 48;
+
+  final int stride;
+  long[] working = new long[0];
+
+  /** A lower bound on the owner time at which one of the view's sources becomes silent. */
+  long[] silenceDeadlinesMs = new long[0];
+
+  /** The version of a remote input at its owner; 0 until a row has arrived. */
+  long[] remoteVersions = new long[0];
+
+  /** The wall-clock time of a stale remote input's last proof; 0 if unknown. */
+  long[] proofWallClocksMs = new long[0];
+
+  /** The topology version that defined a view; for a remote input, the one expected of its row. */
+  long[] topologyVersions = new long[0];
+
+  /** The views that have gained an input, and have had no proof since. */
+  final BitSet unprovenViews = new BitSet(0);
+
+  /** The views that have moved here, and have had no proof since their former owners stopped. */
+  final BitSet arrivingViews = new BitSet(0);
+
+  private final ActorTypes types;
+  private final RowLoader loader = new RowLoader();
+  final int extremeCapacity;
+  private final List<ViewNode> nodes = new ArrayList<>();
+  private final Map<ActorAddress, Integer> indexes = new HashMap<>();
+
+  /** By parameter index, then by view index. */
+  private long[][] parameters = new long[0][];
+
+  private long[] copies = new long[0];
+  private int copiesLength;
+
+  ViewTable(ActorTypes types) {
+    this.types = types;
+    extremeCapacity = types.getMaxExtremeCount();
+    stride = extremeCapacity + FIRST_FIELD + types.getMaxFieldCount(false);
+  }
+
+  public int getCount() {
+    return nodes.size();
+  }
+
+  public ViewNode getNode(int view) {
+    return nodes.get(view);
+  }
+
+  /** Returns the index of a view that this partition owns, or -1. */
+  public int findOwnedView(ActorAddress address) {
+    Integer view = indexes.get(address);
+    return view == null || nodes.get(view).isRemote() ? -1 : view;
+  }
+
+  /** Returns the index of a view or a remote input, or -1. */
+  int findView(ActorAddress address) {
+    return indexes.getOrDefault(address, -1);
+  }
+
+  /** Returns whether the inputs of the view disagree on the topology. */
+  public boolean hasMixedTopology(int view) {
+    return getRowTopologyVersion(view) < 0;
+  }
+
+  /** Returns the first of {@link #unprovenViews} from {@code firstView} on, or -1. */
+  public int findUnprovenView(int firstView) {
+    return unprovenViews.nextSetBit(firstView);
+  }
+
+  /** Returns the first of {@link #arrivingViews} from {@code firstView} on, or -1. */
+  public int findArrivingView(int firstView) {
+    return arrivingViews.nextSetBit(firstView);
+  }
+
+  long getRowTopologyVersion(int view) {
+    return working[getOffset(view) + ROW + RowLayout.TOPOLOGY_VERSION];
+  }
+
+  void setRowTopologyVersion(int view, long topologyVersion) {
+    working[getOffset(view) + ROW + RowLayout.TOPOLOGY_VERSION] = topologyVersion;
+  }
+
+  long[] copyFields(int view) {
+    int offset = getOffset(view) + FIRST_FIELD;
+    return Arrays.copyOfRange(working, offset, offset + getLayout(view).fieldCount());
+  }
+
+  List<Long> listParameters(int view) {
+    return Arrays.stream(parameters).map(column -> column[view]).toList();
+  }
+
+  public long getPublishedVersion(int view) {
+    return getPublishedRows(view)[getPublishedOffset(view) + VERSION];
+  }
+
+  /** Copies the published row in {@link RowLayout} and returns its length. */
+  public int readPublishedRow(int view, long[] destination) {
+    int length = getRowLength(view);
+    System.arraycopy(
+        getPublishedRows(view), getPublishedOffset(view) + ROW, destination, 0, length);
+    return length;
+  }
+
+  /** Returns whether the log says that the view, or something that it links, is cut off. */
+  public boolean isStale(int view) {
+    return working[getOffset(view) + STALE_COUNT] != 0;
+  }
+
+  public boolean isDegraded(int view) {
+    return (getPublishedRows(view)[getPublishedOffset(view) + ROW + RowLayout.FLAGS]
+            & RowLayout.FLAG_DEGRADED)
+        != 0;
+  }
+
+  public long getRemoteVersion(int view) {
+    return remoteVersions[view];
+  }
+
+  public long getProofWallClockMs(int view) {
+    return proofWallClocksMs[view];
+  }
+
+  /**
+   * Makes the next owner log each remote input's row again, because the logged one lacks appended
+   * fields.
+   */
+  void requestRemoteRows() {
+    Arrays.setAll(remoteVersions, view -> Math.max(0, remoteVersions[view] - 1));
+  }
+
+  int getOffset(int view) {
+    return view * stride + extremeCapacity;
+  }
+
+  ViewLayout getLayout(int view) {
+    return types.getLayout((int) working[getOffset(view) + TYPE_INDEX]);
+  }
+
+  int getRowLength(int view) {
+    return RowLayout.FIRST_FIELD + getLayout(view).fieldCount();
+  }
+
+  /**
+   * Returns a bit mask of the indexes in {@link RowLayout} at which the working row differs from
+   * the row at {@code otherOffset} of {@code otherRows}.
+   */
+  long compareRow(int view, long[] otherRows, int otherOffset) {
+    int offset = getOffset(view) + ROW;
+    long changedMask = 0;
+    for (int index = getRowLength(view) - 1; index >= 0; index--) {
+      long difference = working[offset + index] - otherRows[otherOffset + index];
+      changedMask = changedMask << 1 | (difference | -difference) >>> (Long.SIZE - 1);
+    }
+    return changedMask;
+  }
+
+  long getParameter(int view, int parameter) {
+    return parameter < parameters.length ? parameters[parameter][view] : NULL;
+  }
+
+  /** Brings what a record of a remote input touches into the cache; see {@link RowLoader}. */
+  public void loadInput(int view) {
+    loader.loadRow(working, view * stride, stride);
+    loader.loadRow(remoteVersions, view, 1);
+  }
+
+  /** Brings what an event touches of its source's view into the cache. */
+  void loadView(int view) {
+    loader.loadRow(working, view * stride, stride);
+    for (long[] column : parameters) {
+      loader.loadRow(column, view, 1);
+    }
+  }
+
+  boolean isDirty(int view) {
+    return working[getOffset(view) + COPY] != 0;
+  }
+
+  /** Returns the array that holds the published row, at {@link #getPublishedOffset}. */
+  long[] getPublishedRows(int view) {
+    return isDirty(view) ? copies : working;
+  }
+
+  int getPublishedOffset(int view) {
+    return isDirty(view) ? (int) working[getOffset(view) + COPY] - 1 : getOffset(view);
+  }
+
+  /** Makes a clean view dirty: its present row stays the published one. */
+  void copyRow(int view) {
+    int length = stride - extremeCapacity;
+    if (copiesLength + length > copies.length) {
+      copies = Arrays.copyOf(copies, 2 * copiesLength + length);
+    }
+    System.arraycopy(working, getOffset(view), copies, copiesLength, length);
+    working[getOffset(view) + COPY] = copiesLength + 1;
+    copiesLength += length;
+  }
+
+  /** Makes the working row the published one. */
+  void markClean(int view) {
+    working[getOffset(view) + COPY] = 0;
+  }
+
+  /** Call this when no view is dirty. */
+  void clearCopies() {
+    copiesLength = 0;
+  }
+
+  /**
+   * Adds the view whose definition {@code input} holds next, with the row of a view without inputs.
+   * The caller accumulates its inputs.
+   */
+  int addView(WireReader input) {
+    int typeIndex = input.readIndex(types.getCount());
+    ActorAddress address = new ActorAddress(types.getSchema(typeIndex).name(), input.readString());
+    int view = nodes.size();
+    if (types.isSource(typeIndex)) {
+      throw new IllegalArgumentException(
+          address + " is a source, and cannot be defined or linked as a view");
+    }
+    if (indexes.putIfAbsent(address, view) != null) {
+      throw new IllegalArgumentException(address + " is defined twice");
+    }
+    ViewNode node = new ViewNode(address, typeIndex, input.readVarInt() - 1);
+    nodes.add(node);
+    ensureCapacity(view + 1);
+    initializeRows(view, node);
+    readParameters(view, input);
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      linkInput(view, input.readIndex(view));
+    }
+    return view;
+  }
+
+  /** Writes what {@link #addView} reads. */
+  static void writeDefinition(
+      WireWriter output,
+      int typeIndex,
+      String id,
+      int remotePartitionId,
+      List<Long> parameters,
+      List<Integer> inputs) {
+    output.writeVarLong(typeIndex).writeString(id).writeVarLong(remotePartitionId + 1);
+    output.writeList(parameters, WireWriter::writeSignedVarLong);
+    output.writeList(inputs, (writer, input) -> writer.writeVarLong(input));
+  }
+
+  private void initializeRows(int view, ViewNode node) {
+    int offset = getOffset(view);
+    working[offset + TYPE_INDEX] = node.typeIndex();
+    working[offset + STALE_COUNT] = node.isRemote() ? 1 : 0;
+    for (long mask = getLayout(view).extremeMask(); mask != 0; mask &= mask - 1) {
+      working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = NULL;
+    }
+    silenceDeadlinesMs[view] = Long.MAX_VALUE;
+  }
+
+  private void readParameters(int view, WireReader input) {
+    int parameterCount = input.readIndex(MAX_PARAMETER_COUNT + 1);
+    while (parameters.length < parameterCount) {
+      long[] column = new long[remoteVersions.length];
+      Arrays.fill(column, NULL);
+      parameters = Arrays.copyOf(parameters, parameters.length + 1);
+      parameters[parameters.length - 1] = column;
+    }
+    for (int parameter = 0; parameter < parameters.length; parameter++) {
+      parameters[parameter][view] = parameter < parameterCount ? input.readSignedVarLong() : NULL;
+    }
+  }
+
+  private void linkInput(int view, int input) {
+    ViewNode node = nodes.get(view);
+    ViewNode inputNode = nodes.get(input);
+    if (node.isRemote() || inputNode.typeIndex() >= node.typeIndex()) {
+      throw new IllegalArgumentException(
+          node.address()
+              + " cannot link "
+              + inputNode.address()
+              + ": an input's type must be listed before the view's type");
+    }
+    if (inputNode.parents().containsInt(view)) {
+      throw new IllegalArgumentException(
+          node.address() + " links " + inputNode.address() + " twice");
+    }
+    node.inputs().addInt(input);
+    inputNode.parents().addInt(view);
+  }
+
+  void ensureCapacity(int viewCount) {
+    if (viewCount <= remoteVersions.length) {
+      return;
+    }
+    int capacity = Math.max(viewCount, remoteVersions.length + remoteVersions.length / 8);
+    working = Arrays.copyOf(working, Math.multiplyExact(capacity, stride));
+
+    silenceDeadlinesMs = Arrays.copyOf(silenceDeadlinesMs, capacity);
+    remoteVersions = Arrays.copyOf(remoteVersions, capacity);
+    topologyVersions = Arrays.copyOf(topologyVersions, capacity);
+    proofWallClocksMs = Arrays.copyOf(proofWallClocksMs, capacity);
+    for (int parameter = 0; parameter < parameters.length; parameter++) {
+      parameters[parameter] = Arrays.copyOf(parameters[parameter], capacity);
+    }
+  }
+}

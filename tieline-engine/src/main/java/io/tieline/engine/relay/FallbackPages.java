@@ -1,0 +1,183 @@
+package io.tieline.engine.relay;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.link.FallbackRows;
+import io.tieline.protocol.link.RelayLayout;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link FallbackRows} that this node keeps of one partition in another site, in pages that are
+ * renewed independently. The site's other holder is asked before the owner. The first holder's
+ * pages fall due earlier, so a page crosses between the sites once, and a restarted holder recovers
+ * its pages during a cut.
+ */
+final class FallbackPages {
+  /** Request: partition id, page index, the highest useful age. Reply: page count, rows. */
+  static final String PAGE_METHOD = "fallback.page";
+
+  private static final long FIRST_HOLDER_AGE_NS = 3_500_000_000L;
+  private static final long SECOND_HOLDER_AGE_NS = 4_000_000_000L;
+  private static final long MIN_AGE_GAIN_NS = 1_000_000_000L;
+  private static final long RETRY_DELAY_NS = 500_000_000L;
+  private static final long HOLDER_TIMEOUT_NS = 200_000_000L;
+  private static final long CALL_TIMEOUT_NS = 3_000_000_000L;
+
+  private final EventLoop loop;
+  private final ControlClient control;
+  private final NodeDirectory directory;
+  private final int partitionId;
+  private final List<Page> pages = new ArrayList<>();
+
+  FallbackPages(EventLoop loop, ControlClient control, NodeDirectory directory, int partitionId) {
+    this.loop = loop;
+    this.control = control;
+    this.directory = directory;
+    this.partitionId = partitionId;
+    setPageCount(1);
+  }
+
+  /** Returns the nodes that keep a partition's rows for this node's site; none in its home site. */
+  static List<String> listHolders(NodeDirectory directory, int partitionId) {
+    ClusterMap map = directory.getMap();
+    SiteMap site = directory.getOwnSite();
+    PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
+    if (map == null
+        || site == null
+        || partition == null
+        || PartitionInfo.getSiteIndex(partitionId) == site.getIndex()) {
+      return List.of();
+    }
+    return RelayLayout.listRelays(map, partition, site).stream()
+        .limit(RelayLayout.HOLDER_COUNT)
+        .toList();
+  }
+
+  @Nullable FallbackRows findPage(int pageIndex) {
+    return pageIndex < pages.size() ? pages.get(pageIndex).rows : null;
+  }
+
+  int getPageCount() {
+    return pages.size();
+  }
+
+  @Nullable FallbackRows findRow(ActorAddress view) {
+    for (Page page : pages) {
+      FallbackRows row = page.rows == null ? null : page.rows.findRow(view);
+      if (row != null) {
+        return row;
+      }
+    }
+    return null;
+  }
+
+  void close() {
+    setPageCount(0);
+  }
+
+  private void setPageCount(int pageCount) {
+    while (pages.size() > pageCount) {
+      pages.removeLast().close();
+    }
+    while (pages.size() < pageCount) {
+      pages.add(new Page(pages.size()));
+    }
+  }
+
+  private final class Page {
+    private final int pageIndex;
+    private final Timer renewalTimer = loop.createTimer(this::askOtherHolder);
+    private final Timer ownerTimer = loop.createTimer(this::askReplicas);
+    private @Nullable FallbackRows rows;
+
+    /** Increases with each step of a renewal, so that the failures of earlier steps are ignored. */
+    private int stepNumber;
+
+    private boolean closed;
+
+    Page(int pageIndex) {
+      this.pageIndex = pageIndex;
+      // The offsets keep the pages of a node from falling due together.
+      renewalTimer.scheduleBy(
+          loop.getNowNs() + RETRY_DELAY_NS * ((partitionId + pageIndex) % 17) / 17);
+    }
+
+    void close() {
+      closed = true;
+      renewalTimer.cancel();
+      ownerTimer.cancel();
+    }
+
+    private void askOtherHolder() {
+      List<String> others = new ArrayList<>(listHolders(directory, partitionId));
+      others.remove(directory.getSelf().name());
+      ownerTimer.scheduleBy(loop.getNowNs() + (others.isEmpty() ? 0 : HOLDER_TIMEOUT_NS));
+      requestPage(others, () -> ownerTimer.scheduleBy(loop.getNowNs()));
+    }
+
+    /** Only the owner replies with rows. */
+    private void askReplicas() {
+      PartitionInfo partition =
+          Objects.requireNonNull(directory.getMap()).findPartition(partitionId);
+      renewalTimer.scheduleBy(loop.getNowNs() + CALL_TIMEOUT_NS);
+      requestPage(
+          partition == null ? List.of() : partition.replicas(),
+          () -> renewalTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS));
+    }
+
+    /** {@code failureHandler} runs once every node has failed. */
+    private void requestPage(List<String> nodeNames, Runnable failureHandler) {
+      long requestTimeNs = loop.getNowNs();
+      int requestStep = ++stepNumber;
+      int[] failureCount = {0};
+      WireWriter body =
+          new WireWriter()
+              .writeVarLong(partitionId)
+              .writeVarLong(pageIndex)
+              .writeVarLong(
+                  rows == null ? Long.MAX_VALUE : rows.getAgeNs(requestTimeNs) - MIN_AGE_GAIN_NS);
+      ControlCallback callback =
+          ControlCallback.of(
+              reply -> acceptPage(reply.readVarInt(), FallbackRows.read(reply, requestTimeNs)),
+              message -> {
+                if (++failureCount[0] == nodeNames.size() && requestStep == stepNumber && !closed) {
+                  failureHandler.run();
+                }
+              });
+      for (String nodeName : nodeNames) {
+        Endpoint endpoint = directory.findEndpoint(nodeName);
+        if (endpoint != null) {
+          control.call(endpoint, PAGE_METHOD, body, CALL_TIMEOUT_NS, callback);
+        }
+      }
+    }
+
+    private void acceptPage(int pageCount, FallbackRows received) {
+      long nowNs = loop.getNowNs();
+      if (closed || (rows != null && rows.getAgeNs(nowNs) <= received.getAgeNs(nowNs))) {
+        return;
+      }
+      rows = received;
+      stepNumber++;
+      ownerTimer.cancel();
+      renewalTimer.cancel();
+      boolean first = listHolders(directory, partitionId).indexOf(directory.getSelf().name()) == 0;
+      long remainingNs =
+          (first ? FIRST_HOLDER_AGE_NS : SECOND_HOLDER_AGE_NS) - received.getAgeNs(nowNs);
+      renewalTimer.scheduleBy(nowNs + Math.max(HOLDER_TIMEOUT_NS, remainingNs));
+      setPageCount(pageCount);
+    }
+  }
+}

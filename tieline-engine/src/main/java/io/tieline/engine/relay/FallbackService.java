@@ -1,0 +1,218 @@
+package io.tieline.engine.relay;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.partition.ActorIndex;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.link.FallbackRows;
+import io.tieline.protocol.link.FallbackSource;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Keeps, in every site, a row at most 5 s old of each view that another site owns and that is not
+ * pinned. The rows are polled in pages and stay encoded, so a view that nobody reads costs no link
+ * and no copy. See journal/fallback-rows.md.
+ */
+public final class FallbackService implements FallbackSource {
+  /** Request: addresses. Reply: (position, partition id, row) for each that this node keeps. */
+  private static final String FIND_METHOD = "fallback.find";
+
+  private static final long CALL_TIMEOUT_NS = 2_000_000_000L;
+
+  /** How long a search of the site waits for a silent holder. */
+  private static final long SEARCH_TIMEOUT_NS = 150_000_000L;
+
+  private record Match(int position, int partitionId, FallbackRows row) {}
+
+  private final EventLoop loop;
+  private final NodeDirectory directory;
+  private final PartitionHost partitions;
+
+  /** Has connections of its own, so that pages delay no other control request. */
+  private final ControlClient control;
+
+  private final Map<Integer, FallbackPages> pagesByPartition = new TreeMap<>();
+  private final Set<String> siteHolders = new TreeSet<>();
+
+  public FallbackService(
+      EventLoop loop, NodeDirectory directory, ControlServer server, PartitionHost partitions) {
+    this.loop = loop;
+    this.directory = directory;
+    this.partitions = partitions;
+    control = new ControlClient(loop);
+    server.register(FallbackPages.PAGE_METHOD, Role.NODE, this::handlePage);
+    server.register(FIND_METHOD, Role.NODE, this::handleFind);
+    server.register(LookupCodec.LOCATE_FALLBACK_METHOD, Role.VIEWER, this::handleLocate);
+    directory.addMapListener(this::updateHolders);
+  }
+
+  @Override
+  public void fetchRows(
+      int partitionId, List<ActorAddress> views, Consumer<List<FallbackRows>> callback) {
+    findRows(
+        FallbackPages.listHolders(directory, partitionId),
+        views,
+        matches ->
+            callback.accept(
+                matches.stream()
+                    .filter(match -> match.partitionId() == partitionId)
+                    .map(Match::row)
+                    .toList()));
+  }
+
+  private void updateHolders() {
+    Set<Integer> obsoleteIds = new TreeSet<>(pagesByPartition.keySet());
+    siteHolders.clear();
+    for (SiteMap site : Objects.requireNonNull(directory.getMap()).getSites()) {
+      for (PartitionInfo partition : site.partitions()) {
+        List<String> holders = FallbackPages.listHolders(directory, partition.id());
+        siteHolders.addAll(holders);
+        if (holders.contains(directory.getSelf().name()) && !obsoleteIds.remove(partition.id())) {
+          pagesByPartition.put(
+              partition.id(), new FallbackPages(loop, control, directory, partition.id()));
+        }
+      }
+    }
+    obsoleteIds.forEach(id -> Objects.requireNonNull(pagesByPartition.remove(id)).close());
+  }
+
+  private void handlePage(WireReader request, ControlCallback reply) {
+    int partitionId = request.readVarInt();
+    int pageIndex = request.readVarInt();
+    long maxAgeNs = request.readVarLong();
+    long nowNs = loop.getNowNs();
+    RowTable table = partitions.findOwnedTable(partitionId);
+    ActorIndex index = partitions.findActorIndex(partitionId);
+    FallbackPages pages = pagesByPartition.get(partitionId);
+    FallbackRows page = pages == null ? null : pages.findPage(pageIndex);
+    if (table != null && index != null) {
+      List<ActorAddress> views = listViews(index);
+      List<ActorAddress> pageViews =
+          views.stream()
+              .skip((long) pageIndex * FallbackRows.MAX_ROW_COUNT)
+              .limit(FallbackRows.MAX_ROW_COUNT)
+              .toList();
+      int pageCount = Math.max(1, Math.ceilDiv(views.size(), FallbackRows.MAX_ROW_COUNT));
+      reply.onSuccess(
+          FallbackRows.encodeRows(table, pageViews, nowNs)
+              .write(new WireWriter().writeVarLong(pageCount), nowNs));
+    } else if (pages != null && page != null && page.getAgeNs(nowNs) <= maxAgeNs) {
+      reply.onSuccess(page.write(new WireWriter().writeVarLong(pages.getPageCount()), nowNs));
+    } else {
+      reply.onFailure("no newer page " + pageIndex + " of partition " + partitionId);
+    }
+  }
+
+  private List<ActorAddress> listViews(ActorIndex index) {
+    List<ActorSchema> schemas = Objects.requireNonNull(directory.getMap()).getSettings().schemas();
+    List<ActorAddress> views = new ArrayList<>();
+    for (int typeIndex = 0; typeIndex < schemas.size(); typeIndex++) {
+      ActorSchema schema = schemas.get(typeIndex);
+      if (FallbackRows.coversType(schema)) {
+        index.forEachId(typeIndex, id -> views.add(new ActorAddress(schema.name(), id)));
+      }
+    }
+    return views;
+  }
+
+  private void handleFind(WireReader request, ControlCallback reply) {
+    List<ActorAddress> views = readViews(request);
+    WireWriter output = new WireWriter();
+    pagesByPartition.forEach((partitionId, pages) -> {
+      for (int position = 0; position < views.size(); position++) {
+        FallbackRows row = pages.findRow(views.get(position));
+        if (row != null) {
+          row.write(output.writeVarLong(position).writeVarLong(partitionId), loop.getNowNs());
+        }
+      }
+    });
+    reply.onSuccess(output);
+  }
+
+  private void handleLocate(WireReader request, ControlCallback reply) {
+    List<ActorAddress> views = readViews(request);
+    long[] locations = new long[views.size()];
+    Arrays.fill(locations, Directory.UNKNOWN);
+    boolean[] replied = {false};
+    Timer replyTimer =
+        loop.createTimer(() -> {
+          replied[0] = true;
+          reply.onSuccess(LookupCodec.writeMatches(new WireWriter(), locations));
+        });
+    replyTimer.scheduleBy(loop.getNowNs() + SEARCH_TIMEOUT_NS);
+    findRows(
+        siteHolders,
+        views,
+        matches -> {
+          matches.forEach(match ->
+              locations[match.position()] = Directory.createLocation(match.partitionId(), 0));
+          if (!replied[0] && Arrays.stream(locations).allMatch(location -> location >= 0)) {
+            replyTimer.scheduleBy(loop.getNowNs());
+          }
+        });
+  }
+
+  /** Calls {@code callback} for each of {@code holders} that answers. */
+  private void findRows(
+      Collection<String> holders, List<ActorAddress> views, Consumer<List<Match>> callback) {
+    long requestTimeNs = loop.getNowNs();
+    int viewCount = views.size();
+    WireWriter body = new WireWriter().writeList(views, MapCodec::writeAddress);
+    Consumer<WireReader> replyHandler =
+        reply -> {
+          List<Match> matches = new ArrayList<>();
+          while (reply.hasRemaining()) {
+            matches.add(
+                new Match(
+                    reply.readIndex(viewCount),
+                    reply.readVarInt(),
+                    FallbackRows.read(reply, requestTimeNs)));
+          }
+          callback.accept(matches);
+        };
+    for (String holder : holders) {
+      Endpoint endpoint = directory.findEndpoint(holder);
+      if (endpoint != null) {
+        control.call(
+            endpoint,
+            FIND_METHOD,
+            body,
+            CALL_TIMEOUT_NS,
+            ControlCallback.of(replyHandler, message -> {}));
+      }
+    }
+  }
+
+  private static List<ActorAddress> readViews(WireReader request) {
+    List<ActorAddress> views = new ArrayList<>();
+    for (int count = request.readIndex(FallbackRows.MAX_ROW_COUNT + 1); count > 0; count--) {
+      views.add(new ActorAddress(LookupCodec.readId(request), LookupCodec.readId(request)));
+    }
+    return views;
+  }
+}

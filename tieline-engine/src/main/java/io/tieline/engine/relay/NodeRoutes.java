@@ -1,0 +1,85 @@
+package io.tieline.engine.relay;
+
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.link.RelayLayout;
+import io.tieline.protocol.link.Route;
+import io.tieline.protocol.link.RouteList;
+import io.tieline.protocol.link.RoutePolicy;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a node subscribes. In the home site it goes to the owner. Elsewhere it goes to the
+ * partition's first relay; a relay crosses to the home site only if no earlier relay can.
+ *
+ * <p>The nodes of a large site form a square grid, and a node reaches any other through the one in
+ * its own row and the target's column. That makes a two-level tree for every wide fan-in and
+ * fan-out, and limits a node's peers in a site of 250 to the 30 in its row and column. Only the
+ * target's row and column ever contact it, because while the owner is cut off every node probes all
+ * of its routes.
+ */
+final class NodeRoutes implements RoutePolicy {
+  private final NodeInfo self;
+
+  NodeRoutes(NodeInfo self) {
+    this.self = self;
+  }
+
+  @Nullable SiteMap findOwnSite(ClusterMap map) {
+    return map.findSite(self.site());
+  }
+
+  @Override
+  public List<Route> listRoutes(ClusterMap map, PartitionInfo partition) {
+    SiteMap site = findOwnSite(map);
+    if (site == null || site.nodes().isEmpty()) {
+      return List.of();
+    }
+    RouteList routes = new RouteList(self.name());
+    List<String> relays = RelayLayout.listRelays(map, partition, site);
+    int relayIndex = relays.indexOf(self.name());
+    boolean home = map.getHomeSite(partition.id()).name().equals(site.name());
+    if (relayIndex < 0 && !partition.replicas().contains(self.name())) {
+      List<String> intermediates = listIntermediates(site, relays.getFirst());
+      if (!intermediates.isEmpty()) {
+        return routes.addRelays(intermediates).toList();
+      }
+    }
+    if (home) {
+      routes.addReplicas(partition.replicas());
+    } else if (relayIndex >= 0) {
+      routes.addRelays(relays.subList(0, relayIndex)).addReplicas(partition.replicas());
+    }
+    return routes.addRelays(relays).toList();
+  }
+
+  /**
+   * Returns nodes in the row and column of {@code target}: the grid's two corners between it and
+   * this node, and then those next to them. A node in that row or column gets none.
+   */
+  private List<String> listIntermediates(SiteMap site, String target) {
+    List<NodeInfo> nodes = site.nodes();
+    int width = (int) Math.ceil(Math.sqrt(nodes.size()));
+    int selfIndex = site.findNodeIndex(self.name());
+    int targetIndex = site.findNodeIndex(target);
+    if (nodes.size() <= RelayLayout.MAX_FULL_MESH_NODES
+        || selfIndex < 0
+        || selfIndex % width == targetIndex % width
+        || selfIndex / width == targetIndex / width) {
+      return List.of();
+    }
+    return IntStream.range(0, width)
+        .flatMap(offset ->
+            IntStream.of(
+                (selfIndex / width + offset) % width * width + targetIndex % width,
+                targetIndex / width * width + (selfIndex + offset) % width))
+        .filter(index -> index < nodes.size() && index != targetIndex)
+        .limit(RelayLayout.INTERMEDIATE_COUNT)
+        .mapToObj(index -> nodes.get(index).name())
+        .toList();
+  }
+}

@@ -1,0 +1,103 @@
+package io.tieline.engine.rule;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.ActorType;
+import io.tieline.api.Aggregation;
+import io.tieline.api.HeldSums;
+import io.tieline.api.ViewType;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
+/**
+ * The comparison behind one action of a rule.
+ *
+ * @param field the index of the compared field in the view's schema
+ * @param heldField for {@link Kind#HELD_SUMS}, the index of the held sum that favors the condition;
+ *     otherwise {@code field}
+ * @param above whether the value must be above {@code threshold}, or else below it
+ */
+record Condition(Kind kind, int field, int heldField, boolean above, long threshold) {
+  /** How held sources affect the field. Ordinals are sent on the wire. */
+  enum Kind {
+    /** The row states their positive and negative parts. */
+    HELD_SUMS,
+    /** They are excluded from a minimum or maximum. */
+    LIVE_EXTREME,
+    /** They are excluded from a sum or a derived field. */
+    LIVE,
+    /** Their effect is unknown, so one held source blocks the rule. */
+    BLOCKED_BY_HELD
+  }
+
+  static Condition create(Rule rule, Action action, ActorType type) {
+    int field = type.getSchema().fields().indexOf(rule.field());
+    boolean above = (rule.threshold() > rule.restoreThreshold()) == (action == Action.SHED);
+    long threshold = action == Action.SHED ? rule.threshold() : rule.restoreThreshold();
+    Kind kind = Kind.BLOCKED_BY_HELD;
+    if (type instanceof ViewType viewType) {
+      for (HeldSums sums : viewType.getHeldSums()) {
+        if (sums.field() == field) {
+          int heldField = above ? sums.positiveField() : sums.negativeField();
+          return new Condition(Kind.HELD_SUMS, field, heldField, above, threshold);
+        }
+      }
+      if ((viewType.getLiveFieldMask() >>> field & 1) != 0) {
+        Aggregation aggregation = viewType.getAggregations().get(field);
+        boolean extreme = aggregation == Aggregation.MINIMUM || aggregation == Aggregation.MAXIMUM;
+        kind = extreme ? Kind.LIVE_EXTREME : Kind.LIVE;
+      }
+    }
+    return new Condition(kind, field, field, above, threshold);
+  }
+
+  boolean isMetBy(long value) {
+    return value != ActorSchema.NULL && (above ? value > threshold : value < threshold);
+  }
+
+  /** Returns the field of a row in {@link RowLayout}. */
+  long getValue(long[] row) {
+    return row[RowLayout.FIRST_FIELD + field];
+  }
+
+  /** Returns the field without the held contributions that favor the condition. */
+  long getLiveValue(long[] row) {
+    return getValue(row) - (kind == Kind.HELD_SUMS ? row[RowLayout.FIRST_FIELD + heldField] : 0);
+  }
+
+  /**
+   * Returns the {@linkplain SourceWeigher weight} that {@code row}, whose live value meets the
+   * condition, can lose and still meet it. An extreme does not show how many sources meet the
+   * condition, so its margin is 0 until a scan has counted them.
+   */
+  long computeWeightMargin(long[] row) {
+    long distance = above ? getLiveValue(row) - threshold : threshold - getLiveValue(row);
+    if (kind == Kind.LIVE_EXTREME) {
+      return 0;
+    }
+    // A negative distance has overflowed.
+    return (distance < 0 ? FrozenValues.MAX_WEIGHT : Math.min(distance, FrozenValues.MAX_WEIGHT))
+        - 1;
+  }
+
+  /** Returns how many more sources of {@code row} may be held; negative if too many are. */
+  long computeCountMargin(long[] row, int maxHeldPercent) {
+    long limit =
+        kind == Kind.BLOCKED_BY_HELD ? 0 : row[RowLayout.SOURCE_COUNT] * maxHeldPercent / 100;
+    return limit - row[RowLayout.HELD_COUNT];
+  }
+
+  WireWriter write(WireWriter output) {
+    output.writeVarLong(kind.ordinal()).writeVarLong(field).writeVarLong(heldField);
+    return output.writeBoolean(above).writeSignedVarLong(threshold);
+  }
+
+  static Condition read(WireReader input) {
+    return new Condition(
+        input.readEnum(Kind.values()),
+        input.readIndex(ActorSchema.MAX_FIELD_COUNT),
+        input.readIndex(ActorSchema.MAX_FIELD_COUNT),
+        input.readBoolean(),
+        input.readSignedVarLong());
+  }
+}

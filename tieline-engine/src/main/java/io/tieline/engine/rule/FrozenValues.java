@@ -1,0 +1,94 @@
+package io.tieline.engine.rule;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Collection;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * The result of a {@link SourceScan}: the intervals in which sources counted as live although
+ * nothing has confirmed their values since. Sources with the same interval are summed.
+ */
+final class FrozenValues {
+  /** Exceeds every margin. Sums of weights saturate here. */
+  static final long MAX_WEIGHT = Long.MAX_VALUE / 2;
+
+  /** The {@code heldAgeMs} of sources that are live. */
+  static final int LIVE = -1;
+
+  /**
+   * Sources that were last confirmed {@code frozenAgeMs} ago, and held from {@code heldAgeMs} ago.
+   */
+  static final class Interval {
+    final int frozenAgeMs;
+    final int heldAgeMs;
+    long weight;
+    long sourceCount;
+
+    private Interval(int frozenAgeMs, int heldAgeMs) {
+      this.frozenAgeMs = frozenAgeMs;
+      this.heldAgeMs = heldAgeMs;
+    }
+  }
+
+  /**
+   * The highest age of the last confirmation among the sources whose value was then replaced by an
+   * event that was not current, so that their weight is unknown; -1 without such sources.
+   */
+  int replacedAgeMs = -1;
+
+  private final Long2ObjectHashMap<Interval> intervals = new Long2ObjectHashMap<>();
+
+  static long addWeights(long first, long second) {
+    return Math.min(MAX_WEIGHT, first + Math.min(MAX_WEIGHT, second));
+  }
+
+  void addSources(int frozenAgeMs, int heldAgeMs, long weight, long sourceCount) {
+    long key = ((long) frozenAgeMs << Integer.SIZE) + heldAgeMs;
+    Interval interval = intervals.get(key);
+    if (interval == null) {
+      interval = new Interval(frozenAgeMs, heldAgeMs);
+      intervals.put(key, interval);
+    }
+    interval.weight = addWeights(interval.weight, weight);
+    interval.sourceCount += sourceCount;
+  }
+
+  Collection<Interval> getIntervals() {
+    return intervals.values();
+  }
+
+  long sumLiveWeights() {
+    long weight = 0;
+    for (Interval interval : getIntervals()) {
+      weight = addWeights(weight, interval.heldAgeMs == LIVE ? interval.weight : 0);
+    }
+    return weight;
+  }
+
+  WireWriter write(WireWriter output) {
+    return output
+        .writeSignedVarLong(replacedAgeMs)
+        .writeList(
+            getIntervals(),
+            (writer, interval) ->
+                writer
+                    .writeVarLong(interval.frozenAgeMs)
+                    .writeSignedVarLong(interval.heldAgeMs)
+                    .writeVarLong(interval.weight)
+                    .writeVarLong(interval.sourceCount));
+  }
+
+  /** Adds the result that another partition encoded with {@link #write}. */
+  FrozenValues addReply(WireReader input) {
+    replacedAgeMs = Math.max(replacedAgeMs, (int) input.readSignedVarLong());
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      addSources(
+          input.readVarInt(),
+          (int) input.readSignedVarLong(),
+          input.readVarLong(),
+          input.readVarLong());
+    }
+    return this;
+  }
+}

@@ -1,0 +1,261 @@
+package io.tieline.engine.rule;
+
+import io.tieline.engine.rule.FrozenValues.Interval;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The time for which a rule's condition has been met, with the margins by which it was met
+ * recently. A source can turn out to have been frozen for up to the silence timeout, and the
+ * margins decide whether the condition was met without it. All times are owner times.
+ */
+final class Hold {
+  static final long MAX_PAUSED_MS = 2_000;
+
+  /** Adjacent samples are merged to this number when the hold is logged. */
+  private static final int MAX_LOGGED_SAMPLE_COUNT = 8;
+
+  /** The lowest margins of the versions between two times. */
+  private static final class Sample {
+    final long startMs;
+    long endMs;
+    long weightMargin;
+    long countMargin;
+
+    /** What scans have found to be frozen during the sample, and held afterward. */
+    long heldWeight;
+
+    long heldCount;
+
+    Sample(long startMs, long endMs, long weightMargin, long countMargin) {
+      this.startMs = startMs;
+      this.endMs = endMs;
+      this.weightMargin = weightMargin;
+      this.countMargin = countMargin;
+    }
+
+    void extendTo(long timeMs, long newWeightMargin, long newCountMargin) {
+      endMs = Math.max(endMs, timeMs);
+      weightMargin = Math.min(weightMargin, newWeightMargin);
+      countMargin = Math.min(countMargin, newCountMargin);
+    }
+  }
+
+  final Action action;
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private long startMs;
+
+  /** The time of the view's last proof, or of the start or resumption if that is later. */
+  private long provenMs;
+
+  private boolean paused;
+
+  /** The total length of the pauses that have ended, and the end of the last one. */
+  private long pausedMs;
+
+  private long resumedMs;
+
+  Hold(Action action, long startMs) {
+    this.action = action;
+    this.startMs = startMs;
+    provenMs = startMs;
+    resumedMs = startMs;
+  }
+
+  long getStartMs() {
+    return startMs;
+  }
+
+  /** Returns the proven duration, without pauses. */
+  long getElapsedMs() {
+    return Math.max(0, provenMs - startMs - pausedMs);
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void recordProof(long timeMs) {
+    provenMs = Math.max(provenMs, timeMs);
+  }
+
+  /** Pauses the hold at its last proof, or at {@code latestStartMs} if that is earlier. */
+  void startPause(long latestStartMs) {
+    if (!paused) {
+      paused = true;
+      provenMs = Math.max(Math.max(startMs, resumedMs), Math.min(provenMs, latestStartMs));
+    }
+  }
+
+  boolean exceedsPauseLimit(long nowMs) {
+    return paused && pausedMs + nowMs - provenMs > MAX_PAUSED_MS;
+  }
+
+  /**
+   * Records the margins of the version that the view has from {@code nowMs} on, and ends a pause.
+   * Samples have the length {@code resolutionMs}.
+   */
+  void recordMargins(long nowMs, long weightMargin, long countMargin, long resolutionMs) {
+    Sample last = paused ? null : samples.peekLast();
+    if (paused) {
+      paused = false;
+      pausedMs += Math.max(0, nowMs - provenMs);
+      resumedMs = nowMs;
+      recordProof(nowMs);
+    }
+    if (last != null && nowMs - last.startMs < resolutionMs) {
+      last.extendTo(nowMs, weightMargin, countMargin);
+      return;
+    }
+    if (last != null) {
+      last.endMs = nowMs;
+    }
+    samples.add(new Sample(nowMs, nowMs, weightMargin, countMargin));
+  }
+
+  /** Sets the weight margin of the samples that end after {@code timeMs} to {@code margin}. */
+  void setWeightMargins(long timeMs, long margin) {
+    samples.stream()
+        .filter(sample -> sample.endMs > timeMs)
+        .forEach(sample -> sample.weightMargin = margin);
+  }
+
+  void discardSamplesBefore(long timeMs) {
+    while (!samples.isEmpty() && samples.getFirst().endMs <= timeMs) {
+      samples.removeFirst();
+    }
+  }
+
+  /** Moves the start forward to {@code timeMs}. */
+  void restartAt(long timeMs) {
+    startMs = Math.max(startMs, timeMs);
+    recordProof(startMs);
+    if (startMs >= resumedMs) {
+      pausedMs = 0;
+    }
+    discardSamplesBefore(startMs);
+  }
+
+  /**
+   * Subtracts the sources that have turned held from the samples in which they were frozen. Returns
+   * the end of the last sample that fails without them, or {@link Long#MIN_VALUE}.
+   *
+   * @param scanMs when the scan started
+   */
+  long subtractHeldSources(FrozenValues values, long scanMs) {
+    long failureMs = Long.MIN_VALUE;
+    for (Sample sample : samples) {
+      long weight = 0;
+      long sourceCount = 0;
+      for (Interval interval : values.getIntervals()) {
+        // The sample in which a source turned held excludes it already.
+        if (interval.heldAgeMs != FrozenValues.LIVE
+            && scanMs - interval.frozenAgeMs < sample.endMs
+            && sample.endMs < scanMs - interval.heldAgeMs) {
+          weight = FrozenValues.addWeights(weight, interval.weight);
+          sourceCount += interval.sourceCount;
+        }
+      }
+      sample.heldWeight = Math.max(sample.heldWeight, weight);
+      sample.heldCount = Math.max(sample.heldCount, sourceCount);
+      if (sample.heldWeight > sample.weightMargin || sample.heldCount > sample.countMargin) {
+        failureMs = sample.endMs;
+      }
+    }
+    return failureMs;
+  }
+
+  /**
+   * Returns whether the condition was met throughout some {@code holdMs} without the sources that
+   * nothing has confirmed since its end. Call {@link #subtractHeldSources} first.
+   */
+  boolean isConfirmed(FrozenValues values, long scanMs, long holdMs) {
+    // A hold starts with a small margin, so a later start can need fewer confirmations.
+    long candidateMs = startMs;
+    for (Sample sample : samples) {
+      long endMs =
+          Math.max(sample.startMs, candidateMs + holdMs + (candidateMs < resumedMs ? pausedMs : 0));
+      if (endMs <= provenMs && isConfirmedBetween(values, scanMs, candidateMs, endMs)) {
+        return true;
+      }
+      candidateMs = sample.endMs;
+    }
+    return false;
+  }
+
+  private boolean isConfirmedBetween(FrozenValues values, long scanMs, long fromMs, long endMs) {
+    long weight = 0;
+    long sourceCount = 0;
+    for (Interval interval : values.getIntervals()) {
+      if (interval.heldAgeMs == FrozenValues.LIVE && scanMs - interval.frozenAgeMs < endMs) {
+        weight = FrozenValues.addWeights(weight, interval.weight);
+        sourceCount += interval.sourceCount;
+      }
+    }
+    for (Sample sample : samples) {
+      if ((sample.endMs > fromMs || sample.startMs == fromMs)
+          && sample.startMs <= endMs
+          && (weight > sample.weightMargin - sample.heldWeight
+              || sourceCount > sample.countMargin - sample.heldCount)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Writes the hold with times relative to {@code baseMs}. It is read as paused. */
+  void write(WireWriter output, long baseMs) {
+    List<Sample> merged = new ArrayList<>();
+    int groupSize = Math.ceilDiv(samples.size(), MAX_LOGGED_SAMPLE_COUNT);
+    int index = 0;
+    for (Sample sample : samples) {
+      if (index++ % groupSize == 0) {
+        merged.add(new Sample(sample.startMs, sample.endMs, Long.MAX_VALUE, Long.MAX_VALUE));
+      }
+      merged
+          .getLast()
+          .extendTo(
+              sample.endMs,
+              sample.weightMargin - sample.heldWeight,
+              sample.countMargin - sample.heldCount);
+    }
+    output.writeVarLong(action.ordinal()).writeSignedVarLong(baseMs - startMs);
+    output.writeSignedVarLong(baseMs - provenMs).writeSignedVarLong(baseMs - resumedMs);
+    output
+        .writeVarLong(pausedMs)
+        .writeList(
+            merged,
+            (writer, sample) ->
+                writer
+                    .writeSignedVarLong(baseMs - sample.startMs)
+                    .writeSignedVarLong(baseMs - sample.endMs)
+                    .writeSignedVarLong(sample.weightMargin)
+                    .writeSignedVarLong(sample.countMargin));
+  }
+
+  static Hold read(WireReader input, long baseMs) {
+    Hold hold = new Hold(input.readEnum(Action.values()), baseMs - input.readSignedVarLong());
+    hold.provenMs = baseMs - input.readSignedVarLong();
+    hold.resumedMs = baseMs - input.readSignedVarLong();
+    hold.pausedMs = input.readVarLong();
+    hold.paused = true;
+    hold.samples.addAll(
+        input.readList(reader ->
+            new Sample(
+                baseMs - reader.readSignedVarLong(),
+                baseMs - reader.readSignedVarLong(),
+                reader.readSignedVarLong(),
+                reader.readSignedVarLong())));
+    return hold;
+  }
+
+  /** Returns a paused copy, which an owner can change without changing the replicated hold. */
+  Hold createCopy() {
+    WireWriter output = new WireWriter();
+    write(output, 0);
+    return read(new WireReader(output.toByteArray()), 0);
+  }
+}

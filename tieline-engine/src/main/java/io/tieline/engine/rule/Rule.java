@@ -1,0 +1,103 @@
+package io.tieline.engine.rule;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
+/**
+ * Sheds when {@code field} stays past {@code threshold} for {@code holdMs}, and restores when it
+ * stays past {@code restoreThreshold} for as long. The rule sheds on high values if {@code
+ * threshold} is the higher of the two, and otherwise on low values.
+ *
+ * @param armed false in shadow mode, which records decisions and sends nothing
+ * @param maxHeldPercent the highest share of the view's sources that may be held
+ * @param webhookCa the certificates that the webhook must chain to, as PEM; empty for the JVM's
+ */
+public record Rule(
+    String name,
+    ActorAddress view,
+    String field,
+    long threshold,
+    long restoreThreshold,
+    long holdMs,
+    boolean armed,
+    String webhookUrl,
+    long expiryMs,
+    int maxHeldPercent,
+    String webhookCa) {
+  public static final int DEFAULT_MAX_HELD_PERCENT = 50;
+
+  /** The format that is written. Version 1, of release 0.1.0, ends with {@code expiryMs}. */
+  public static final int FORMAT_VERSION = 2;
+
+  /** Creates a rule with the default {@code maxHeldPercent} and {@code webhookCa}. */
+  public Rule(
+      String name,
+      ActorAddress view,
+      String field,
+      long threshold,
+      long restoreThreshold,
+      long holdMs,
+      boolean armed,
+      String webhookUrl,
+      long expiryMs) {
+    this(
+        name,
+        view,
+        field,
+        threshold,
+        restoreThreshold,
+        holdMs,
+        armed,
+        webhookUrl,
+        expiryMs,
+        DEFAULT_MAX_HELD_PERCENT,
+        "");
+  }
+
+  /** Returns the rule as viewers may see it, since {@code webhookUrl} can hold a secret. */
+  Rule withoutWebhook() {
+    return new Rule(
+        name,
+        view,
+        field,
+        threshold,
+        restoreThreshold,
+        holdMs,
+        armed,
+        "",
+        expiryMs,
+        maxHeldPercent,
+        "");
+  }
+
+  void write(WireWriter output) {
+    MapCodec.writeAddress(output.writeString(name), view);
+    output
+        .writeString(field)
+        .writeSignedVarLong(threshold)
+        .writeSignedVarLong(restoreThreshold)
+        .writeVarLong(holdMs)
+        .writeBoolean(armed)
+        .writeString(webhookUrl)
+        .writeVarLong(expiryMs)
+        .writeVarLong(maxHeldPercent)
+        .writeString(webhookCa);
+  }
+
+  static Rule read(WireReader input, int formatVersion) {
+    return new Rule(
+        input.readString(),
+        MapCodec.readAddress(input),
+        input.readString(),
+        input.readSignedVarLong(),
+        input.readSignedVarLong(),
+        input.readVarInt(),
+        input.readBoolean(),
+        input.readString(),
+        input.readVarInt(),
+        formatVersion > 1 ? input.readIndex(101) : DEFAULT_MAX_HELD_PERCENT,
+        formatVersion > 1 ? input.readString() : "");
+  }
+}

@@ -1,0 +1,14 @@
+package io.tieline.engine.rule;
+
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.EventLoop;
+import java.util.function.Supplier;
+
+/** What the rules of one partition use while {@code owner} is open. */
+public record RuleContext(
+    EventLoop loop,
+    Replica replica,
+    PartitionOwner owner,
+    Supplier<ScanService> scans,
+    Supplier<WebhookSender> sender) {}

@@ -1,0 +1,369 @@
+package io.tieline.engine.rule;
+
+import io.tieline.api.ActorType;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.rule.Decision.Evidence;
+import io.tieline.engine.rule.RuleStatus.Phase;
+import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.link.ClockDrift;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.ViewStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates one revision of one rule at one owner.
+ *
+ * <p>A hold ends when the view's proof, not the clock, has passed its end. A scan must then confirm
+ * it, and the proof must pass the end of that scan, because the readings that confirm a hold can
+ * also end the condition. A scan also follows each change of the held sources during a hold.
+ */
+final class RuleWatch {
+  /** Bounds the audit records of a rule that is blocked intermittently. */
+  private static final long MIN_BLOCKED_INTERVAL_MS = 5_000;
+
+  /** The silence timeout divided by this is a sample's length and the least time between scans. */
+  private static final int SAMPLE_COUNT = 60;
+
+  /** Limits the rate of scans of a large view, up to {@link #MAX_SCAN_INTERVAL_MS}. */
+  private static final int SCANNED_SOURCES_PER_MS = 1_000;
+
+  private static final long MAX_SCAN_INTERVAL_MS = 1_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  final RuleState state;
+  final long revision;
+  private final RuleContext context;
+  private final ClusterSettings settings;
+  private final RowTable table;
+  private final int slot;
+  private final Condition shedCondition;
+  private final Condition restoreCondition;
+  private final long holdMs;
+  private final long sampleMs;
+  private final long[] row = new long[RowLayout.MAX_LENGTH];
+  private Proof proof = Proof.NONE;
+  private Freshness freshness = Freshness.NO_COPY;
+  private Action action = Action.NONE;
+  private @Nullable Hold hold;
+  private Reason blockReason = Reason.NONE;
+  private Phase phase = Phase.IDLE;
+  private long phaseStartMs;
+  private boolean finished;
+  private boolean blockRecorded;
+  private long nextBlockRecordMs;
+
+  /** The held count, favoring held sum and weight margin of the last version in the hold. */
+  private long heldCount = -1;
+
+  private long heldValue;
+  private long weightMargin;
+
+  /** The changes of the held sources that no scan has covered. */
+  private @Nullable HeldChange heldChange;
+
+  private boolean scanning;
+  private boolean scanFailed;
+  private long nextScanMs;
+  private long lastScanMs;
+  private long lastLiveWeight;
+
+  /** When a scan that confirmed the hold ended, on the monotonic clock. */
+  private long confirmedNs = NEVER;
+
+  /** The time of the first of some changes of the held sources, and the margin lost with them. */
+  private record HeldChange(long timeMs, long lostWeight) {
+    HeldChange mergeWith(@Nullable HeldChange other) {
+      return other == null
+          ? this
+          : new HeldChange(
+              Math.min(timeMs, other.timeMs),
+              FrozenValues.addWeights(lostWeight, other.lostWeight));
+    }
+  }
+
+  /** {@code predecessor} evaluated the rule in this process until a topology edit. */
+  RuleWatch(RuleContext context, RuleState state, @Nullable RuleWatch predecessor) {
+    this.context = context;
+    this.state = state;
+    revision = state.revision;
+    ActorGraph graph = context.owner().getGraph();
+    settings = graph.getSettings();
+    table = context.owner().getTable();
+    slot = table.acquire(state.rule.view());
+    ActorType type = graph.getType(settings.findTypeIndex(state.rule.view().type()));
+    shedCondition = Condition.create(state.rule, Action.SHED, type);
+    restoreCondition = Condition.create(state.rule, Action.RESTORE, type);
+    holdMs = ClockDrift.getUpperBound(state.rule.holdMs());
+    sampleMs = Math.ceilDiv(settings.silentAfterMs(), SAMPLE_COUNT);
+    phaseStartMs = context.owner().getTimeMs();
+    if (predecessor != null && predecessor.revision == revision) {
+      proof = predecessor.proof;
+      hold = predecessor.hold;
+      phase = predecessor.phase;
+      phaseStartMs = predecessor.phaseStartMs;
+      blockRecorded = predecessor.blockRecorded;
+      heldChange = predecessor.heldChange;
+    } else if (state.hold != null) {
+      hold = state.hold.createCopy();
+    }
+  }
+
+  @Nullable Hold getHold() {
+    return hold;
+  }
+
+  void close() {
+    finished = true;
+    table.release(slot);
+  }
+
+  private Condition getCondition(Action conditionAction) {
+    return conditionAction == Action.SHED ? shedCondition : restoreCondition;
+  }
+
+  /** Reads the view, and starts, continues, pauses or ends the hold. Call it for each version. */
+  void observeRow() {
+    long nowMs = context.owner().getTimeMs();
+    long nowNs = context.loop().getNowNs();
+    // The previous proof may have expired unobserved, while this process was paused.
+    if (hold != null && Freshness.computeAgeMs(proof.timeNs(), nowNs) > settings.staleAfterMs()) {
+      hold.startPause(nowMs);
+    }
+    table.readRow(slot, row);
+    // Like a reader, the rule keeps its proof while the owner after an edit has none.
+    proof = table.getProof(table.getProofGroup(slot)).retainTimes(proof);
+    freshness =
+        Freshness.compute(
+            row, proof, nowNs, context.loop().getWallClockMs(), settings.staleAfterMs());
+    selectAction();
+    if (hold != null && freshness.status() == ViewStatus.STALE) {
+      hold.startPause(nowMs - Math.clamp(freshness.ageMs(), 0, (long) settings.staleAfterMs()));
+    }
+    // A row of mixed topology may count a source twice or not at all, so it ends no hold.
+    if (hold != null
+        && (hold.exceedsPauseLimit(nowMs)
+            || (hold.action != action && !RowLayout.hasMixedTopology(row)))) {
+      hold = null;
+    }
+    blockReason = findBlockReason();
+    if (action != Action.NONE && blockReason == Reason.NONE) {
+      continueHold(nowMs);
+      return;
+    }
+    confirmedNs = NEVER;
+    if (blockReason != Reason.VIEW_STALE) {
+      hold = null;
+    }
+  }
+
+  private void selectAction() {
+    long value = shedCondition.getValue(row);
+    Action selected =
+        shedCondition.isMetBy(value)
+            ? Action.SHED
+            : restoreCondition.isMetBy(value) ? Action.RESTORE : Action.NONE;
+    Action previousAction = action;
+    action = selected == state.lastAction ? Action.NONE : selected;
+    blockRecorded &= action == previousAction;
+  }
+
+  private Reason findBlockReason() {
+    Condition condition = getCondition(action);
+    if (freshness.status() == ViewStatus.STALE) {
+      return Reason.VIEW_STALE;
+    }
+    if (condition.computeCountMargin(row, state.rule.maxHeldPercent()) < 0) {
+      return Reason.TOO_MANY_HELD;
+    }
+    return action == Action.NONE || condition.isMetBy(condition.getLiveValue(row))
+        ? Reason.NONE
+        : Reason.DEPENDS_ON_HELD;
+  }
+
+  private void continueHold(long nowMs) {
+    blockRecorded = false;
+    if (holdMs == 0) {
+      return;
+    }
+    Condition condition = getCondition(action);
+    long newHeldValue = condition.getValue(row) - condition.getLiveValue(row);
+    long newWeightMargin = condition.computeWeightMargin(row);
+    if (hold == null) {
+      hold = new Hold(action, nowMs);
+      heldChange = null;
+      confirmedNs = NEVER;
+      lastLiveWeight = 0;
+      scanFailed = false;
+    } else if (row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue) {
+      heldChange =
+          new HeldChange(nowMs, Math.max(0, weightMargin - newWeightMargin)).mergeWith(heldChange);
+    }
+    heldCount = row[RowLayout.HELD_COUNT];
+    heldValue = newHeldValue;
+    weightMargin = newWeightMargin;
+    hold.recordMargins(
+        nowMs,
+        weightMargin,
+        condition.computeCountMargin(row, state.rule.maxHeldPercent()),
+        sampleMs);
+    hold.discardSamplesBefore(nowMs - SourceScan.getRetentionMs(settings));
+  }
+
+  /** Observes the view, and then starts a scan or proposes a decision if one is due. */
+  void evaluateRule() {
+    observeRow();
+    long nowMs = context.owner().getTimeMs();
+    if (hold != null && !hold.isPaused()) {
+      hold.recordProof(nowMs - freshness.ageMs());
+    }
+    updatePhase(nowMs);
+    if (finished || action == Action.NONE || state.moving) {
+      return;
+    }
+    if (blockReason != Reason.NONE) {
+      if (hold == null && !blockRecorded && nowMs >= nextBlockRecordMs) {
+        blockRecorded = proposeDecision(true);
+        nextBlockRecordMs = nowMs + MIN_BLOCKED_INTERVAL_MS;
+      }
+    } else if (hold == null || proof.timeNs() >= confirmedNs) {
+      finished = proposeDecision(false);
+    } else if (!scanning && confirmedNs == NEVER && nowMs >= nextScanMs && needsScan(hold)) {
+      startScan(hold, nowMs);
+    }
+  }
+
+  private boolean needsScan(Hold current) {
+    return heldChange != null
+        || current.getElapsedMs() >= holdMs
+        || getCondition(action).kind() == Condition.Kind.LIVE_EXTREME;
+  }
+
+  private void startScan(Hold scannedHold, long scanMs) {
+    HeldChange change = heldChange;
+    heldChange = null;
+    scanning = true;
+    context
+        .scans()
+        .get()
+        .scanActors(
+            context.replica().getGroupId(),
+            getCondition(action),
+            List.of(),
+            List.of(state.rule.view()))
+        .whenComplete((values, failure) -> {
+          scanning = false;
+          nextScanMs =
+              context.owner().getTimeMs()
+                  + Math.min(
+                      MAX_SCAN_INTERVAL_MS,
+                      sampleMs + row[RowLayout.SOURCE_COUNT] / SCANNED_SOURCES_PER_MS);
+          if (finished || hold != scannedHold) {
+            return;
+          }
+          scanFailed = failure != null;
+          if (failure == null && !scannedHold.isPaused()) {
+            applyScan(scannedHold, values, scanMs, change);
+          } else if (change != null) {
+            heldChange = change.mergeWith(heldChange);
+          }
+        });
+  }
+
+  private void applyScan(
+      Hold current, FrozenValues values, long scanMs, @Nullable HeldChange change) {
+    long nowMs = context.owner().getTimeMs();
+    if (getCondition(current.action).kind() == Condition.Kind.LIVE_EXTREME) {
+      long liveWeight = values.sumLiveWeights();
+      current.setWeightMargins(lastScanMs, Math.max(0, Math.min(liveWeight, lastLiveWeight) - 1));
+      lastLiveWeight = liveWeight;
+      lastScanMs = scanMs;
+    }
+    long failureMs = current.subtractHeldSources(values, scanMs);
+    if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
+      failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
+    }
+    if (change != null && values.replacedAgeMs >= 0) {
+      // Only the versions of the view show the weight that the replaced values had.
+      FrozenValues replaced = new FrozenValues();
+      replaced.addSources(
+          values.replacedAgeMs,
+          (int) Math.max(0, scanMs - change.timeMs()),
+          change.lostWeight(),
+          1);
+      failureMs = Math.max(failureMs, current.subtractHeldSources(replaced, scanMs));
+    }
+    if (failureMs >= current.getStartMs()) {
+      // The version that shows a source as held can arrive up to the staleness timeout later.
+      current.restartAt(Math.min(nowMs, failureMs + settings.staleAfterMs()));
+    }
+    if (current.isConfirmed(values, scanMs, holdMs)) {
+      confirmedNs = context.loop().getNowNs();
+    }
+  }
+
+  private boolean proposeDecision(boolean blocked) {
+    Evidence evidence =
+        new Evidence(
+            state.rule.view(),
+            table.getVersion(slot),
+            freshness.status(),
+            freshness.ageMs(),
+            state.rule.field(),
+            shedCondition.getValue(row));
+    byte[] entry =
+        RuleEntries.encodeDecision(
+            context.replica().getGroupId(),
+            state,
+            action,
+            evidence,
+            context.replica().getMedianWallClockMs(),
+            blocked,
+            context.loop().getRandom().nextLong());
+    return context.replica().propose(entry) >= 0;
+  }
+
+  private Reason getReason() {
+    if (state.moving) {
+      return Reason.VIEW_MOVING;
+    }
+    return blockReason == Reason.NONE && scanFailed && hold != null && hold.getElapsedMs() >= holdMs
+        ? Reason.SCAN_FAILED
+        : blockReason;
+  }
+
+  private void updatePhase(long nowMs) {
+    Phase previousPhase = phase;
+    if (getReason() != Reason.NONE) {
+      phase = hold != null && hold.isPaused() ? Phase.PAUSED : Phase.BLOCKED;
+    } else if (hold == null) {
+      phase = Phase.IDLE;
+    } else {
+      phase = hold.getElapsedMs() < holdMs ? Phase.HOLDING : Phase.CONFIRMING;
+    }
+    if (hold != null && phase == Phase.HOLDING) {
+      phaseStartMs = hold.getStartMs();
+    } else if (phase != previousPhase) {
+      phaseStartMs = nowMs;
+    }
+  }
+
+  RuleStatus getStatus() {
+    evaluateRule();
+    return new RuleStatus(
+        state.rule.withoutWebhook(),
+        state.lastAction,
+        state.lastActionUnixMs,
+        phase,
+        getReason(),
+        context.replica().getMedianWallClockMs() - (context.owner().getTimeMs() - phaseStartMs),
+        hold == null ? 0 : Math.min(hold.getElapsedMs(), state.rule.holdMs()),
+        shedCondition.getValue(row),
+        row[RowLayout.SOURCE_COUNT],
+        row[RowLayout.HELD_COUNT]);
+  }
+}

@@ -1,0 +1,122 @@
+package io.tieline.engine.rule;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.topology.PartitionClient;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link SourceScan} at the owner of each partition that has sources of a rule's view. */
+public final class ScanService {
+  private static final String SCAN_METHOD = "rule.scan";
+  private static final int MAX_REQUEST_ACTOR_COUNT = 4_096;
+
+  private final EventLoop loop;
+  private final PartitionClient partitions;
+  private final IntFunction<@Nullable PartitionOwner> owners;
+
+  /** {@code owners} returns this node's owner of a partition id, or null. */
+  public ScanService(
+      EventLoop loop,
+      ControlServer server,
+      PartitionClient partitions,
+      IntFunction<@Nullable PartitionOwner> owners) {
+    this.loop = loop;
+    this.partitions = partitions;
+    this.owners = owners;
+    server.register(SCAN_METHOD, Role.NODE, this::handleRequest);
+  }
+
+  private void handleRequest(WireReader request, ControlCallback reply) {
+    scanActors(
+            request.readVarInt(),
+            Condition.read(request),
+            request.readList(WireReader::readVarInt),
+            request.readList(MapCodec::readAddress))
+        .whenComplete((values, failure) -> {
+          if (failure == null) {
+            reply.onSuccess(values.write(new WireWriter()));
+          } else {
+            reply.onFailure(AdminClient.unwrapFailure(failure).toString());
+          }
+        });
+  }
+
+  /**
+   * Scans the sources below {@code actors}, which a partition that this node owns must have. Ages
+   * are relative to some time after the call.
+   *
+   * @param path the type indexes of the views above {@code actors}, from the rule's view down
+   */
+  CompletableFuture<FrozenValues> scanActors(
+      int partitionId, Condition condition, List<Integer> path, List<ActorAddress> actors) {
+    PartitionOwner owner = owners.apply(partitionId);
+    SourceScan scan = owner == null ? null : new SourceScan(owner, condition);
+    if (owner == null
+        || scan == null
+        || !actors.stream().allMatch(actor -> scan.addActor(actor, path))) {
+      return CompletableFuture.failedFuture(
+          new AdminException(
+              "this node does not own the scanned actors in partition " + partitionId));
+    }
+    CompletableFuture<Boolean> localResult = new CompletableFuture<>();
+    scheduleSlice(partitionId, owner, scan, localResult);
+    return localResult
+        .thenCompose(complete -> scanRemoteInputs(scan, condition))
+        .thenApply(replies -> scan.values);
+  }
+
+  private void scheduleSlice(
+      int partitionId, PartitionOwner owner, SourceScan scan, CompletableFuture<Boolean> result) {
+    Runnable task =
+        () -> {
+          try {
+            if (owners.apply(partitionId) != owner) {
+              throw new AdminException("the owner of partition " + partitionId + " has changed");
+            } else if (scan.scanSlice()) {
+              result.complete(true);
+            } else {
+              scheduleSlice(partitionId, owner, scan, result);
+            }
+          } catch (Throwable exception) {
+            // A scan changes no state, so an exception from application code only fails the scan.
+            result.completeExceptionally(exception);
+          }
+        };
+    // A deadline in the future lets the event loop read its sockets between slices.
+    loop.createTimer(task).scheduleBy(loop.getNowNs() + 1);
+  }
+
+  private CompletableFuture<List<FrozenValues>> scanRemoteInputs(
+      SourceScan scan, Condition condition) {
+    List<CompletableFuture<FrozenValues>> replies = new ArrayList<>();
+    scan.remoteInputs.forEach((destination, actors) -> {
+      for (int start = 0; start < actors.size(); start += MAX_REQUEST_ACTOR_COUNT) {
+        WireWriter request =
+            condition
+                .write(new WireWriter())
+                .writeList(
+                    destination.path(), (writer, typeIndex) -> writer.writeVarLong(typeIndex))
+                .writeList(
+                    actors.subList(start, Math.min(actors.size(), start + MAX_REQUEST_ACTOR_COUNT)),
+                    MapCodec::writeAddress);
+        replies.add(
+            partitions.callOwnerOnce(
+                destination.partitionId(), SCAN_METHOD, request, scan.values::addReply));
+      }
+    });
+    return AdminClient.runForEach(replies, reply -> reply);
+  }
+}

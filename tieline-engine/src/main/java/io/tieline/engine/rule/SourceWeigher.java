@@ -1,0 +1,167 @@
+package io.tieline.engine.rule;
+
+import static io.tieline.api.ActorSchema.NULL;
+
+import io.tieline.api.Accumulator;
+import io.tieline.api.ActorSchema;
+import io.tieline.api.Aggregation;
+import io.tieline.api.Input;
+import io.tieline.api.SourceType;
+import io.tieline.api.ViewType;
+import io.tieline.protocol.link.RowLayout;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Computes a source's weight, which is how far its value favors a condition: for a sum, its
+ * contribution toward the threshold; for an extreme, 1 if its value alone meets the condition. The
+ * application's {@link ViewType#addInput} is run on the source alone.
+ */
+final class SourceWeigher {
+  private final Condition condition;
+
+  /** From the source's view up to the last one that does not inherit the field. */
+  private final List<PartialRow> rows = new ArrayList<>();
+
+  /** {@code path} has the types from the rule's view down to the source's view. */
+  SourceWeigher(Condition condition, List<ViewType> path) {
+    this.condition = condition;
+    int depth = 0;
+    while (depth < path.size() - 1
+        && (path.get(depth).getInheritedFieldMask() >>> condition.heldField() & 1) != 0) {
+      depth++;
+    }
+    path.subList(depth, path.size()).reversed().forEach(type -> rows.add(new PartialRow(type)));
+  }
+
+  /** {@code row} is the source's row in {@link RowLayout}. */
+  long computeWeight(SourceType type, long[] row, boolean silent) {
+    if (condition.kind() == Condition.Kind.BLOCKED_BY_HELD) {
+      return 0;
+    }
+    boolean periodic = type.isHeldWhileSilent();
+    Input heldSource = new InputRow(type.getSchema(), row, silent || periodic, true);
+    if (condition.kind() == Condition.Kind.HELD_SUMS) {
+      return Math.abs(computeContribution(heldSource));
+    }
+    if (rows.size() > 1 || rows.getFirst().isDerived(condition.field())) {
+      // The field may be any function of a view's row, so the source can have any weight.
+      return FrozenValues.MAX_WEIGHT;
+    }
+    long liveValue =
+        computeContribution(new InputRow(type.getSchema(), row, silent && !periodic, false));
+    if (condition.kind() == Condition.Kind.LIVE_EXTREME) {
+      return condition.isMetBy(liveValue) ? 1 : 0;
+    }
+    long difference = liveValue - computeContribution(heldSource);
+    return Math.max(0, condition.above() ? difference : -difference);
+  }
+
+  private long computeContribution(Input source) {
+    Input input = source;
+    for (int index = 0; index < rows.size(); index++) {
+      input = rows.get(index).aggregateInput(input, index > 0);
+    }
+    return input.get(condition.heldField());
+  }
+
+  /** A row in {@link RowLayout} with an assumed status. A held one is shown as unreachable. */
+  private static final class InputRow implements Input {
+    private final ActorSchema schema;
+    private final long[] row;
+    private final boolean silent;
+    private final boolean held;
+
+    InputRow(ActorSchema schema, long[] row, boolean silent, boolean held) {
+      this.schema = schema;
+      this.row = row;
+      this.silent = silent;
+      this.held = held;
+    }
+
+    @Override
+    public long get(int field) {
+      return row[RowLayout.FIRST_FIELD + field];
+    }
+
+    @Override
+    public ActorSchema getSchema() {
+      return schema;
+    }
+
+    @Override
+    public boolean isSilent() {
+      return silent;
+    }
+
+    @Override
+    public boolean isUnreachable() {
+      return held;
+    }
+
+    @Override
+    public boolean isHeld() {
+      return held;
+    }
+
+    @Override
+    public boolean isStale() {
+      return held;
+    }
+  }
+
+  /** The row of a view that has one input. */
+  private static final class PartialRow implements Accumulator {
+    private final ViewType type;
+    private final List<Aggregation> aggregations;
+    private final long[] emptyFields;
+    private final long[] row = new long[RowLayout.MAX_LENGTH];
+    private final Input result;
+
+    PartialRow(ViewType type) {
+      this.type = type;
+      aggregations = type.getAggregations();
+      emptyFields =
+          aggregations.stream()
+              .mapToLong(aggregation ->
+                  aggregation == Aggregation.MINIMUM || aggregation == Aggregation.MAXIMUM
+                      ? NULL
+                      : 0)
+              .toArray();
+      result = new InputRow(type.getSchema(), row, false, false);
+    }
+
+    boolean isDerived(int field) {
+      return aggregations.get(field) == Aggregation.DERIVED;
+    }
+
+    Input aggregateInput(Input input, boolean inputIsView) {
+      System.arraycopy(emptyFields, 0, row, RowLayout.FIRST_FIELD, emptyFields.length);
+      for (long mask = inputIsView ? type.getInheritedFieldMask() : 0;
+          mask != 0;
+          mask &= mask - 1) {
+        int field = Long.numberOfTrailingZeros(mask);
+        row[RowLayout.FIRST_FIELD + field] = input.get(field);
+      }
+      type.addInput(input, this);
+      return result;
+    }
+
+    @Override
+    public void addToSum(int field, long value) {
+      row[RowLayout.FIRST_FIELD + field] += value == NULL ? 0 : value;
+    }
+
+    @Override
+    public void addToMinimum(int field, long value) {
+      if (value != NULL && (result.get(field) == NULL || value < result.get(field))) {
+        row[RowLayout.FIRST_FIELD + field] = value;
+      }
+    }
+
+    @Override
+    public void addToMaximum(int field, long value) {
+      row[RowLayout.FIRST_FIELD + field] = Math.max(result.get(field), value);
+    }
+  }
+}

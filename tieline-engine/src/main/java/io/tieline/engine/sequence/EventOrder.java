@@ -1,0 +1,160 @@
+package io.tieline.engine.sequence;
+
+import io.tieline.engine.sequence.TimestampBounds.Range;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges a new event that does not follow the one that its source shows.
+ *
+ * <p>A late event is saved and never shown. So an event is late only if it can be older than the
+ * shown one. If the timestamps or the owner's wall clock say that it is the source's current
+ * reading, its sequence or generation is a contradiction. A constant error of the source's clock is
+ * none.
+ */
+final class EventOrder {
+  /** A timestamp this near the wall clock is taken to come from a correct clock, without delay. */
+  private static final long CLOCK_TOLERANCE_MS = 6_000;
+
+  /** A current reading of a source with a correct clock is at most this far from the wall clock. */
+  private static final long MAX_CURRENT_OFFSET_MS = 60_000;
+
+  /** Beyond this, a single timestamp in the future is no drift of the source's clock. */
+  private static final long MAX_DRIFT_MS = TimeUnit.MINUTES.toMillis(10);
+
+  /** Beyond this, several timestamps in the future are no wrong time zone. */
+  private static final long MAX_ZONE_ERROR_MS = TimeUnit.DAYS.toMillis(1);
+
+  /** A current reading is overtaken by at most this many sequences. */
+  private static final long MAX_REORDER_DISTANCE = 1_000;
+
+  private long wallClockMs;
+  private boolean backfill;
+
+  void startBatch(long batchWallClockMs, boolean batchBackfill) {
+    wallClockMs = batchWallClockMs;
+    backfill = batchBackfill;
+  }
+
+  /**
+   * Returns whether an event below the head of its {@code history} cannot be late.
+   *
+   * @param step the length of the step in which {@code sequence} is missing, or 0 if that is not
+   *     known
+   */
+  boolean contradictsHistory(History history, long sequence, long timestampMs, long step) {
+    long headLeadMs = history.getHeadTimestampMs() - wallClockMs;
+    if (sequence == timestampMs && history.hasTimestampHead()) {
+      // The clock was ahead and is correct again: the event falls into its jump, or between
+      // readings that are complete.
+      // Below several events there is no sign of a jump, so their clock may be constantly ahead.
+      long first = history.bounds.getRange(0).first;
+      return step > 0
+          && (sequence > first || first == history.getHeadSequence())
+          && headLeadMs > 2 * CLOCK_TOLERANCE_MS
+          && isCurrent(timestampMs, CLOCK_TOLERANCE_MS)
+          && (step >= headLeadMs || step <= history.getMaxUsualStepMs());
+    }
+    if (timestampMs == history.getHeadTimestampMs()
+        && !backfill
+        && Math.min(step, history.getHeadSequence() - sequence) > MAX_REORDER_DISTANCE) {
+      // The clock has stopped or is coarse, so only the distance shows that the counter wrapped.
+      return true;
+    }
+    int index = history.bounds.findRange(sequence);
+    Range upper = history.bounds.getRange(index);
+    long maxSuccessorMs = sequence < upper.first && upper.exactEnds ? upper.minMs : upper.maxMs;
+    boolean newest =
+        timestampMs > maxSuccessorMs
+            && (timestampMs > history.getHeadTimestampMs() || headLeadMs > CLOCK_TOLERANCE_MS);
+    if (sequence >= upper.first) {
+      return newest || hasUnsetClock(sequence, timestampMs, upper);
+    }
+    if (index > 0 && history.bounds.getRange(index - 1).maxMs > upper.minMs) {
+      // The clock stepped back inside this gap, so its readings may well have later timestamps.
+      return newest
+          && upper.first - sequence > MAX_REORDER_DISTANCE
+          && isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS);
+    }
+    return newest
+        || precedesFutureRange(timestampMs, upper)
+        || hasUnsetClock(sequence, timestampMs, history.bounds.getRange(Math.max(0, index - 1)));
+  }
+
+  /**
+   * Judges an event that is the highest of an inactive history: as {@code NEWEST} if that history
+   * is to become the {@code active} one.
+   *
+   * @param history the event's history, or null if the event is its first
+   */
+  SequenceOutcome compareWithActive(
+      History active, @Nullable History history, long generation, long sequence, long timestampMs) {
+    if (generation > active.generation) {
+      return SequenceOutcome.NEWEST;
+    }
+    Range lowest = active.bounds.getRange(0);
+    boolean contradiction;
+    if (generation < active.generation) {
+      // If the new generation set the clock back, the former one's last readings have later
+      // timestamps.
+      boolean precedesClockStep =
+          history != null
+              && history.getHeadTimestampMs() > lowest.minMs
+              && timestampMs - history.deactivatedMs <= CLOCK_TOLERANCE_MS;
+      contradiction =
+          !precedesClockStep
+              && (timestampMs > active.getHeadTimestampMs()
+                  || precedesFutureRange(timestampMs, lowest));
+    } else if (followsOtherDomain(
+        active, history != null && history.deactivatedMs != 0, sequence, timestampMs)) {
+      return SequenceOutcome.NEWEST;
+    } else {
+      contradiction = hasUnsetClock(sequence, timestampMs, lowest);
+    }
+    return contradiction ? SequenceOutcome.CONFLICT : SequenceOutcome.LATE;
+  }
+
+  private boolean followsOtherDomain(
+      History active, boolean wasActive, long sequence, long timestampMs) {
+    long headTimestampMs = active.getHeadTimestampMs();
+    if (timestampMs >= headTimestampMs
+        || (headTimestampMs - wallClockMs > CLOCK_TOLERANCE_MS
+            && isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS))) {
+      return true;
+    }
+    boolean numbered = sequence != timestampMs;
+    if (numbered != active.hasTimestampHead()) {
+      return sequence > active.getHeadSequence();
+    }
+    // The counter continues with a wrong clock, after a reading that a gateway stamped instead.
+    return numbered
+        && wasActive
+        && !backfill
+        && headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS;
+  }
+
+  /**
+   * Returns whether a current event is older than {@code range} only because that is far in the
+   * future.
+   */
+  private boolean precedesFutureRange(long timestampMs, Range range) {
+    return isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS)
+        && range.minMs - wallClockMs
+            > (range.first == range.last ? MAX_DRIFT_MS : MAX_ZONE_ERROR_MS);
+  }
+
+  /**
+   * Returns whether an event in or next to {@code range} looks like a restart of both the counter
+   * and the clock, which then starts at an epoch such as 1970 or 2000.
+   */
+  private boolean hasUnsetClock(long sequence, long timestampMs, Range range) {
+    return !backfill
+        && sequence != timestampMs
+        && timestampMs < History.MIN_TIME_SEQUENCE
+        && range.minMs - History.MIN_TIME_SEQUENCE > MAX_ZONE_ERROR_MS;
+  }
+
+  private boolean isCurrent(long timestampMs, long toleranceMs) {
+    return !backfill && Math.abs(timestampMs - wallClockMs) <= toleranceMs;
+  }
+}

@@ -1,0 +1,168 @@
+package io.tieline.engine.sequence;
+
+import io.tieline.engine.sequence.StepList.Membership;
+
+/**
+ * Classifies and records the events that are not the common one, on one loaded source at a time.
+ */
+final class HistoryEditor {
+  /** Where a clock does not advance, a gap of this many sequences is long: a minute at 2 s each. */
+  private static final long LONG_GAP_SEQUENCE_COUNT = 30;
+
+  private final TailTable tails;
+  private final SourceHeader source;
+  private final PageList pages;
+  private final EventOrder order = new EventOrder();
+
+  /** The tail of the active history. */
+  private final StepList tail = new StepList();
+
+  private final StepList page = new StepList();
+  private final StepList inactiveTail = new StepList();
+  private long wallClockMs;
+  private int stamp;
+
+  HistoryEditor(TailTable tails, SourceHeader source, PageList pages) {
+    this.tails = tails;
+    this.source = source;
+    this.pages = pages;
+  }
+
+  void startBatch(long batchWallClockMs, boolean backfill) {
+    wallClockMs = batchWallClockMs;
+    stamp = GapRetention.createStamp(batchWallClockMs);
+    order.startBatch(batchWallClockMs, backfill);
+  }
+
+  /** Changes the source's state only if the outcome is {@code NEWEST} or {@code LATE}. */
+  SequenceOutcome recordEvent(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+    source.loadHeader(handle);
+    SequenceOutcome outcome;
+    if (source.getCount() == 0) {
+      source.addHistory(generation, sequence, timestampMs);
+      tail.reset(sequence);
+      outcome = SequenceOutcome.NEWEST;
+    } else {
+      tails.loadTail(row, offset, handle, source.getActiveHistory(), tail);
+      outcome = recordInSource(generation, sequence, timestampMs);
+    }
+    if (outcome == SequenceOutcome.NEWEST || outcome == SequenceOutcome.LATE) {
+      History active = source.getActiveHistory();
+      tails.storeTail(
+          row,
+          offset,
+          handle,
+          active,
+          tail,
+          sequence >= tail.getFirst() ? timestampMs : active.getHeadTimestampMs());
+      moveToPages(source.getActiveIndex(), tail);
+      source.storeHeader();
+    }
+    return outcome;
+  }
+
+  private SequenceOutcome recordInSource(long generation, long sequence, long timestampMs) {
+    if (generation < source.lowestGeneration) {
+      return SequenceOutcome.EXPIRED;
+    }
+    int index = source.findHistory(generation, sequence);
+    if (index >= 0 && sequence <= source.getHistory(index).getHeadSequence()) {
+      return recordBelowHead(index, sequence, timestampMs);
+    }
+    if (index == source.getActiveIndex()) {
+      appendHead(source.getActiveHistory(), tail, sequence, timestampMs);
+      return SequenceOutcome.NEWEST;
+    }
+    return recordInactiveHead(index, generation, sequence, timestampMs);
+  }
+
+  private SequenceOutcome recordBelowHead(int index, long sequence, long timestampMs) {
+    History history = source.getHistory(index);
+    pages.selectHistory(index);
+    boolean inTail =
+        index == source.getActiveIndex()
+            && (sequence >= history.tailStart || history.pageCount == 0);
+    StepList steps = inTail ? tail : page;
+    int pageIndex = inTail ? 0 : pages.readPageOf(sequence, page);
+    Membership membership = steps.findSequence(sequence);
+    if (membership == Membership.SAVED) {
+      if (history
+          .bounds
+          .getRange(history.bounds.findRange(sequence))
+          .admitsEvent(sequence, timestampMs)) {
+        return SequenceOutcome.DUPLICATE;
+      }
+      return SequenceOutcome.CONFLICT;
+    }
+    boolean missing = membership == Membership.MISSING;
+    if (order.contradictsHistory(
+        history, sequence, timestampMs, missing ? steps.getFoundStep() : 0)) {
+      return SequenceOutcome.CONFLICT;
+    }
+    if (!missing) {
+      return SequenceOutcome.EXPIRED;
+    }
+    steps.insertSequence(sequence, sequence == timestampMs ? StepList.EXACT : StepList.LONG_GAP);
+    history.addEvent(sequence, timestampMs);
+    if (!inTail) {
+      pages.writePage(pageIndex, page, stamp);
+    }
+    return SequenceOutcome.LATE;
+  }
+
+  /** {@code foundIndex} is that of the event's history, or -1 if the event is its first. */
+  private SequenceOutcome recordInactiveHead(
+      int foundIndex, long generation, long sequence, long timestampMs) {
+    History active = source.getActiveHistory();
+    History found = foundIndex < 0 ? null : source.getHistory(foundIndex);
+    SequenceOutcome outcome =
+        order.compareWithActive(active, found, generation, sequence, timestampMs);
+    if (outcome == SequenceOutcome.CONFLICT) {
+      return outcome;
+    }
+    int index = foundIndex < 0 ? source.addHistory(generation, sequence, timestampMs) : foundIndex;
+    if (found != null) {
+      inactiveTail.reset(found.tailStart);
+      appendHead(found, inactiveTail, sequence, timestampMs);
+      moveToPages(index, inactiveTail);
+    }
+    if (outcome == SequenceOutcome.NEWEST) {
+      moveToPages(source.getActiveIndex(), tail);
+      active.deactivatedMs = Math.max(wallClockMs, active.getHeadTimestampMs());
+      source.setActiveIndex(index);
+      tail.reset(sequence);
+    }
+    dropOldGenerations();
+    return outcome;
+  }
+
+  private static void appendHead(History history, StepList steps, long sequence, long timestampMs) {
+    long step = sequence - history.getHeadSequence();
+    long stepMs = timestampMs - history.getHeadTimestampMs();
+    boolean longGap =
+        stepMs >= GapRetention.LONG_GAP_MS || (stepMs <= 0 && step >= LONG_GAP_SEQUENCE_COUNT);
+    // A step between timestamps is its own duration.
+    steps.appendSteps(
+        longGap && sequence != timestampMs ? StepList.LONG_GAP : StepList.EXACT, step, 1);
+    history.addEvent(sequence, timestampMs);
+  }
+
+  /** Appends {@code steps} to the pages of a history, whose tail then starts at their end. */
+  private void moveToPages(int index, StepList steps) {
+    pages.selectHistory(index);
+    pages.appendSteps(steps, page, stamp);
+    source.getHistory(index).tailStart = steps.getLast();
+  }
+
+  private void dropOldGenerations() {
+    source.limitGenerations();
+    for (int index = source.getCount() - 1; index >= 0; index--) {
+      if (source.getHistory(index).generation < source.lowestGeneration) {
+        pages.selectHistory(index);
+        pages.removePages(0, pages.getCount());
+        source.removeHistory(index);
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.tieline.engine.sequence;
+
+import java.util.Arrays;
+
+/**
+ * One resizable byte record per handle, in large arrays rather than in an object each.
+ *
+ * <p>A record occupies a slot of the smallest size class that holds it. Freeing a slot moves the
+ * class's last record into it, so the store never fragments. Any {@link #resizeRecord} may
+ * therefore change the array and offset of any record.
+ */
+final class RecordStore {
+  private static final int MIN_SLOT_BYTES = 16;
+  private static final int CHUNK_BYTES = 8192;
+  private static final int SIZE_CLASS_COUNT = 32;
+
+  /** The slots of one size, in chunks of {@code 1 << chunkShift} slots. */
+  private static final class Slab {
+    final int slotBytes;
+    final int chunkShift;
+    byte[][] chunks = new byte[1][];
+    int[] handles = new int[1];
+    int count;
+
+    Slab(int sizeClass) {
+      slotBytes = (MIN_SLOT_BYTES + (sizeClass & 1) * MIN_SLOT_BYTES / 2) << (sizeClass >> 1);
+      chunkShift = 31 - Integer.numberOfLeadingZeros(Math.max(1, CHUNK_BYTES / slotBytes));
+    }
+
+    byte[] getArray(int slot) {
+      return chunks[slot >> chunkShift];
+    }
+
+    int getOffset(int slot) {
+      return (slot & ((1 << chunkShift) - 1)) * slotBytes;
+    }
+
+    int allocateSlot(int handle) {
+      if (count == handles.length) {
+        handles = Arrays.copyOf(handles, count + count / 2 + 1);
+        chunks = Arrays.copyOf(chunks, (handles.length >> chunkShift) + 1);
+      }
+      if (chunks[count >> chunkShift] == null) {
+        chunks[count >> chunkShift] = new byte[slotBytes << chunkShift];
+      }
+      handles[count] = handle;
+      return count++;
+    }
+
+    /** Returns the handle of the record that moved into {@code slot}. */
+    int freeSlot(int slot) {
+      count--;
+      System.arraycopy(
+          getArray(count), getOffset(count), getArray(slot), getOffset(slot), slotBytes);
+      handles[slot] = handles[count];
+      // One empty chunk stays, so a count that alternates at a chunk's boundary allocates nothing.
+      int unusedChunk = (count >> chunkShift) + 1;
+      if (unusedChunk < chunks.length) {
+        chunks[unusedChunk] = null;
+      }
+      return handles[slot];
+    }
+  }
+
+  private final Slab[] slabs = new Slab[SIZE_CLASS_COUNT];
+
+  /** By handle: the slot in the high half, and the length in the low half. */
+  private long[] locations = new long[0];
+
+  private int recordCount;
+  private long totalBytes;
+
+  RecordStore() {
+    Arrays.setAll(slabs, Slab::new);
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
+  /** Returns 0 if {@code handle} has no record. */
+  int getLength(int handle) {
+    return handle < locations.length ? (int) locations[handle] : 0;
+  }
+
+  byte[] getArray(int handle) {
+    return findSlab(getLength(handle)).getArray(getSlot(handle));
+  }
+
+  int getOffset(int handle) {
+    return findSlab(getLength(handle)).getOffset(getSlot(handle));
+  }
+
+  /** Keeps the record's first bytes; added bytes are undefined. A length of 0 frees the record. */
+  void resizeRecord(int handle, int length) {
+    int oldLength = getLength(handle);
+    if (length == oldLength) {
+      return;
+    }
+    if (handle >= locations.length) {
+      locations = Arrays.copyOf(locations, handle + handle / 8 + 1);
+    }
+    totalBytes += length - oldLength;
+    recordCount += Integer.signum(length) - Integer.signum(oldLength);
+    Slab oldSlab = findSlab(oldLength);
+    Slab slab = findSlab(length);
+    int oldSlot = getSlot(handle);
+    if (oldLength > 0 && length > 0 && slab.slotBytes == oldSlab.slotBytes) {
+      setLocation(handle, oldSlot, length);
+      return;
+    }
+    int slot = length == 0 ? 0 : slab.allocateSlot(handle);
+    if (oldLength > 0) {
+      if (length > 0) {
+        System.arraycopy(
+            getArray(handle),
+            getOffset(handle),
+            slab.getArray(slot),
+            slab.getOffset(slot),
+            Math.min(length, oldLength));
+      }
+      int movedHandle = oldSlab.freeSlot(oldSlot);
+      setLocation(movedHandle, oldSlot, getLength(movedHandle));
+    }
+    setLocation(handle, slot, length);
+  }
+
+  /** Replaces the record of {@code handle} by a range of {@code source}. */
+  void writeRecord(int handle, byte[] source, int offset, int length) {
+    resizeRecord(handle, length);
+    System.arraycopy(source, offset, getArray(handle), getOffset(handle), length);
+  }
+
+  private int getSlot(int handle) {
+    return (int) (locations[handle] >>> Integer.SIZE);
+  }
+
+  private void setLocation(int handle, int slot, int length) {
+    locations[handle] = (long) slot << Integer.SIZE | length;
+  }
+
+  /** The slot sizes are 16, 24, 32, 48, 64, 96 and so on. */
+  private Slab findSlab(int length) {
+    int lastOffset = Math.max(length, MIN_SLOT_BYTES) - 1;
+    int highestBit = 31 - Integer.numberOfLeadingZeros(lastOffset);
+    return slabs[2 * (highestBit - 4) + 1 + (lastOffset >> (highestBit - 1) & 1)];
+  }
+}

@@ -1,0 +1,26 @@
+package io.tieline.engine.sequence;
+
+import io.tieline.protocol.ingest.EventResult;
+
+/** What a source's history says about an event. */
+public enum SequenceOutcome {
+  /** New, and above every earlier event: it counts and replaces the source's value. */
+  NEWEST(EventResult.SAVED),
+  /** New, but below an earlier event: it counts and replaces nothing. */
+  LATE(EventResult.SAVED),
+  DUPLICATE(EventResult.DUPLICATE),
+  /** The timestamp contradicts the sequence or generation, as after a counter reset. */
+  CONFLICT(EventResult.SEQUENCE_CONFLICT),
+  /** The history no longer says whether the event was seen. */
+  EXPIRED(EventResult.EXPIRED);
+
+  private final EventResult result;
+
+  SequenceOutcome(EventResult result) {
+    this.result = result;
+  }
+
+  public EventResult getResult() {
+    return result;
+  }
+}

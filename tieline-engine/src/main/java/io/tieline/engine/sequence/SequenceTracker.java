@@ -1,0 +1,247 @@
+package io.tieline.engine.sequence;
+
+import io.tieline.engine.sequence.v1.Version1Outcome;
+import io.tieline.engine.sequence.v1.Version1Tracker;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
+/**
+ * Decides for the sources of one partition whether an event is new. Deterministic replicated state.
+ *
+ * <p>A source's newest event is in {@link #ROW_LENGTH} values of the caller's source row, which
+ * start as zeros, and which the caller stores in its snapshots. The rest is here, by handle, in
+ * flat arrays. An event without a sequence has its timestamp as its sequence.
+ *
+ * <p>A source without a header has no event, or has its state in format version 1. The common event
+ * with a counter means the same in both formats, and the first other event converts the source.
+ */
+public final class SequenceTracker {
+  /** The number of row values that the tracker uses. */
+  public static final int ROW_LENGTH = TailTable.ROW_LENGTH;
+
+  private static final int VERSION = 2;
+  private static final int MAX_HEADER_BYTES = 4096;
+
+  private final RecordStore headers = new RecordStore();
+  private final RecordStore pages = new RecordStore();
+  private final TailTable tails = new TailTable();
+  private final SourceHeader source = new SourceHeader(headers);
+  private final PageList pageList = new PageList(pages, source);
+  private final HistoryEditor editor = new HistoryEditor(tails, source, pageList);
+  private final Version1Converter converter = new Version1Converter(tails, source, pageList);
+  private final Version1Tracker version1 = new Version1Tracker();
+  private final GapRetention retention;
+
+  /** Above every handle that has had a header. */
+  private int handleLimit;
+
+  private long wallClockMs;
+  private boolean version1Batch;
+
+  /** Keeps the compiler from removing the loads of {@link #loadSources}. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedSum;
+
+  public SequenceTracker() {
+    this(GapRetention.DEFAULT_SHARED_BYTES);
+  }
+
+  SequenceTracker(long sharedBytes) {
+    retention = new GapRetention(headers, pages, sharedBytes);
+  }
+
+  /**
+   * Precedes the events of a batch.
+   *
+   * @param batchWallClockMs the logged wall-clock time of the batch
+   * @param backfill whether the writer declared that the events are not current
+   */
+  public void startBatch(long batchWallClockMs, boolean backfill) {
+    version1Batch = false;
+    wallClockMs = batchWallClockMs;
+    tails.setWallClockMs(batchWallClockMs);
+    editor.startBatch(batchWallClockMs, backfill);
+  }
+
+  /**
+   * Precedes the events of a log entry of format version 1. No batch of a later version may precede
+   * it.
+   */
+  public void startVersion1Batch() {
+    version1Batch = true;
+  }
+
+  /**
+   * Returns the timestamp of a source's newest event, or 0; in format version 1, the highest one.
+   */
+  public static long getHeadTimestampMs(long[] row, int offset) {
+    return row[offset + TailTable.HEAD_TIMESTAMP_MS];
+  }
+
+  /** Returns whether an event is the common one: the newest of its source, after a regular step. */
+  public boolean isNextEvent(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+    return tails.isNextEvent(row, offset, handle, generation, sequence, timestampMs);
+  }
+
+  /** Like {@link #recordEvent}, for an event that passed {@link #isNextEvent}. */
+  public void recordNextEvent(long[] row, int offset, int handle, long timestampMs) {
+    tails.recordNextEvent(row, offset, handle, timestampMs);
+  }
+
+  /**
+   * Classifies an event that passed {@code EventValidator}, and records it if it is new.
+   *
+   * @param row holds the source's {@link #ROW_LENGTH} values at {@code offset}
+   * @param handle the source's small, dense number
+   */
+  public SequenceOutcome recordEvent(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+    if (isNextEvent(row, offset, handle, generation, sequence, timestampMs)) {
+      recordNextEvent(row, offset, handle, timestampMs);
+      return SequenceOutcome.NEWEST;
+    }
+    return recordOutOfOrder(row, offset, handle, generation, sequence, timestampMs);
+  }
+
+  private SequenceOutcome recordOutOfOrder(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+    if (version1Batch) {
+      return convertOutcome(
+          version1.recordEvent(row, offset, handle, generation, sequence, timestampMs));
+    }
+    if (TailTable.isHeadEvent(row, offset, generation, sequence, timestampMs)) {
+      return SequenceOutcome.DUPLICATE;
+    }
+    handleLimit = Math.max(handleLimit, handle + 1);
+    if (headers.getLength(handle) == 0 && Version1Tracker.hasEvents(row, offset)) {
+      converter.convertSource(
+          version1.decodeSource(row, offset, handle), row, offset, handle, wallClockMs);
+      version1.removeSource(handle);
+    }
+    long pageBytes = pages.getTotalBytes();
+    SequenceOutcome outcome =
+        editor.recordEvent(row, offset, handle, generation, sequence, timestampMs);
+    if (pages.getTotalBytes() > pageBytes) {
+      retention.reclaimPages(handle, handleLimit, wallClockMs);
+    }
+    return outcome;
+  }
+
+  private static SequenceOutcome convertOutcome(Version1Outcome outcome) {
+    return switch (outcome) {
+      case NEWEST -> SequenceOutcome.NEWEST;
+      case LATE -> SequenceOutcome.LATE;
+      case DUPLICATE -> SequenceOutcome.DUPLICATE;
+      case CONFLICT -> SequenceOutcome.CONFLICT;
+      case EXPIRED -> SequenceOutcome.EXPIRED;
+    };
+  }
+
+  /**
+   * Brings what common events need beyond their rows into the cache, so that the misses overlap.
+   * Handles may be invalid. It does nothing in a partition that has only seen counters.
+   */
+  public void loadSources(long[] handles, int count) {
+    loadedSum = tails.sampleRings(handles, count);
+  }
+
+  /** Writes what the tracker holds of one source. The caller also moves its row values. */
+  public void exportSource(int handle, WireWriter output) {
+    if (headers.getLength(handle) == 0) {
+      version1.exportSource(handle, output);
+    } else {
+      // In version 1 these bytes would announce a block of one byte, which it never has.
+      writeSource(handle, output.writeByte(0).writeByte(VERSION));
+    }
+  }
+
+  /**
+   * Replaces the state of {@code handle} by what {@link #exportSource} wrote, in any format
+   * version.
+   */
+  public void importSource(int handle, WireReader input) {
+    removeSource(handle);
+    byte[] bytes = input.getArray();
+    int position = input.getPosition();
+    if (input.getRemaining() < 2 || bytes[position] != 0 || bytes[position + 1] != VERSION) {
+      version1.importSource(handle, input);
+      return;
+    }
+    input.skipBytes(2);
+    handleLimit = Math.max(handleLimit, handle + 1);
+    readSource(handle, input);
+    source.loadHeader(handle);
+    int pageCount = pages.getLength(handle) / PageList.PAGE_BYTES;
+    int expectedCount = source.countPages(source.getCount());
+    if (pageCount != expectedCount) {
+      throw new MalformedDataException(
+          "sequence state has " + pageCount + " pages; expected " + expectedCount);
+    }
+  }
+
+  /** Frees the state of a source that left the partition. */
+  public void removeSource(int handle) {
+    version1.removeSource(handle);
+    headers.resizeRecord(handle, 0);
+    pages.resizeRecord(handle, 0);
+    tails.clearRing(handle);
+  }
+
+  private void writeSource(int handle, WireWriter output) {
+    int headerLength = headers.getLength(handle);
+    boolean hasRing = tails.hasRing(handle);
+    output.writeVarLong(headerLength << 1 | (hasRing ? 1 : 0));
+    if (headerLength > 0) {
+      output.writeRaw(headers.getArray(handle), headers.getOffset(handle), headerLength);
+      PageList.exportPages(pages, handle, output);
+    }
+    if (hasRing) {
+      tails.exportRing(handle, output);
+    }
+  }
+
+  private void readSource(int handle, WireReader input) {
+    int prefix = input.readIndex(2 * MAX_HEADER_BYTES);
+    int headerLength = prefix >> 1;
+    if (headerLength > 0) {
+      headers.writeRecord(handle, input.getArray(), input.skipBytes(headerLength), headerLength);
+      PageList.importPages(pages, handle, GapRetention.MAX_PAGE_COUNT, input);
+    }
+    if ((prefix & 1) != 0) {
+      tails.importRing(handle, input);
+    }
+  }
+
+  /** Writes the state of every source. Equal states give equal bytes. */
+  public void writeSnapshot(WireWriter output) {
+    output.writeByte(VERSION).writeVarLong(retention.sweepHandle).writeVarLong(handleLimit);
+    for (int handle = 0; handle < handleLimit; handle++) {
+      writeSource(handle, output);
+    }
+    version1.writeSnapshot(output);
+  }
+
+  /** Replaces the state of every source by a snapshot of any format version. */
+  public void restoreSnapshot(WireReader input) {
+    while (handleLimit > 0) {
+      removeSource(--handleLimit);
+    }
+    retention.sweepHandle = 0;
+    int version =
+        new WireReader(input.getArray(), input.getPosition(), input.getRemaining()).readByte();
+    if (version == VERSION) {
+      input.skipBytes(1);
+      retention.sweepHandle = input.readVarInt();
+      handleLimit = input.readCount();
+      for (int handle = 0; handle < handleLimit; handle++) {
+        readSource(handle, input);
+      }
+    } else if (version != Version1Tracker.VERSION) {
+      throw new MalformedDataException(
+          "sequence state has format version " + version + "; expected at most " + VERSION);
+    }
+    version1.restoreSnapshot(input);
+  }
+}

@@ -1,0 +1,73 @@
+package io.tieline.engine.topology;
+
+import io.tieline.engine.partition.change.ChangeSchedule;
+import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes the steps of a committed change that involve several sites, on the node that owns its
+ * coordinator partition. Every step is idempotent, so the next owner starts again from the first.
+ *
+ * <ol>
+ *   <li>Each site marks its topology as unstable. Nothing is frozen until all have answered.
+ *   <li>Each partition freezes the sources that move to another site.
+ *   <li>Their states are exported, and committed in the destinations' logs.
+ *   <li>Each site completes its part by itself; see {@link SiteCoordinator}.
+ *   <li>When all have done so, the actors that have changed their site are released.
+ * </ol>
+ */
+final class ChangeCoordinator {
+  private final ChangeSteps steps;
+  private final ChangeSchedule schedule;
+
+  ChangeCoordinator(ChangeSteps steps, ChangeSchedule schedule) {
+    this.steps = steps;
+    this.schedule = schedule;
+  }
+
+  CompletableFuture<?> completeChange() {
+    List<Integer> ids = schedule.partitionIds();
+    List<Integer> siteIndexes = schedule.listSiteIndexes();
+    List<Transfer> transfers =
+        schedule.transfers().stream().filter(Transfer::crossesSites).toList();
+    return AdminClient.runForEach(siteIndexes, index -> steps.updateSite(index, this::markUnstable))
+        .thenCompose(
+            ignored -> steps.waitForPhase(transfers.isEmpty() ? List.of() : ids, Phase.PREPARED))
+        .thenCompose(ignored -> steps.enterPhase(ids, Phase.FROZEN))
+        .thenCompose(ignored -> steps.transferStates(transfers))
+        .thenCompose(ignored ->
+            steps.enterPhase(
+                siteIndexes.stream()
+                    .map(index -> schedule.listPartitionIds(index).getFirst())
+                    .toList(),
+                Phase.DELEGATED))
+        .thenCompose(ignored -> steps.waitForPhase(ids, Phase.SITE_RELEASED))
+        .thenCompose(ignored ->
+            steps.enterPhase(
+                transfers.stream().map(Transfer::destinationId).distinct().toList(),
+                Phase.RELEASED))
+        .thenCompose(ignored ->
+            AdminClient.runForEach(siteIndexes, index -> steps.updateSite(index, this::markStable)))
+        .thenCompose(ignored -> steps.enterLastPhase(ids, Phase.FINISHED));
+  }
+
+  /**
+   * Uses the version below the change's, so that a late coordinator of the last change cannot undo
+   * it.
+   */
+  private SiteMap markUnstable(SiteMap site) {
+    return site.topologyVersion() < steps.getVersion()
+        ? site.withTopology(steps.getVersion() - 1, false)
+        : site;
+  }
+
+  private SiteMap markStable(SiteMap site) {
+    return site.topologyVersion() == steps.getVersion()
+        ? site.withTopology(steps.getVersion(), true)
+        : site;
+  }
+}

@@ -1,0 +1,97 @@
+package io.tieline.engine.topology;
+
+import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** The idempotent steps of one committed change. Each is retried until its timeout. */
+final class ChangeSteps {
+  private final AdminClient admin;
+  private final Supplier<ClusterMap> maps;
+  private final PartitionClient partitions;
+  private final ChangeStatus change;
+
+  ChangeSteps(AdminClient admin, Supplier<ClusterMap> maps, ChangeStatus change) {
+    this.admin = admin;
+    this.maps = maps;
+    this.change = change;
+    partitions = new PartitionClient(admin, maps);
+  }
+
+  long getVersion() {
+    return change.version();
+  }
+
+  CompletableFuture<?> enterPhase(List<Integer> partitionIds, Phase phase) {
+    return AdminClient.runForEach(
+        partitionIds,
+        id -> partitions.submitCommand(id, ChangeCommands.encodeAdvance(change, phase)));
+  }
+
+  /** Advances the first partition last, because its owner repeats the steps until then. */
+  CompletableFuture<?> enterLastPhase(List<Integer> partitionIds, Phase phase) {
+    return enterPhase(partitionIds.subList(1, partitionIds.size()), phase)
+        .thenCompose(ignored -> enterPhase(partitionIds.subList(0, 1), phase));
+  }
+
+  CompletableFuture<?> waitForPhase(List<Integer> partitionIds, Phase phase) {
+    return AdminClient.runForEach(partitionIds, id -> partitions.waitForPhase(id, change, phase));
+  }
+
+  CompletableFuture<?> transferStates(List<Transfer> transfers) {
+    return AdminClient.runForEach(transfers, transfer -> transferChunks(transfer, 0));
+  }
+
+  CompletableFuture<SiteMap> updateSite(int siteIndex, UnaryOperator<SiteMap> update) {
+    return admin.updateSite(maps.get().getSites().get(siteIndex), update);
+  }
+
+  private CompletableFuture<Boolean> transferChunks(Transfer transfer, int position) {
+    ChangeStatus frozen =
+        change.withPhase(transfer.crossesSites() ? Phase.FROZEN : Phase.DELEGATED);
+    WireWriter request =
+        frozen
+            .write(new WireWriter())
+            .writeVarLong(transfer.destinationId())
+            .writeVarLong(position);
+    // Each attempt exports again, because the states hold ages.
+    return admin
+        .retryStep(
+            "move actors from partition " + transfer.originId() + " to " + transfer.destinationId(),
+            attempt ->
+                partitions
+                    .callOwnerOnce(
+                        transfer.originId(),
+                        TopologyService.EXPORT_METHOD,
+                        request,
+                        reply ->
+                            new ExportChunk(
+                                reply.readVarInt() - 1, reply.readBytes(), reply.readBytes()))
+                    .thenCompose(chunk -> importChunk(transfer.destinationId(), frozen, chunk)))
+        .thenCompose(next ->
+            next < 0 ? CompletableFuture.completedFuture(true) : transferChunks(transfer, next));
+  }
+
+  private record ExportChunk(int nextPosition, byte[] states, byte[] rules) {}
+
+  private CompletableFuture<Integer> importChunk(
+      int partitionId, ChangeStatus frozen, ExportChunk chunk) {
+    return partitions
+        .submitCommandOnce(partitionId, ChangeCommands.encodeImport(frozen, chunk.states()))
+        .thenCompose(imported ->
+            chunk.rules().length == 0
+                ? CompletableFuture.completedFuture(true)
+                : partitions.submitCommandOnce(
+                    partitionId, ChangeCommands.encodeRuleImport(frozen, chunk.rules())))
+        .thenApply(imported -> chunk.nextPosition());
+  }
+}

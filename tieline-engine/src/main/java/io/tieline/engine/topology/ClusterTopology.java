@@ -1,0 +1,153 @@
+package io.tieline.engine.topology;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.api.ViewDefinition;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.PartitionTopology;
+import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteVersions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The topology of a cluster's reachable sites, as their partitions reported it between two changes.
+ *
+ * @param map has the newest known copy for an unreachable site
+ * @param partitions every partition of the reachable sites, by ascending id
+ * @param unreachableSites the indexes of the other sites, in ascending order
+ */
+public record ClusterTopology(
+    ClusterMap map, Map<Integer, Part> partitions, List<Integer> unreachableSites) {
+  /** {@code newestVersion} is the highest version among the partition's actors. */
+  public record Part(ChangeStatus status, long newestVersion, PartitionTopology topology) {}
+
+  /**
+   * Returns the views of each partition. They have no placement paths. An input in another
+   * reachable site is listed if that site has the {@link SiteLink}; one in an unreachable site, if
+   * the view still links it.
+   */
+  public Map<Integer, List<ViewDefinition>> listViews() {
+    Map<ActorAddress, List<ActorAddress>> linkedInputs = new HashMap<>();
+    listSiteLinks()
+        .forEach(link ->
+            linkedInputs
+                .computeIfAbsent(link.parent(), parent -> new ArrayList<>())
+                .add(link.input()));
+    Map<Integer, List<ViewDefinition>> views = new TreeMap<>();
+    partitions.forEach((partitionId, part) ->
+        views.put(
+            partitionId,
+            part.topology().views().stream()
+                .filter(entry -> !entry.isRemote())
+                .map(entry ->
+                    defineView(
+                        partitionId,
+                        part.topology().views(),
+                        entry,
+                        linkedInputs.getOrDefault(entry.address(), List.of())))
+                .toList()));
+    return views;
+  }
+
+  private ViewDefinition defineView(
+      int partitionId, List<ViewEntry> entries, ViewEntry view, List<ActorAddress> linkedInputs) {
+    SiteMap site = map.getHomeSite(partitionId);
+    Set<ActorAddress> inputs = new LinkedHashSet<>();
+    for (int position : view.inputs()) {
+      ViewEntry input = entries.get(position);
+      if (!input.isRemote()
+          || isUnreachable(input.remotePartitionId())
+          || PartitionInfo.getSiteIndex(input.remotePartitionId()) == site.getIndex()) {
+        inputs.add(input.address());
+      }
+    }
+    inputs.addAll(linkedInputs);
+    PinnedView pinned = map.findPinnedView(view.address());
+    return new ViewDefinition(
+        view.address(),
+        site.name(),
+        List.of(),
+        view.parameters(),
+        view.sourceType(),
+        view.sourceIds(),
+        List.copyOf(inputs),
+        pinned == null ? Map.of() : pinned.attributes());
+  }
+
+  /** Returns all views. An input's type precedes its parent's, so they are ordered by type. */
+  public Graph toGraph() {
+    return new Graph(
+        listViews().values().stream()
+            .flatMap(List::stream)
+            .sorted(
+                Comparator.comparingInt(
+                    view -> map.getSettings().findTypeIndex(view.address().type())))
+            .toList());
+  }
+
+  /** Returns the partition of each view. */
+  public Map<ActorAddress, Integer> locateViews() {
+    Map<ActorAddress, Integer> partitionIds = new HashMap<>();
+    partitions.forEach((partitionId, part) ->
+        part.topology().views().stream()
+            .filter(entry -> !entry.isRemote())
+            .forEach(entry -> partitionIds.put(entry.address(), partitionId)));
+    return partitionIds;
+  }
+
+  public List<SiteMap> listReachableSites() {
+    return map.getSites().stream()
+        .filter(site -> !unreachableSites.contains(site.getIndex()))
+        .toList();
+  }
+
+  List<SiteLink> listSiteLinks() {
+    return partitions.values().stream()
+        .flatMap(part -> part.topology().siteLinks().stream())
+        .toList();
+  }
+
+  /** Returns the remote inputs in unreachable sites, of all partitions. */
+  List<ViewEntry> listUnreachableInputs() {
+    return partitions.values().stream()
+        .flatMap(part -> part.topology().views().stream())
+        .filter(entry -> entry.isRemote() && isUnreachable(entry.remotePartitionId()))
+        .toList();
+  }
+
+  boolean isUnreachable(int partitionId) {
+    return unreachableSites.contains(PartitionInfo.getSiteIndex(partitionId));
+  }
+
+  /** Returns the version from which each site's summary includes all changes that are known. */
+  SiteVersions getRequiredVersions() {
+    return Stream.concat(
+            partitions.values().stream().map(part -> part.status().requiredVersions()),
+            map.getSites().stream().map(site -> site.summary().requiredVersions()))
+        .reduce(SiteVersions.EMPTY, SiteVersions::mergeWith);
+  }
+
+  /**
+   * Returns the version of the next change. It and the one below it are unused in every reachable
+   * site.
+   */
+  long getNextVersion() {
+    return 2
+        + Math.max(
+            partitions.values().stream().mapToLong(part -> part.status().version()).max().orElse(0),
+            map.getSites().stream().mapToLong(SiteMap::topologyVersion).max().orElse(0));
+  }
+}

@@ -1,0 +1,113 @@
+package io.tieline.engine.topology;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.ChangeSchedule;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.partition.change.PartitionEdit.Move;
+import io.tieline.engine.partition.change.PartitionTopology;
+import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.change.ViewEntry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the edit of one partition. Add views in an order in which inputs come first. */
+final class EditBuilder {
+  private final int partitionId;
+  private final Set<SiteLink> oldSiteLinks;
+  private final List<ViewEntry> oldViews;
+  private final Map<ActorAddress, Integer> oldPositions = new HashMap<>();
+  private final List<ViewEntry> views = new ArrayList<>();
+  private final Map<ActorAddress, Integer> positions = new HashMap<>();
+  private final Set<SiteLink> siteLinks = new LinkedHashSet<>();
+  private final List<Move> departures = new ArrayList<>();
+  private final List<Move> arrivals = new ArrayList<>();
+  private final List<ActorAddress> unprovenViews = new ArrayList<>();
+  private boolean changed;
+  private boolean gainsActors;
+
+  EditBuilder(int partitionId, PartitionTopology topology) {
+    this.partitionId = partitionId;
+    oldSiteLinks = new HashSet<>(topology.siteLinks());
+    oldViews = topology.views();
+    oldViews.forEach(view -> oldPositions.put(view.address(), oldPositions.size()));
+  }
+
+  /** Returns the present entry of a view or remote input, or null. */
+  @Nullable ViewEntry findOldEntry(ActorAddress address) {
+    Integer position = oldPositions.get(address);
+    return position == null ? null : oldViews.get(position);
+  }
+
+  /** Returns whether {@code view}, a present entry, links exactly {@code inputs}. */
+  boolean hasInputs(ViewEntry view, List<ActorAddress> inputs) {
+    return view.inputs().stream()
+        .map(input -> oldViews.get(input).address())
+        .collect(Collectors.toSet())
+        .equals(new HashSet<>(inputs));
+  }
+
+  /** Returns the position of an input, which is added as a remote input unless it is there. */
+  int linkInput(ActorAddress address, int inputPartitionId, long topologyVersion) {
+    if (!positions.containsKey(address)) {
+      addView(
+          new ViewEntry(
+              address, inputPartitionId, topologyVersion, List.of(), List.of(), "", List.of()));
+    }
+    return Objects.requireNonNull(positions.get(address));
+  }
+
+  void addView(ViewEntry view) {
+    positions.put(view.address(), views.size());
+    views.add(view);
+  }
+
+  void markChanged() {
+    changed = true;
+  }
+
+  void addSiteLink(SiteLink link) {
+    siteLinks.add(link);
+  }
+
+  void addUnprovenView(ActorAddress address) {
+    unprovenViews.add(address);
+  }
+
+  void markActorGained() {
+    gainsActors = true;
+  }
+
+  void addArrival(ActorAddress address, int originId) {
+    gainsActors = true;
+    arrivals.add(new Move(address, originId));
+  }
+
+  void addDeparture(ActorAddress address, int destinationId) {
+    changed = true;
+    departures.add(new Move(address, destinationId));
+  }
+
+  boolean isChanged() {
+    return changed || !siteLinks.equals(oldSiteLinks);
+  }
+
+  PartitionEdit createEdit(long minimumVersion, ChangeSchedule schedule) {
+    return new PartitionEdit(
+        partitionId,
+        views,
+        List.copyOf(siteLinks),
+        departures,
+        arrivals,
+        unprovenViews,
+        gainsActors ? minimumVersion : 0,
+        schedule);
+  }
+}

@@ -1,0 +1,132 @@
+package io.tieline.engine.topology;
+
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Calls the owners of partitions, with retries. A refusal by the partition's log is not retried.
+ */
+public final class PartitionClient {
+  private final AdminClient admin;
+  private final Supplier<ClusterMap> maps;
+
+  /** Concurrent calls share one search. A failed call removes its entry. */
+  private final Map<Integer, CompletableFuture<NodeInfo>> owners = new HashMap<>();
+
+  public PartitionClient(AdminClient admin, Supplier<ClusterMap> maps) {
+    this.admin = admin;
+    this.maps = maps;
+  }
+
+  /** Fails with {@link IllegalArgumentException} if the partition refuses the command. */
+  public CompletableFuture<Boolean> submitCommand(int partitionId, byte[] command) {
+    return admin.retryStep(
+        describeStep(partitionId), attempt -> submitCommandOnce(partitionId, command));
+  }
+
+  CompletableFuture<Boolean> submitCommandOnce(int partitionId, byte[] command) {
+    return callOwnerOnce(
+        partitionId,
+        PartitionHost.SUBMIT_METHOD,
+        new WireWriter(command.length + 8).writeBytes(command),
+        reply -> true);
+  }
+
+  CompletableFuture<ChangeStatus> readStatus(int partitionId) {
+    return callOwner(
+        partitionId, TopologyService.STATUS_METHOD, new WireWriter(0), ChangeStatus::read);
+  }
+
+  /** Polls until the partition has reached {@code phase} of a committed change. */
+  CompletableFuture<Boolean> waitForPhase(int partitionId, ChangeStatus change, Phase phase) {
+    return callOwner(
+        partitionId,
+        TopologyService.STATUS_METHOD,
+        new WireWriter(0),
+        reply -> {
+          ChangeStatus status = ChangeStatus.read(reply);
+          if (status.version() <= change.version()
+              && (!status.isSameChange(change) || status.phase().isBefore(phase))) {
+            throw new AdminException(
+                "topology change " + change.version() + " is in the phase " + status.phase());
+          }
+          return true;
+        });
+  }
+
+  /** Sends the partition id and {@code arguments}. {@code decoder} may throw to ask for a retry. */
+  public <T> CompletableFuture<T> callOwner(
+      int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
+    return admin.retryStep(
+        describeStep(partitionId),
+        attempt -> callOwnerOnce(partitionId, method, arguments, decoder));
+  }
+
+  public <T> CompletableFuture<T> callOwnerOnce(
+      int partitionId, String method, WireWriter arguments, Function<WireReader, T> decoder) {
+    WireWriter body =
+        new WireWriter(arguments.getLength() + 16)
+            .writeVarLong(partitionId)
+            .writeRaw(arguments.getArray(), 0, arguments.getLength());
+    CompletableFuture<NodeInfo> search = owners.computeIfAbsent(partitionId, this::findOwner);
+    AtomicBoolean answered = new AtomicBoolean();
+    return search
+        .thenCompose(owner ->
+            admin.call(
+                owner.endpoint(),
+                method,
+                body,
+                reply -> {
+                  answered.set(true);
+                  return decoder.apply(reply);
+                }))
+        .exceptionallyCompose(failure -> {
+          if (!answered.get()) {
+            owners.remove(partitionId, search);
+          }
+          return CompletableFuture.failedFuture(convertFailure(partitionId, failure));
+        });
+  }
+
+  private String describeStep(int partitionId) {
+    return "complete a step in partition "
+        + partitionId
+        + " of site "
+        + maps.get().getHomeSite(partitionId).name();
+  }
+
+  private static Throwable convertFailure(int partitionId, Throwable failure) {
+    String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
+    return message.startsWith(PartitionState.REFUSAL_PREFIX)
+        ? new IllegalArgumentException(
+            "partition "
+                + partitionId
+                + ": "
+                + message.substring(PartitionState.REFUSAL_PREFIX.length()))
+        : failure;
+  }
+
+  private CompletableFuture<NodeInfo> findOwner(int partitionId) {
+    ClusterMap map = maps.get();
+    PartitionInfo partition = map.findPartition(partitionId);
+    return partition == null
+        ? CompletableFuture.failedFuture(
+            new AdminException("the map lacks partition " + partitionId))
+        : admin.findOwner(map, partition);
+  }
+}

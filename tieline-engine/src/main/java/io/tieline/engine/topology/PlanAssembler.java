@@ -1,0 +1,132 @@
+package io.tieline.engine.topology;
+
+import io.tieline.engine.partition.change.ChangeSchedule;
+import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.rule.RuleBook;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteSummary;
+import io.tieline.protocol.cluster.SiteVersions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/** Collects the edits of all partitions, and adds what each site needs to coordinate them. */
+final class PlanAssembler {
+  private final ClusterTopology current;
+  private final long version;
+  private final Map<Integer, EditBuilder> builders = new TreeMap<>();
+  private final Set<Transfer> transfers = new LinkedHashSet<>();
+  private final List<PinnedView> pinnedViews = new ArrayList<>();
+
+  PlanAssembler(ClusterTopology current, long version) {
+    this.current = current;
+    this.version = version;
+    current
+        .partitions()
+        .forEach((id, part) -> builders.put(id, new EditBuilder(id, part.topology())));
+  }
+
+  EditBuilder getBuilder(int partitionId) {
+    return Objects.requireNonNull(builders.get(partitionId));
+  }
+
+  void addTransfer(int originId, int destinationId) {
+    transfers.add(new Transfer(originId, destinationId));
+  }
+
+  void addPinnedView(PinnedView view) {
+    pinnedViews.add(view);
+  }
+
+  /** {@code digests} gives the digests that the target has for a site. */
+  TopologyPlan createPlan(IntFunction<SiteSummary> digests, TopologyDiff diff) {
+    List<SiteMap> sites = current.map().getSites();
+    SiteVersions requiredVersions =
+        current
+            .getRequiredVersions()
+            .mergeWith(
+                SiteVersions.create(
+                    sites.size(),
+                    index ->
+                        current.unreachableSites().contains(index)
+                                || digests.apply(index).actorDigest()
+                                    == sites.get(index).summary().actorDigest()
+                            ? 0
+                            : version));
+    Map<Integer, SiteSummary> summaries = new HashMap<>();
+    for (SiteMap site : current.listReachableSites()) {
+      SiteSummary target = digests.apply(site.getIndex());
+      boolean edited =
+          site.partitions().stream().anyMatch(info -> getBuilder(info.id()).isChanged());
+      List<Integer> skippedSites =
+          current.unreachableSites().stream()
+              .filter(index -> edited || site.summary().skippedSites().contains(index))
+              .toList();
+      summaries.put(
+          site.getIndex(),
+          new SiteSummary(
+              target.actorDigest(), target.linkDigest(), requiredVersions, skippedSites));
+      // A site whose map changes needs a coordinator. A version that an uncommitted change made
+      // required is reached in the same way.
+      if (!edited
+          && (!skippedSites.equals(site.summary().skippedSites())
+              || !site.withPartitions(site.partitions(), listPinnedViews(site.getIndex()))
+                  .equals(site)
+              || site.topologyVersion() < requiredVersions.getVersion(site.getIndex()))) {
+        getBuilder(site.partitions().getFirst().id()).markChanged();
+      }
+    }
+    List<String> pendingSites =
+        current.unreachableSites().stream()
+            .filter(index -> !digests.apply(index).hasSameDigests(sites.get(index).summary()))
+            .map(index -> sites.get(index).name())
+            .toList();
+    return new TopologyPlan(
+        current, version, requiredVersions, createEdits(summaries), diff, pendingSites);
+  }
+
+  private Map<Integer, PartitionEdit> createEdits(Map<Integer, SiteSummary> summaries) {
+    long minimumVersion =
+        1
+            + current.partitions().values().stream()
+                .mapToLong(ClusterTopology.Part::newestVersion)
+                .max()
+                .orElse(0);
+    List<Integer> editedIds =
+        builders.keySet().stream().filter(id -> getBuilder(id).isChanged()).toList();
+    Map<Integer, PartitionEdit> edits = new TreeMap<>();
+    for (int partitionId : editedIds) {
+      int siteIndex = PartitionInfo.getSiteIndex(partitionId);
+      // Only a site's first edited partition still finds the summary.
+      SiteSummary summary = summaries.remove(siteIndex);
+      PartitionEdit edit =
+          getBuilder(partitionId)
+              .createEdit(
+                  minimumVersion,
+                  summary == null
+                      ? ChangeSchedule.EMPTY
+                      : new ChangeSchedule(
+                          editedIds, List.copyOf(transfers), listPinnedViews(siteIndex), summary));
+      RuleBook.checkRemovals(
+          Objects.requireNonNull(current.partitions().get(partitionId)).topology().rules(),
+          edit.listRemovedActors());
+      edits.put(partitionId, edit);
+    }
+    return edits;
+  }
+
+  private List<PinnedView> listPinnedViews(int siteIndex) {
+    return pinnedViews.stream()
+        .filter(view -> PartitionInfo.getSiteIndex(view.partitionId()) == siteIndex)
+        .toList();
+  }
+}

@@ -1,0 +1,64 @@
+package io.tieline.engine.topology;
+
+import io.tieline.api.ActorAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What a plan changes, for the operator. Its size does not grow with the change. */
+public final class TopologyDiff {
+  private static final int MAX_EXAMPLE_COUNT = 10;
+  private static final int CONFIRMATION_PERCENT = 5;
+
+  /** What happens to an actor. */
+  public enum Kind {
+    ADDED,
+    REMOVED,
+    /** A source gets another view or partition, or a view another partition. */
+    MOVED,
+    /** A view gets other parameters or links other views. */
+    CHANGED
+  }
+
+  /** The actors of one type to which the same happens, with descriptions of the first few. */
+  public record Group(String type, Kind kind, long count, List<String> examples) {}
+
+  private final Map<String, Group> groups = new TreeMap<>();
+  private long sourceCount;
+  private long removedSourceCount;
+
+  TopologyDiff() {}
+
+  public List<Group> listGroups() {
+    return List.copyOf(groups.values());
+  }
+
+  /** Returns the number of sources before the change. */
+  public long getSourceCount() {
+    return sourceCount;
+  }
+
+  public long getRemovedSourceCount() {
+    return removedSourceCount;
+  }
+
+  /** Returns whether the change removes more than 5% of the sources. */
+  public boolean needsConfirmation() {
+    return 100 * removedSourceCount > CONFIRMATION_PERCENT * sourceCount;
+  }
+
+  void setSourceCounts(long totalCount, long removedCount) {
+    sourceCount = totalCount;
+    removedSourceCount = removedCount;
+  }
+
+  void addActor(ActorAddress address, Kind kind, String detail) {
+    String key = address.type() + " " + kind;
+    Group group = groups.getOrDefault(key, new Group(address.type(), kind, 0, new ArrayList<>()));
+    if (group.count() < MAX_EXAMPLE_COUNT) {
+      group.examples().add(address.id() + " " + detail);
+    }
+    groups.put(key, new Group(group.type(), kind, group.count() + 1, group.examples()));
+  }
+}

@@ -1,0 +1,176 @@
+package io.tieline.engine.topology;
+
+import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+
+/**
+ * The initiator's side of a topology change. Use it on the loop of its {@link AdminClient}.
+ *
+ * <p>A plan is applied by locking every partition of the reachable sites with a compare-and-set on
+ * the status that was read, staging the edits, and committing in the coordinator partition. Until
+ * the commit nothing has changed, and the next change takes the locks over. After it the nodes
+ * complete the change by themselves; see {@link ChangeCoordinator}.
+ */
+public final class TopologyEditor {
+  /** Outlasts a failover. After this long a step before the commit fails, and sites are probed. */
+  static final long PROBE_TIMEOUT_NS = 3_000_000_000L;
+
+  /** The limit on the random delay that keeps two initiators from taking each other's locks. */
+  static final long MAX_BACKOFF_NS = 1_000_000_000L;
+
+  private final AdminClient admin;
+  private final AdminClient probingAdmin;
+  private final PartitionClient partitions;
+  private final PartitionClient probedPartitions;
+  private final String homeSite;
+  private ClusterMap map;
+
+  /** During a cut, edits the side of the first site that answers. */
+  public TopologyEditor(AdminClient admin, ClusterMap map) {
+    this(admin, map, "");
+  }
+
+  /** During a cut, edits the side of {@code homeSite}. {@code map} may be out of date. */
+  public TopologyEditor(AdminClient admin, ClusterMap map, String homeSite) {
+    this.homeSite = homeSite;
+    this.admin = admin;
+    this.map = map;
+    probingAdmin = admin.withRetryTimeout(PROBE_TIMEOUT_NS);
+    partitions = new PartitionClient(admin, () -> this.map);
+    probedPartitions = new PartitionClient(probingAdmin, () -> this.map);
+  }
+
+  /** Reads every partition of the reachable sites. Waits for a change that is in progress. */
+  public CompletableFuture<ClusterTopology> readTopology() {
+    return readTopology(partitionId -> true);
+  }
+
+  /** Reads sources only from the partitions that {@code listsSources} selects. */
+  public CompletableFuture<ClusterTopology> readTopology(IntPredicate listsSources) {
+    return admin.retryStep("read the topology", attempt -> readTopologyOnce(listsSources));
+  }
+
+  /** Fails with {@link AdminException} where {@link #readTopology} would wait. */
+  public CompletableFuture<ClusterTopology> readTopologyOnce(IntPredicate listsSources) {
+    ClusterReader reader = new ClusterReader(probingAdmin, map, listsSources);
+    return reader.readTopology(homeSite).whenComplete((topology, failure) -> map = reader.getMap());
+  }
+
+  /**
+   * Reads, plans and applies a change, and returns the plan once it is finished. Starts again
+   * whenever another change comes first, or {@code planner} throws {@link AdminException}.
+   */
+  public CompletableFuture<TopologyPlan> applyChange(
+      IntPredicate listsSources, Function<ClusterTopology, TopologyPlan> planner) {
+    return admin.retryStep(
+        "change the topology",
+        attempt ->
+            admin
+                .waitForDuration(
+                    attempt == 0 ? 0 : admin.getLoop().getRandom().nextLong(MAX_BACKOFF_NS))
+                .thenCompose(ignored -> readTopologyOnce(listsSources))
+                .thenApply(planner)
+                .thenCompose(plan ->
+                    commitPlanOnce(plan)
+                        .thenCompose(change -> waitUntilFinished(plan, change))
+                        .thenApply(ignored -> plan)));
+  }
+
+  /** Applies {@code plan}, and waits until the change is finished. */
+  public CompletableFuture<Boolean> applyPlan(TopologyPlan plan) {
+    return commitPlan(plan).thenCompose(change -> waitUntilFinished(plan, change));
+  }
+
+  /**
+   * Returns the committed change. Fails with {@link AdminException} if another change came first.
+   * An empty plan only discards the edits of an uncommitted change.
+   */
+  public CompletableFuture<ChangeStatus> commitPlan(TopologyPlan plan) {
+    return commitPlan(plan, partitions);
+  }
+
+  /** Also fails soon if a site has become unreachable, so that the caller can plan without it. */
+  public CompletableFuture<ChangeStatus> commitPlanOnce(TopologyPlan plan) {
+    return commitPlan(plan, probedPartitions);
+  }
+
+  private CompletableFuture<ChangeStatus> commitPlan(TopologyPlan plan, PartitionClient preparer) {
+    ChangeStatus change =
+        new ChangeStatus(
+            plan.version(),
+            admin.getLoop().getRandom().nextLong(),
+            plan.edits().keySet().stream().findFirst().orElse(0),
+            plan.requiredVersions(),
+            Phase.LOCKED);
+    return lockPartitions(preparer, plan, change)
+        .thenCompose(ignored ->
+            AdminClient.runForEach(
+                List.copyOf(plan.edits().values()), edit -> stageEdit(preparer, change, edit)))
+        .thenCompose(ignored ->
+            plan.isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : partitions.submitCommand(
+                    change.coordinatorId(), ChangeCommands.encodeAdvance(change, Phase.COMMITTED)))
+        .thenApply(ignored -> change)
+        .exceptionallyCompose(failure -> {
+          String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
+          return CompletableFuture.failedFuture(
+              message.contains(ChangeCommands.CONFLICT_MESSAGE)
+                  ? new AdminException(message)
+                  : failure);
+        });
+  }
+
+  /** Waits for a change that {@link #commitPlan} returned for {@code plan}. */
+  public CompletableFuture<Boolean> waitUntilFinished(TopologyPlan plan, ChangeStatus change) {
+    return plan.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : partitions.waitForPhase(change.coordinatorId(), change, Phase.FINISHED);
+  }
+
+  private static CompletableFuture<?> lockPartitions(
+      PartitionClient preparer, TopologyPlan plan, ChangeStatus change) {
+    Map<Integer, ClusterTopology.Part> parts = plan.base().partitions();
+    // A prepared edit may be discarded only after its coordinator can no longer commit it.
+    List<Integer> conflictingIds =
+        parts.values().stream()
+            .map(ClusterTopology.Part::status)
+            .filter(status -> status.phase() == Phase.PREPARED)
+            .map(ChangeStatus::coordinatorId)
+            .distinct()
+            .toList();
+    if (plan.isEmpty() && conflictingIds.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    Function<Integer, CompletableFuture<Boolean>> lock =
+        id ->
+            preparer.submitCommand(
+                id,
+                ChangeCommands.encodeLock(change, Objects.requireNonNull(parts.get(id)).status()));
+    List<Integer> ids = List.copyOf(parts.keySet());
+    return AdminClient.runForEach(conflictingIds, lock)
+        // Of two changes that read the same statuses, only one gets past the first partition.
+        .thenCompose(ignored -> lock.apply(ids.getFirst()))
+        .thenCompose(ignored -> AdminClient.runForEach(ids, lock));
+  }
+
+  private static CompletableFuture<Boolean> stageEdit(
+      PartitionClient preparer, ChangeStatus change, PartitionEdit edit) {
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
+    for (byte[] command : ChangeCommands.encodeEdit(change, edit)) {
+      result = result.thenCompose(ignored -> preparer.submitCommand(edit.partitionId(), command));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,267 @@
+package io.tieline.engine.topology;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.ChangeSchedule;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * A node's part in topology changes. For each partition that it owns, it answers reads and exports,
+ * activates a sealed edit when the site's map has its version, coordinates a committed change, and
+ * repairs links after a cut.
+ */
+public final class TopologyService {
+  /** Request: a partition id. Reply: its {@link ChangeStatus}. */
+  static final String STATUS_METHOD = "topology.status";
+
+  /**
+   * Request: a partition id, whether to list sources, an offset. Reply: status, newest version,
+   * total length, one chunk.
+   */
+  static final String READ_METHOD = "topology.read";
+
+  /**
+   * Request: a partition id, the change, a destination, a position. Reply: next position, states.
+   */
+  static final String EXPORT_METHOD = "topology.export";
+
+  /** Request: a partition id, a site index. Succeeds if this node reaches that site. */
+  static final String PROBE_METHOD = "topology.probe";
+
+  private static final long RETRY_DELAY_NS = 100_000_000;
+
+  /**
+   * An activation rebuilds a partition on the event loop. This is longer than its commit, so that a
+   * node's other partitions are served between two of them.
+   */
+  private static final long ACTIVATION_INTERVAL_NS = 30_000_000;
+
+  private interface OwnerHandler {
+    void writeReply(PartitionState state, WireReader request, WireWriter reply);
+  }
+
+  private final EventLoop loop;
+  private final NodeDirectory directory;
+  private final PartitionHost host;
+  private final AdminClient admin;
+  private final Timer checkTimer;
+  private final LinkRepairer repairer;
+
+  // The ids of the changes for which a coordinator is running.
+  private final Set<Long> coordinatedChangeIds = new HashSet<>();
+  private final Set<Long> delegatedChangeIds = new HashSet<>();
+
+  private long nextActivationNs = Long.MIN_VALUE;
+  private boolean splitting;
+
+  public TopologyService(
+      EventLoop loop,
+      NodeDirectory directory,
+      ControlServer server,
+      ControlClient control,
+      PartitionHost host) {
+    this.loop = loop;
+    this.directory = directory;
+    this.host = host;
+    admin = new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+    repairer =
+        new LinkRepairer(
+            loop, directory, host, admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
+    checkTimer = loop.createTimer(this::checkPartitions);
+    Runnable requestCheck = () -> checkTimer.scheduleBy(loop.getNowNs());
+    directory.addMapListener(requestCheck);
+    host.addOwnershipListener(partitionId -> requestCheck.run());
+    host.setChangeListener(requestCheck);
+    registerMethod(
+        server,
+        STATUS_METHOD,
+        (state, request, reply) -> state.getChange().getStatus().write(reply));
+    registerMethod(server, READ_METHOD, TopologyService::writeTopology);
+    registerMethod(server, EXPORT_METHOD, TopologyService::writeExport);
+    server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
+  }
+
+  private void handleProbe(WireReader request, ControlCallback reply) {
+    ClusterMap map = directory.getMap();
+    if (host.findOwnedState(request.readVarInt()) == null || map == null) {
+      reply.onFailure("this node does not own the partition");
+      return;
+    }
+    SiteProbe.probeSite(admin, map, request.readIndex(map.getSites().size()))
+        .whenComplete((owner, failure) -> {
+          if (failure == null) {
+            reply.onSuccess(new WireWriter(0));
+          } else {
+            reply.onFailure("this node cannot reach the site");
+          }
+        });
+  }
+
+  /** Starts to split a partition of this site, unless this node is already splitting one. */
+  public void splitPartition(int partitionId, int partCount) {
+    ClusterMap map = directory.getMap();
+    if (splitting || map == null || map.findPartition(partitionId) == null) {
+      return;
+    }
+    splitting = true;
+    loop.getLog()
+        .logInfo(
+            "splitting partition "
+                + partitionId
+                + " into "
+                + partCount
+                + " parts because of its load");
+    new PartitionSplitter(admin, map, message -> {})
+        .splitPartition(partitionId, partCount)
+        .whenComplete((site, failure) -> {
+          splitting = false;
+          if (failure != null) {
+            loop.getLog()
+                .logWarning(
+                    "could not split partition "
+                        + partitionId
+                        + ": "
+                        + AdminClient.unwrapFailure(failure).getMessage());
+          }
+        });
+  }
+
+  private void registerMethod(ControlServer server, String method, OwnerHandler handler) {
+    server.register(
+        method,
+        Role.ADMIN,
+        (request, reply) -> {
+          int partitionId = request.readVarInt();
+          PartitionState state = host.findOwnedState(partitionId);
+          if (state == null) {
+            reply.onFailure("this node does not own partition " + partitionId);
+            return;
+          }
+          WireWriter body = new WireWriter();
+          try {
+            handler.writeReply(state, request, body);
+          } catch (IllegalArgumentException exception) {
+            reply.onFailure(String.valueOf(exception.getMessage()));
+            return;
+          }
+          reply.onSuccess(body);
+        });
+  }
+
+  private static void writeTopology(PartitionState state, WireReader request, WireWriter reply) {
+    WireWriter topology = state.describeTopology(request.readBoolean()).write(new WireWriter());
+    int offset = Math.min(request.readVarInt(), topology.getLength());
+    state
+        .getChange()
+        .getStatus()
+        .write(reply)
+        .writeVarLong(Objects.requireNonNull(state.getGraph()).getNewestVersion())
+        .writeVarLong(topology.getLength())
+        .writeRaw(
+            topology.getArray(),
+            offset,
+            Math.min(2 * ChangeCommands.CHUNK_BYTES, topology.getLength() - offset));
+  }
+
+  private static void writeExport(PartitionState state, WireReader request, WireWriter reply) {
+    WireWriter states = new WireWriter();
+    WireWriter rules = new WireWriter();
+    int nextPosition =
+        state
+            .getChange()
+            .exportStates(
+                ChangeStatus.read(request),
+                Objects.requireNonNull(state.getGraph()),
+                state.getRules(),
+                request.readVarInt(),
+                request.readVarInt(),
+                states,
+                rules);
+    reply
+        .writeVarLong(nextPosition + 1)
+        .writeBytes(states.toByteArray())
+        .writeBytes(rules.toByteArray());
+  }
+
+  private void checkPartitions() {
+    repairer.requestProbe();
+    SiteMap site = directory.getOwnSite();
+    for (int partitionId : host.listPartitionIds()) {
+      PartitionState state = host.findOwnedState(partitionId);
+      if (site == null || state == null || !state.getChange().getStatus().isInProgress()) {
+        continue;
+      }
+      checkTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS);
+      ChangeStatus status = state.getChange().getStatus();
+      ChangeSchedule schedule = state.getChange().getSchedule();
+      if (status.coordinatorId() == partitionId) {
+        startCoordinator(
+            status,
+            coordinatedChangeIds,
+            steps -> new ChangeCoordinator(steps, schedule).completeChange());
+      }
+      if (!schedule.partitionIds().isEmpty()
+          && !status.phase().isBefore(Phase.DELEGATED)
+          && status.phase().isBefore(Phase.SITE_RELEASED)) {
+        startCoordinator(
+            status,
+            delegatedChangeIds,
+            steps -> new SiteCoordinator(steps, schedule, site.getIndex()).completeSite());
+      }
+      if (status.phase() == Phase.SEALED && site.topologyVersion() >= status.version()) {
+        activateChange(partitionId);
+      }
+    }
+  }
+
+  private void activateChange(int partitionId) {
+    if (loop.getNowNs() >= nextActivationNs) {
+      nextActivationNs = loop.getNowNs() + ACTIVATION_INTERVAL_NS;
+      host.activateChange(partitionId);
+    } else {
+      checkTimer.scheduleBy(nextActivationNs);
+    }
+  }
+
+  /** After a failure, the next check starts another coordinator. */
+  private void startCoordinator(
+      ChangeStatus status,
+      Set<Long> runningIds,
+      Function<ChangeSteps, CompletableFuture<?>> coordinator) {
+    if (!runningIds.add(status.changeId())) {
+      return;
+    }
+    coordinator
+        .apply(new ChangeSteps(admin, () -> Objects.requireNonNull(directory.getMap()), status))
+        .whenComplete((result, failure) -> {
+          runningIds.remove(status.changeId());
+          if (failure != null) {
+            loop.getLog()
+                .logWarning(
+                    "topology change "
+                        + status.version()
+                        + " is delayed: "
+                        + AdminClient.unwrapFailure(failure).getMessage());
+          }
+        });
+  }
+}

@@ -1,0 +1,246 @@
+package io.tieline.engine.catalog.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventSchema;
+import io.tieline.api.Graph;
+import io.tieline.api.LinkPriority;
+import io.tieline.api.ViewDefinition;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Endpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class PlacementPlannerTest {
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(
+          1,
+          "test",
+          Map.of(),
+          List.of(
+              new ActorSchema(
+                  "source",
+                  List.of(),
+                  LinkPriority.LOW,
+                  false,
+                  new EventSchema("events", "id", List.of())),
+              new ActorSchema("leaf", List.of(), LinkPriority.NORMAL, false, null),
+              new ActorSchema("root", List.of(), LinkPriority.HIGH, true, null)),
+          1_000,
+          6_000);
+  private static final PlacementLimits LIMITS = new PlacementLimits(50, 4_000);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 7, 30, 250})
+  void balancesOwnersAndReplicasOverFewPeers(int nodeCount) {
+    Placement placement = plan(createLeaves(6_000), createNodes("a", nodeCount));
+    SiteMap site = placement.sites().getFirst();
+
+    int partitionsPerNode = site.partitions().size() / nodeCount;
+    int replicaCount = Math.min(3, nodeCount);
+    assertThat(partitionsPerNode).isPositive();
+    for (NodeInfo node : site.nodes()) {
+      List<PartitionInfo> hosted =
+          site.partitions().stream()
+              .filter(group -> group.replicas().contains(node.name()))
+              .toList();
+      assertThat(hosted).hasSize(replicaCount * partitionsPerNode);
+      assertThat(hosted)
+          .filteredOn(group -> group.replicas().getFirst().equals(node.name()))
+          .hasSize(partitionsPerNode);
+      assertThat(hosted.stream().flatMap(group -> group.replicas().stream()).distinct())
+          .hasSizeLessThanOrEqualTo(5);
+    }
+    List<Long> sizes =
+        placement.viewsByPartition().values().stream()
+            .map(views -> new Graph(views).countSources())
+            .toList();
+    double meanSize = sizes.stream().mapToLong(Long::longValue).average().orElseThrow();
+    assertThat(sizes)
+        .allSatisfy(size ->
+            assertThat((double) size).isBetween(0.7 * meanSize, Math.min(1.3 * meanSize, 4_800)));
+  }
+
+  @Test
+  void keepsASmallPlacementGroupInOnePartition() {
+    List<ViewDefinition> views = createLeaves(3_000);
+    Placement placement = plan(views, createNodes("a", 3));
+
+    assertThat(placement.viewsByPartition()).hasSizeGreaterThan(3);
+    assertThat(
+            views.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        ViewDefinition::placementPath,
+                        Collectors.mapping(
+                            view -> placement.partitionsByView().get(view.address()),
+                            Collectors.toSet())))
+                .values())
+        .allSatisfy(partitionIds -> assertThat(partitionIds).hasSize(1));
+  }
+
+  @Test
+  void givesAWideViewsPartitionFewerSources() {
+    List<ViewDefinition> views = createLeaves(600);
+    ActorAddress root = new ActorAddress("root", "R");
+    views.add(
+        new ViewDefinition(
+            root,
+            "a",
+            List.of(),
+            List.of(),
+            "",
+            List.of(),
+            views.subList(0, 356).stream().map(ViewDefinition::address).toList(),
+            Map.of()));
+    Placement placement = plan(views, createNodes("a", 3));
+
+    List<Long> sizes =
+        placement.viewsByPartition().values().stream()
+            .map(group -> new Graph(group).countSources())
+            .toList();
+    assertThat(placement.partitionsByView()).containsEntry(root, 1);
+    assertThat(sizes.getFirst()).isLessThan(sizes.getLast() - 1_000);
+    assertThat(placement.sites().getFirst().pinnedViews())
+        .singleElement()
+        .satisfies(view -> assertThat(view.address()).isEqualTo(root));
+  }
+
+  @Test
+  void givesATinyOrEmptySiteOnePartition() {
+    List<NodeInfo> nodes = new ArrayList<>(createNodes("b", 3));
+    nodes.addAll(createNodes("a", 6));
+    Placement placement = plan(createLeaves(2), nodes);
+
+    assertThat(placement.sites())
+        .extracting(site -> site.name() + ":" + site.partitions().size())
+        .containsExactly("a:1", "b:1");
+    assertThat(plan(createLeaves(2), nodes.reversed())).isEqualTo(placement);
+  }
+
+  @Test
+  void splitsARunningPartitionBetweenItsNarrowestGroups() {
+    List<ViewDefinition> leaves = createLeaves(240);
+    List<ViewDefinition> views = new ArrayList<>(leaves);
+    for (int group = 0; group <= 40; group++) {
+      int remainder = group;
+      // The last view links every leaf, and each other one links six.
+      List<ActorAddress> inputs =
+          IntStream.range(0, 240)
+              .filter(index -> remainder == 40 || index % 40 == remainder)
+              .mapToObj(index -> leaves.get(index).address())
+              .toList();
+      views.add(
+          new ViewDefinition(
+              new ActorAddress("root", "G" + group),
+              "a",
+              List.of(),
+              List.of(),
+              "",
+              List.of(),
+              inputs,
+              Map.of()));
+    }
+    List<List<ActorAddress>> parts = SplitPlanner.splitViews(views, 3);
+
+    assertThat(parts).hasSize(3).allSatisfy(part -> assertThat(part).hasSizeBetween(70, 120));
+    assertThat(parts.stream().flatMap(List::stream))
+        .containsExactlyInAnyOrderElementsOf(views.stream().map(ViewDefinition::address).toList());
+    assertThat(parts.getFirst()).contains(views.getLast().address());
+    for (ViewDefinition group : views.subList(240, 280)) {
+      assertThat(parts)
+          .filteredOn(part -> part.contains(group.address()))
+          .singleElement()
+          .satisfies(part -> assertThat(part).containsAll(group.inputs()));
+    }
+  }
+
+  @Test
+  void namesTheCauseOfInconsistentInput() {
+    List<NodeInfo> nodes = createNodes("a", 1);
+    ViewDefinition leaf = createLeaves(1).getFirst();
+    ActorAddress other = new ActorAddress("leaf", "other");
+
+    assertThatThrownBy(() -> plan(List.of(leaf), createNodes("b", 1)))
+        .hasMessageContaining("site 'a', which has no node");
+    assertThatThrownBy(() -> plan(List.of(leaf), List.of(nodes.getFirst(), nodes.getFirst())))
+        .hasMessageContaining("both have the name");
+    assertThatThrownBy(() -> plan(List.of(leaf, leaf), nodes))
+        .hasMessageContaining("defined twice");
+    assertThatThrownBy(() ->
+            plan(
+                List.of(
+                    leaf,
+                    new ViewDefinition(
+                        other,
+                        "a",
+                        List.of(),
+                        List.of(),
+                        "source",
+                        leaf.sourceIds(),
+                        List.of(),
+                        Map.of())),
+                nodes))
+        .hasMessageContaining("listed twice");
+    assertThatThrownBy(() ->
+            plan(
+                List.of(
+                    new ViewDefinition(
+                        other,
+                        "a",
+                        List.of(),
+                        List.of(),
+                        "",
+                        List.of(),
+                        List.of(leaf.address()),
+                        Map.of())),
+                nodes))
+        .hasMessageContaining("not defined before it");
+  }
+
+  private static Placement plan(List<ViewDefinition> views, List<NodeInfo> nodes) {
+    return PlacementPlanner.planPlacement(new Graph(views), nodes, SETTINGS, LIMITS);
+  }
+
+  private static List<NodeInfo> createNodes(String site, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new NodeInfo(site + index, site, new Endpoint(site + index, 1), ""))
+        .toList();
+  }
+
+  /** Returns views of uneven size, whose placement groups of about ten are interleaved. */
+  private static List<ViewDefinition> createLeaves(int count) {
+    Random random = new Random(1);
+    List<ViewDefinition> views = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      String id = "L" + index;
+      List<String> sourceIds =
+          IntStream.range(0, 1 + random.nextInt(20)).mapToObj(number -> id + "-" + number).toList();
+      List<String> path = List.of("R", "S" + random.nextInt(1 + count / 10));
+      views.add(
+          new ViewDefinition(
+              new ActorAddress("leaf", id),
+              "a",
+              path,
+              List.of(),
+              "source",
+              sourceIds,
+              List.of(),
+              Map.of()));
+    }
+    return views;
+  }
+}

@@ -1,0 +1,225 @@
+package io.tieline.engine.sequence;
+
+import static io.tieline.engine.sequence.SequenceOutcome.CONFLICT;
+import static io.tieline.engine.sequence.SequenceOutcome.DUPLICATE;
+import static io.tieline.engine.sequence.SequenceOutcome.EXPIRED;
+import static io.tieline.engine.sequence.SequenceOutcome.LATE;
+import static io.tieline.engine.sequence.SequenceOutcome.NEWEST;
+import static io.tieline.engine.sequence.TrackedSources.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.ingest.EventValidator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which events are shown, late, duplicates or contradictions. */
+class SequenceTrackerTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final long YEAR_MS = 365 * 24 * HOUR_MS;
+  private static final long YEAR_2000_MS = 946_684_800_000L;
+
+  private final TrackedSources sources = new TrackedSources(4, 0);
+
+  private SequenceOutcome recordEvent(long generation, long sequence, long timestampMs) {
+    return sources.recordEvent(3, generation, sequence, timestampMs);
+  }
+
+  private SequenceOutcome recordTimestamp(long timestampMs) {
+    return recordEvent(0, timestampMs, timestampMs);
+  }
+
+  private long advanceClock() {
+    sources.wallClockMs += 2000;
+    return sources.wallClockMs;
+  }
+
+  /** Sends current readings with the sequences {@code first} to {@code last}. */
+  private void assertCurrentReadings(
+      long first, long last, long clockErrorMs, SequenceOutcome expected) {
+    for (long sequence = first; sequence <= last; sequence++) {
+      assertThat(recordEvent(0, sequence, advanceClock() + clockErrorMs))
+          .as("sequence %d", sequence)
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void countsBackfillBelowTheFirstSequenceOnce() {
+    assertThat(recordEvent(0, 100, 100)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 90, 90)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 0, 0)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 90, 90)).isEqualTo(DUPLICATE);
+    assertThat(recordEvent(0, 0, 0)).isEqualTo(DUPLICATE);
+    assertThat(recordEvent(0, 101, 101)).isEqualTo(NEWEST);
+  }
+
+  @Test
+  void reportsACounterResetAsAConflict() {
+    recordEvent(0, 1, 1000);
+    recordEvent(0, 2, 2000);
+    assertThat(recordEvent(0, 1, 1000)).isEqualTo(DUPLICATE);
+    assertThat(recordEvent(0, 1, 2000)).isEqualTo(CONFLICT);
+    assertThat(recordEvent(0, 1, 2001)).isEqualTo(CONFLICT);
+    assertThat(recordEvent(0, 1, 2001)).isEqualTo(CONFLICT);
+    assertThat(recordEvent(1, 1, 2001)).isEqualTo(NEWEST);
+  }
+
+  @Test
+  void keepsThePreviousGenerations() {
+    recordEvent(2, 7, 10);
+    assertThat(recordEvent(3, 1, 20)).isEqualTo(NEWEST);
+    assertThat(recordEvent(2, 7, 10)).isEqualTo(DUPLICATE);
+    assertThat(recordEvent(2, 8, 11)).isEqualTo(LATE);
+    assertThat(recordEvent(2, 8, 11)).isEqualTo(DUPLICATE);
+    assertThat(recordEvent(1, 7, 5)).isEqualTo(LATE);
+    for (int generation = 4; generation <= 6; generation++) {
+      recordEvent(generation, 1, 20);
+    }
+    assertThat(recordEvent(2, 7, 10)).isEqualTo(DUPLICATE);
+    assertThat(recordEvent(1, 7, 5)).isEqualTo(EXPIRED);
+  }
+
+  @Test
+  void handlesTheExtremeSequences() {
+    long highest = EventValidator.MAX_SEQUENCE;
+    assertThat(recordEvent(0, 0, 0)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, highest, 0)).isEqualTo(NEWEST);
+    assertThat(recordEvent(Long.MAX_VALUE, highest, 0)).isEqualTo(NEWEST);
+    for (long generation : new long[] {0, Long.MAX_VALUE}) {
+      assertThat(recordEvent(generation, highest, 0)).isEqualTo(DUPLICATE);
+      assertThat(recordEvent(generation, highest - 1, 0)).isEqualTo(LATE);
+    }
+    assertThat(recordEvent(1, highest, 0)).isEqualTo(LATE);
+    assertThat(recordEvent(1, highest, 0)).isEqualTo(DUPLICATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, HOUR_MS, -HOUR_MS, -START_MS})
+  void showsCountersAroundAReadingWithoutASequence(long clockErrorMs) {
+    assertCurrentReadings(1, 1, clockErrorMs, NEWEST);
+    long unnumberedMs = advanceClock();
+    assertThat(recordTimestamp(unnumberedMs)).isEqualTo(NEWEST);
+    assertCurrentReadings(2, 9, clockErrorMs, NEWEST);
+    assertThat(recordTimestamp(unnumberedMs)).isEqualTo(DUPLICATE);
+    assertThat(recordTimestamp(unnumberedMs - 1)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 1, START_MS + 2000 + clockErrorMs)).isEqualTo(DUPLICATE);
+  }
+
+  @Test
+  void ordersCountersAndTimestampsByTime() {
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 1, START_MS - HOUR_MS)).isEqualTo(LATE);
+    assertCurrentReadings(START_MS * 1000, START_MS * 1000 + 3, 0, NEWEST);
+    assertThat(recordTimestamp(START_MS + 2001)).isEqualTo(LATE);
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
+  }
+
+  @Test
+  void reportsAWrappedCounterAsAConflict() {
+    assertCurrentReadings(65534, 65535, 0, NEWEST);
+    assertCurrentReadings(0, 100, 0, CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, HOUR_MS, YEAR_MS, -HOUR_MS})
+  void reportsReadingsAfterAFarFutureSequenceAsConflicts(long clockErrorMs) {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    assertCurrentReadings(4_000_000_000L, 4_000_000_000L, clockErrorMs, NEWEST);
+    assertCurrentReadings(6, 100, 0, CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, YEAR_2000_MS})
+  void reportsAResetOfCounterAndClockAsAConflict(long epochMs) {
+    assertCurrentReadings(50, 60, 0, NEWEST);
+    assertCurrentReadings(62, 70, 0, NEWEST);
+    sources.wallClockMs += HOUR_MS;
+    assertCurrentReadings(90, 100, 0, NEWEST);
+    assertCurrentReadings(0, 100, epochMs - sources.wallClockMs, CONFLICT);
+    sources.backfill = true;
+    assertThat(recordEvent(0, 1, epochMs)).isEqualTo(LATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {120_000, HOUR_MS, YEAR_MS})
+  void reportsACounterResetAfterAFutureTimestampAsAConflict(long clockErrorMs) {
+    assertCurrentReadings(5, 20, 0, NEWEST);
+    assertCurrentReadings(21, 21, clockErrorMs, NEWEST);
+    assertCurrentReadings(0, 21, 0, CONFLICT);
+    assertCurrentReadings(22, 30, 0, NEWEST);
+    assertCurrentReadings(0, 30, 0, CONFLICT);
+  }
+
+  @Test
+  void reportsACurrentReadingOfALowerGenerationAsAConflict() {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    long delayedMs = advanceClock();
+    assertThat(recordEvent(7, 1, 0)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 6, delayedMs)).isEqualTo(LATE);
+    sources.wallClockMs += 6000;
+    assertCurrentReadings(7, 20, 0, CONFLICT);
+    assertThat(recordEvent(3, 1, advanceClock())).isEqualTo(CONFLICT);
+  }
+
+  @Test
+  void reportsAWrappedCounterWithAStoppedClockAsAConflict() {
+    assertThat(recordEvent(0, 65535, START_MS)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 65500, START_MS)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 0, START_MS)).isEqualTo(CONFLICT);
+    sources.backfill = true;
+    assertThat(recordEvent(0, 0, START_MS)).isEqualTo(LATE);
+  }
+
+  @Test
+  void reportsACounterResetAfterTheClockSteppedBackAsAConflict() {
+    assertCurrentReadings(1, 16, 0, NEWEST);
+    assertCurrentReadings(17, 17, -9000, NEWEST);
+    assertCurrentReadings(0, 1, -9000, CONFLICT);
+  }
+
+  @Test
+  void savesTheLateFirstReadingOfAMeterWhoseClockIsAhead() {
+    for (int count = 0; count < 7; count++) {
+      recordTimestamp(advanceClock() + 14_000);
+    }
+    assertThat(recordTimestamp(START_MS + 14_000)).isEqualTo(LATE);
+  }
+
+  @Test
+  void reportsAnOmittedGenerationAsAConflict() {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    assertThat(recordEvent(1, 6, advanceClock())).isEqualTo(NEWEST);
+    assertCurrentReadings(7, 20, 0, CONFLICT);
+  }
+
+  @Test
+  void reportsCurrentReadingsBelowAFutureTimestampAsConflicts() {
+    recordTimestamp(advanceClock());
+    assertThat(recordTimestamp(advanceClock() + 50_001)).isEqualTo(NEWEST);
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(CONFLICT);
+    sources.backfill = true;
+    assertThat(recordTimestamp(sources.wallClockMs)).isEqualTo(LATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000, HOUR_MS, -HOUR_MS, -START_MS})
+  void savesLateReadingsOfAMeterWithAWrongClock(long clockErrorMs) {
+    assertCurrentReadings(1, 5, clockErrorMs, NEWEST);
+    sources.wallClockMs += 2 * HOUR_MS;
+    assertCurrentReadings(3606, 3610, clockErrorMs, NEWEST);
+    for (long sequence = 3605; sequence > 5; sequence--) {
+      assertThat(recordEvent(0, sequence, START_MS + 2000 * sequence + clockErrorMs))
+          .isEqualTo(LATE);
+    }
+  }
+
+  @Test
+  void savesALateReadingFromBeforeTheClockSteppedBack() {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    long delayedMs = advanceClock();
+    assertCurrentReadings(7, 9, -HOUR_MS, NEWEST);
+    assertThat(recordEvent(0, 6, delayedMs)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 6, delayedMs)).isEqualTo(DUPLICATE);
+  }
+}

@@ -1,0 +1,63 @@
+package io.tieline.formats;
+
+import io.tieline.csv.CsvException;
+import io.tieline.csv.CsvTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads one event from each row of a table. */
+final class CsvEventReader extends EventReader {
+  private static final int ID_COLUMN = 0;
+
+  private final CsvTable table;
+  private final int[] columnIndexes;
+
+  CsvEventReader(InputStream input, EventLayout layout) throws IOException {
+    super(layout);
+    List<String> required = new ArrayList<>(List.of(schema.idField()));
+    List<String> optional = new ArrayList<>();
+    for (int index = 0; index < valueNames.size(); index++) {
+      boolean isRequired =
+          index == TIMESTAMP
+              || (index >= FIRST_FIELD && schema.fields().get(index - FIRST_FIELD).required());
+      (isRequired ? required : optional).add(valueNames.get(index));
+    }
+    columnIndexes =
+        valueNames.stream()
+            .mapToInt(name ->
+                required.contains(name)
+                    ? required.indexOf(name)
+                    : required.size() + optional.indexOf(name))
+            .toArray();
+    try {
+      table = new CsvTable(input, required, optional, this::addIgnoredName);
+    } catch (CsvException exception) {
+      throw new MalformedInputException(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  @Override
+  boolean parseEvent() throws IOException {
+    if (!table.readRow()) {
+      return false;
+    }
+    lineNumber = table.getLineNumber();
+    try {
+      idLength = table.copyAscii(ID_COLUMN, idBytes);
+      if (idLength < 0) {
+        idLength = 0;
+        setId(table.getText(ID_COLUMN));
+      }
+      for (int index = 0; index < columnIndexes.length; index++) {
+        if (!table.isEmpty(columnIndexes[index])) {
+          setValue(index, table.getInteger(columnIndexes[index]));
+        }
+      }
+    } catch (CsvException exception) {
+      rejectEvent(String.valueOf(exception.getMessage()));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,48 @@
+package io.tieline.formats;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.csv.CsvException;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.EventValidator;
+import java.util.Locale;
+
+/** The words in which users see an event's result. */
+public final class EventErrors {
+  private EventErrors() {}
+
+  /**
+   * Returns the snake_case code, such as {@code unknown_meter} for a source type named {@code
+   * meter}.
+   */
+  public static String getReason(EventResult result, ActorSchema source) {
+    return result == EventResult.UNKNOWN_SOURCE
+        ? "unknown_" + source.name()
+        : result.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Explains the result of an event of the source {@code id}. */
+  public static String describeResult(EventResult result, ActorSchema source, String id) {
+    String subject = source.name() + " " + CsvException.quoteText(id);
+    return switch (result) {
+      case SAVED, DUPLICATE -> "the event of " + subject + " is saved";
+      case OWNER_UNREACHABLE, MOVED ->
+          "the owner of " + subject + " did not confirm the event in time";
+      case OVERLOADED -> "the queue to the owner of " + subject + " is full";
+      case UNKNOWN_SOURCE -> "the topology has no " + subject;
+      case INVALID_FIELD -> "a field of the event of " + subject + " is out of range";
+      case IMPLAUSIBLE_VALUE ->
+          "a field of the event of " + subject + " is a no-data code or physically impossible";
+      case EXPIRED ->
+          "the event is too old for " + subject + " to tell whether it was already saved";
+      case TIMESTAMP_IN_FUTURE ->
+          "timestamp_ms of "
+              + subject
+              + " is more than "
+              + EventValidator.MAX_FUTURE_MS
+              + " ms ahead of the cluster's clock, and there is no sequence";
+      case SEQUENCE_CONFLICT ->
+          subject
+              + " has events that contradict this sequence, generation and timestamp; after a counter reset, raise generation";
+    };
+  }
+}

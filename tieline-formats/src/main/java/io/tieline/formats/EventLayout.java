@@ -1,0 +1,39 @@
+package io.tieline.formats;
+
+import io.tieline.api.EventField;
+import io.tieline.api.EventSchema;
+import io.tieline.csv.ColumnNames;
+import io.tieline.protocol.ingest.EventValidator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What readers derive from a schema. That costs more than parsing one event, so the readers of many
+ * small inputs should share an instance. Immutable.
+ */
+public final class EventLayout {
+  final EventSchema schema;
+  final EventValidator validator;
+
+  /** The names of an event's values, in order. */
+  final List<String> valueNames;
+
+  /** The index of each value by its name and its normalized name; the id's is the value count. */
+  final Map<String, Integer> keyIndexes = new HashMap<>();
+
+  public EventLayout(EventSchema schema) {
+    this.schema = schema;
+    validator = new EventValidator(schema);
+    valueNames =
+        Stream.concat(
+                Stream.of("generation", "sequence", "timestamp_ms"),
+                schema.fields().stream().map(EventField::name))
+            .toList();
+    valueNames.forEach(name -> keyIndexes.put(name, keyIndexes.size()));
+    keyIndexes.put(schema.idField(), valueNames.size());
+    Map.copyOf(keyIndexes)
+        .forEach((name, index) -> keyIndexes.putIfAbsent(ColumnNames.normalizeName(name), index));
+  }
+}

@@ -1,0 +1,10 @@
+package io.tieline.formats;
+
+/** The input as a whole cannot be read, unlike one malformed event. */
+public final class MalformedInputException extends IllegalArgumentException {
+  private static final long serialVersionUID = 1;
+
+  MalformedInputException(String message) {
+    super(message);
+  }
+}

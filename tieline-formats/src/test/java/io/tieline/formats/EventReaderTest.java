@@ -1,0 +1,154 @@
+package io.tieline.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.api.EventField;
+import io.tieline.api.EventSchema;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EventReaderTest {
+  private static final EventSchema SCHEMA =
+      new EventSchema(
+          "samples",
+          "id",
+          List.of(
+              new EventField("level", true, -5000, 5000), new EventField("total", false, 0, 99)));
+  private static final String VALID = "{\"id\":\"a\",\"timestamp_ms\":7,\"level\":1}";
+  private static final String VALID_EVENT = "a[-, -, 7, 1, -]";
+
+  private static List<String> readEvents(EventFormat format, String text) throws IOException {
+    EventReader reader =
+        format.openReader(new ByteArrayInputStream(text.getBytes(UTF_8)), new EventLayout(SCHEMA));
+    List<String> events = new ArrayList<>();
+    while (reader.readEvent()) {
+      events.add(
+          reader.getError() != null
+              ? "line " + reader.getLineNumber() + ": " + reader.getError()
+              : reader.getId()
+                  + Arrays.toString(
+                          new long[] {
+                            reader.getGeneration(),
+                            reader.getSequence(),
+                            reader.getTimestampMs(),
+                            reader.getFields()[0],
+                            reader.getFields()[1]
+                          })
+                      .replace(Long.toString(ActorSchema.NULL), "-"));
+    }
+    return events;
+  }
+
+  @Test
+  void allFormatsGiveTheSameEvents() throws IOException {
+    String first =
+        "{\"level\":-1921.0,\"id\":\"é/1\",\"note\":{\"id\":[1]},\"timestamp_ms\":1e3,\"total\":null}";
+    String second =
+        "{\"id\":17,\"timestamp_ms\":2,\"sequence\":3,\"Generation\":4,\"level\":5,\"total\":6}";
+    List<String> expected = List.of("é/1[-, -, 1000, -1921, -]", "17[4, 3, 2, 5, 6]");
+    assertThat(readEvents(EventFormat.JSON, "\ufeff[" + first + ",\n" + second + "]"))
+        .isEqualTo(expected);
+    assertThat(readEvents(EventFormat.JSON_LINES, "\ufeff" + first + "\r\n \r\n" + second))
+        .isEqualTo(expected);
+    assertThat(
+            readEvents(
+                EventFormat.CSV,
+                "total;ID;level;generation;sequence;timestamp_ms\n;é/1;-1921.0;;;1000\n6;17;5;4;3;2"))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @EnumSource(EventFormat.class)
+  void readsNamesWithUnitsAndListsIgnoredNames(EventFormat format) throws IOException {
+    String object = "{\"id\":\"a\",\"timestampMs\":7,\"level\":1,\"(Total)\":9,\"totl\":8}";
+    String text =
+        switch (format) {
+          case JSON -> "[" + object + "]";
+          case JSON_LINES -> object;
+          case CSV -> "id,Timestamp (ms),level,(Total),totl\na,7,1,9,8";
+        };
+    assertThat(readEvents(format, text)).containsExactly("a[-, -, 7, 1, 9]");
+    EventReader reader =
+        format.openReader(new ByteArrayInputStream(text.getBytes(UTF_8)), new EventLayout(SCHEMA));
+    assertThat(reader.readEvent()).isTrue();
+    assertThat(reader.getIgnoredNames()).containsExactly("totl");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{\"id\":\"a\",\"timestamp_ms\":7}|level is required",
+        "{\"timestamp_ms\":7,\"level\":1}|id is required",
+        "{\"id\":\"a\",\"timestamp_ms\":7,\"level\":1,\"level\":2}|appears twice",
+        "{\"id\":\"a\",\"timestamp_ms\":7,\"level\":1.5}|not a 64-bit integer",
+        "{\"id\":\"a\",\"timestamp_ms\":18446744073709551623,\"level\":1}|not a 64-bit integer",
+        "{\"id\":\"a\",\"timestamp_ms\":1e999999999,\"level\":1}|not a 64-bit integer",
+        "{\"id\":\"a\",\"timestamp_ms\":7,\"level\":1,\"total\":-9223372036854775808}|out of range",
+        "{\"id\":\"a\",\"timestamp_ms\":7,\"level\":5001}|between -5000 and 5000",
+        "{\"id\":\"a\",\"timestamp_ms\":7,\"level\":[{}]}|must be a number",
+        "{\"id\":\"\\ud800\",\"timestamp_ms\":7,\"level\":1}|not valid UTF-8",
+        "[1,{}]|expected a JSON object",
+        "null|expected a JSON object"
+      })
+  void oneInvalidObjectIsOneError(String invalid, String expectedCause) throws IOException {
+    for (List<String> events :
+        List.of(
+            readEvents(EventFormat.JSON, "[" + VALID + ",\n" + invalid + ",\n" + VALID + "]"),
+            readEvents(EventFormat.JSON_LINES, VALID + "\n" + invalid + "\n" + VALID))) {
+      assertThat(events).hasSize(3).startsWith(VALID_EVENT).endsWith(VALID_EVENT);
+      assertThat(events.get(1)).startsWith("line 2: ").contains(expectedCause);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"id\":\"a", "{\"id\":\"a\",", "garbage", VALID + VALID, VALID + "}"})
+  void oneMalformedLineIsOneError(String line) throws IOException {
+    List<String> events = readEvents(EventFormat.JSON_LINES, line + "\n" + VALID);
+    assertThat(events).hasSize(2).endsWith(VALID_EVENT);
+    assertThat(events.getFirst()).startsWith("line 1: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", VALID, "[" + VALID, "[" + VALID + ",]", "[] []", "[{\"id\"]"})
+  void aMalformedArrayIsRefusedAsAWhole(String text) {
+    assertThatThrownBy(() -> readEvents(EventFormat.JSON, text))
+        .isInstanceOf(MalformedInputException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CSV", "JSON_LINES"})
+  void aCorruptLineNeverAffectsItsNeighbours(EventFormat format) throws IOException {
+    String header = format == EventFormat.CSV ? "id,timestamp_ms,level\n" : "";
+    String valid = format == EventFormat.CSV ? "\"a\",7,1" : VALID;
+    String alphabet = "\"\"\",,{}[]:\\ e-.0\t\0";
+    Random random = new Random(1);
+    for (int round = 0; round < 3000; round++) {
+      StringBuilder corrupt = new StringBuilder(valid);
+      for (int edit = random.nextInt(3); edit >= 0; edit--) {
+        corrupt.setCharAt(
+            random.nextInt(corrupt.length()), alphabet.charAt(random.nextInt(alphabet.length())));
+      }
+      List<String> events =
+          readEvents(format, header + String.join("\n", corrupt, valid, corrupt, valid));
+      assertThat(events)
+          .as("%s", corrupt)
+          .hasSize(4)
+          .endsWith(VALID_EVENT)
+          .element(1)
+          .isEqualTo(VALID_EVENT);
+    }
+  }
+}

@@ -1,2 +1,0 @@
-/** Requests and replies off the data path: maps, look-ups and administration. */
-package io.tieline.protocol.control;

@@ -1,7 +1,0 @@
-package io.tieline.protocol.runtime;
-
-/** Creates the listener of an inbound connection. */
-@FunctionalInterface
-public interface ConnectionAcceptor {
-  ConnectionListener accept(Connection connection);
-}

@@ -1,8 +1,0 @@
-package io.tieline.protocol.runtime;
-
-/** Where code without I/O reports events that an operator should see. Not for the hot path. */
-public interface EventLog {
-  void logInfo(String message);
-
-  void logWarning(String message);
-}

@@ -1,2 +1,0 @@
-/** Primitive encodings that frames, log entries and snapshots share. */
-package io.tieline.protocol.wire;

@@ -1,0 +1,104 @@
+package io.tieline.raft;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's members and their incarnations. A configuration takes effect when it is appended.
+ *
+ * @param position the entry that holds it; {@link LogPosition#START} for the initial voters
+ */
+record Configuration(LogPosition position, List<Member> members) {
+  /** The configuration of a replica that has not yet received one. */
+  static final Configuration NONE = new Configuration(LogPosition.START, List.of());
+
+  /** The incarnation of a member that no leader has heard from. */
+  static final long NO_INCARNATION = 0;
+
+  enum MemberRole {
+    LEARNER,
+    VOTER,
+    /** A voter that counts toward extended quorums only; see {@link MembershipChange}. */
+    LEAVING_VOTER
+  }
+
+  record Member(String name, MemberRole role, long incarnation) {
+    boolean isVoter() {
+      return role != MemberRole.LEARNER;
+    }
+  }
+
+  static Configuration ofVoters(LogPosition position, List<String> voters) {
+    return new Configuration(
+        position,
+        voters.stream().map(name -> new Member(name, MemberRole.VOTER, NO_INCARNATION)).toList());
+  }
+
+  /** Returns a copy of {@code voters}, which must be non-empty and distinct. */
+  static List<String> requireValidVoters(List<String> voters) {
+    if (voters.isEmpty() || voters.stream().distinct().count() != voters.size()) {
+      throw new IllegalArgumentException("voters must be non-empty and distinct, got " + voters);
+    }
+    return List.copyOf(voters);
+  }
+
+  boolean isEmpty() {
+    return members.isEmpty();
+  }
+
+  @Nullable Member findMember(String name) {
+    for (Member member : members) {
+      if (member.name().equals(name)) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  boolean hasMember(String name) {
+    return findMember(name) != null;
+  }
+
+  boolean hasVoter(String name) {
+    Member member = findMember(name);
+    return member != null && member.isVoter();
+  }
+
+  boolean namesIncarnation(String name, long incarnation) {
+    Member member = findMember(name);
+    return member != null && member.incarnation() == incarnation;
+  }
+
+  List<String> getVoters() {
+    return members.stream().filter(Member::isVoter).map(Member::name).toList();
+  }
+
+  List<String> getNames(MemberRole role) {
+    return members.stream().filter(member -> member.role() == role).map(Member::name).toList();
+  }
+
+  List<String> getLearners() {
+    return getNames(MemberRole.LEARNER);
+  }
+
+  void write(WireWriter output) {
+    position.write(output);
+    output.writeList(
+        members,
+        (writer, member) ->
+            writer
+                .writeString(member.name())
+                .writeByte(member.role().ordinal())
+                .writeLong(member.incarnation()));
+  }
+
+  static Configuration read(WireReader input) {
+    return new Configuration(
+        LogPosition.read(input),
+        input.readList(reader ->
+            new Member(
+                reader.readString(), reader.readEnum(MemberRole.values()), reader.readLong())));
+  }
+}

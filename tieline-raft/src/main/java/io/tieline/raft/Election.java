@@ -1,0 +1,394 @@
+package io.tieline.raft;
+
+import static io.tieline.raft.TimeoutClock.TICK_NS;
+
+import io.tieline.raft.Message.Header;
+import io.tieline.raft.Message.VoteRequest;
+import io.tieline.raft.Message.VoteResponse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects the failure of the leader, and elects the next.
+ *
+ * <p>A voter first asks for pre-votes, which change no term and which a voter refuses while it
+ * hears a leader. Suspicion is therefore harmless, and starts early: after a short silence, or at
+ * once when the leader's connection closes. Pre-candidates with equal logs yield to the one that is
+ * earlier in the configuration, so votes rarely split and no long random timeout is needed.
+ */
+final class Election {
+  /** The silence after which a follower suspects its leader. */
+  private static final long LEADER_TIMEOUT_NS = 5 * TICK_NS;
+
+  /** The silence after which a follower does the deferred work that a takeover would wait for. */
+  private static final long PREPARATION_TIMEOUT_NS = 3 * TICK_NS;
+
+  /** The least time that an election gets to finish. */
+  private static final long ELECTION_TIMEOUT_NS = 6 * TICK_NS;
+
+  private static final long PRE_VOTE_INTERVAL_NS = 2 * TICK_NS;
+
+  /** How long after its last leader a joined voter keeps starting replicas from being elected. */
+  private static final long JOINED_PRECEDENCE_NS = 3 * ELECTION_TIMEOUT_NS;
+
+  /** The uptime after which the JIT compiler has compiled a node's frequent code. */
+  private static final long WARM_UP_S = 120;
+
+  private static final long BALLOT_REPORT_NS = 1_000_000_000;
+  private static final int MAX_BACKOFF_SHIFT = 3;
+
+  private enum Phase {
+    IDLE,
+    PRE_VOTE,
+    VOTE
+  }
+
+  private record Answer(Ballot ballot, long timeNs) {}
+
+  private final RaftGroup group;
+  private final HostContext context;
+  private final Map<String, Ballot> ballots = new HashMap<>();
+  private final Map<String, Answer> latestAnswers = new HashMap<>();
+  private Phase phase = Phase.IDLE;
+  private @Nullable PeerChannel leader;
+  private long leaderContactNs;
+  private long nextAttemptNs;
+  private int failedTermCount;
+  private int pendingVoteSyncCount;
+
+  /** A later configuration than the log's, which a tombstone named. */
+  private Configuration successor = Configuration.NONE;
+
+  Election(RaftGroup group) {
+    this.group = group;
+    context = group.context;
+    leaderContactNs = context.clock.getTimeNs();
+    nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_NS;
+  }
+
+  String getLeaderName() {
+    return leader == null ? "" : leader.getName();
+  }
+
+  /** Returns the time since the replica started, led or heard a leader. */
+  long getLeaderlessNs() {
+    return group.isElected() ? 0 : context.clock.getTimeNs() - leaderContactNs;
+  }
+
+  /** Returns what a member answered within the last second, or null. */
+  @Nullable Ballot findRecentBallot(String name) {
+    Answer answer = latestAnswers.get(name);
+    return answer != null && context.clock.getTimeNs() - answer.timeNs() < BALLOT_REPORT_NS
+        ? answer.ballot()
+        : null;
+  }
+
+  void setSuccessor(Configuration configuration) {
+    if (configuration.position().isAfter(successor.position())) {
+      successor = configuration;
+    }
+  }
+
+  void onNewTerm() {
+    phase = Phase.IDLE;
+    leader = null;
+    postponeElection();
+  }
+
+  void onStepDown() {
+    leaderContactNs = context.clock.getTimeNs();
+    postponeElection();
+  }
+
+  void onLeaderContact(PeerChannel peer) {
+    if (group.isElected()) {
+      throw new IllegalStateException(
+          "group "
+              + group.getGroupId()
+              + ": "
+              + peer.getName()
+              + " also leads term "
+              + group.getTerm());
+    }
+    phase = Phase.IDLE;
+    leader = peer;
+    leaderContactNs = context.clock.getTimeNs();
+    failedTermCount = 0;
+  }
+
+  /** Starts an election at once if {@code peer} is the leader. */
+  void onLeaderFailure(PeerChannel peer) {
+    if (leader == peer) {
+      startPreVote();
+    }
+  }
+
+  void onPeerConnected(PeerChannel peer) {
+    if (phase != Phase.IDLE && getElectors().contains(peer.getName())) {
+      requestVote(peer);
+    }
+  }
+
+  void onTick() {
+    long nowNs = context.clock.getTimeNs();
+    if (leader == null ? nowNs >= nextAttemptNs : isSilentFor(leader, LEADER_TIMEOUT_NS)) {
+      startPreVote();
+    } else if (leader != null && isSilentFor(leader, PREPARATION_TIMEOUT_NS)) {
+      context.requestPreparation(group);
+    }
+  }
+
+  private boolean isSilentFor(PeerChannel currentLeader, long timeoutNs) {
+    return context.clock.getTimeNs() - leaderContactNs
+        >= timeoutNs + currentLeader.getPeerAllowanceNs();
+  }
+
+  void onTimeoutNow() {
+    if (!group.isElected() && canCampaign()) {
+      startVote();
+    }
+  }
+
+  /** Gives an election time to finish. The time grows with each failure, for slow disks. */
+  private void postponeElection() {
+    long timeoutNs = ELECTION_TIMEOUT_NS << Math.min(failedTermCount, MAX_BACKOFF_SHIFT);
+    nextAttemptNs = drawDeadlineNs(timeoutNs + context.clock.getAllowanceNs());
+  }
+
+  void onVoteRequest(PeerChannel peer, Header header, VoteRequest request) {
+    boolean logIsCurrent = !group.log.getLastPosition().isAfter(request.lastEntry());
+    if (request.preVote()) {
+      answerPreVote(peer, header, request, logIsCurrent);
+      return;
+    }
+    long votedIncarnation = group.getMetadata().votedIncarnation();
+    if (!logIsCurrent
+        || (votedIncarnation != Configuration.NO_INCARNATION
+            && votedIncarnation != header.incarnation())) {
+      group.respond(peer, header.round(), new VoteResponse(header.incarnation(), false, false));
+      return;
+    }
+    phase = Phase.IDLE;
+    group.saveMetadata(group.getMetadata().withVote(header.term(), header.incarnation()));
+    Header responseHeader = group.createHeader(header.round());
+    syncVote(() -> peer.send(responseHeader, new VoteResponse(header.incarnation(), false, true)));
+  }
+
+  void onVoteResponse(PeerChannel peer, Header header, VoteResponse response) {
+    Ballot ballot =
+        new Ballot(
+            peer.getName(),
+            header.incarnation(),
+            header.barrierState(),
+            response.granted(),
+            header.round());
+    latestAnswers.put(peer.getName(), new Answer(ballot, context.clock.getTimeNs()));
+    if (group.round.recordResponse(peer.getName(), header) && phase == Phase.VOTE) {
+      ballots.computeIfPresent(context.nodeName, (name, previous) -> createOwnBallot());
+      requestVotes();
+    }
+    if (phase == (response.preVote() ? Phase.PRE_VOTE : Phase.VOTE)) {
+      addBallot(ballot);
+    }
+  }
+
+  private void answerPreVote(
+      PeerChannel peer, Header header, VoteRequest request, boolean logIsCurrent) {
+    boolean acceptable = logIsCurrent && !takesPrecedenceOver(header, request);
+    boolean available = !group.isElected() && phase != Phase.VOTE && !hearsLeader(peer);
+    group.respond(
+        peer,
+        header.round(),
+        new VoteResponse(header.incarnation(), true, available && acceptable));
+    if (available && !acceptable && phase == Phase.IDLE && leader != null) {
+      // The sender suspects the leader too but cannot win, so waiting would only cost time.
+      startPreVote();
+    } else if (phase == Phase.PRE_VOTE
+        && acceptable
+        && (request.lastEntry().isAfter(group.log.getLastPosition())
+            || getRank(peer.getName()) < getRank(context.nodeName))) {
+      phase = Phase.IDLE;
+    }
+  }
+
+  /**
+   * A replica that has just started does not know how long the group had no leader, so its election
+   * would make every source silent. A process that started recently takes several times longer to
+   * take over; see journal/failover.md. The other joined voters get the first chance.
+   */
+  private boolean takesPrecedenceOver(Header candidate, VoteRequest request) {
+    boolean warmingUp =
+        request.uptimeS() < WARM_UP_S
+            && getUptimeS() > 2 * (request.uptimeS() + 1)
+            && request.lastEntry().equals(group.log.getLastPosition())
+            && canCampaign();
+    return (candidate.barrierState() != JoinBarrier.State.JOINED || warmingUp)
+        && group.getBarrierState() == JoinBarrier.State.JOINED
+        && context.clock.getTimeNs() - leaderContactNs
+            < JOINED_PRECEDENCE_NS + context.clock.getAllowanceNs();
+  }
+
+  /** Returns whether a leader other than {@code candidate} was heard clearly within the timeout. */
+  private boolean hearsLeader(PeerChannel candidate) {
+    return leader != null
+        && leader != candidate
+        && !isSilentFor(leader, LEADER_TIMEOUT_NS - TICK_NS);
+  }
+
+  private boolean canCampaign() {
+    return group.log.getConfiguration().hasVoter(context.nodeName)
+        && (group.log.getLastIndex() > 0 || getRank(context.nodeName) == 0)
+        && pendingVoteSyncCount == 0
+        && !group.applier.isInstallingSnapshot()
+        && !context.isDiskStalled();
+  }
+
+  private void startPreVote() {
+    if (phase == Phase.VOTE) {
+      if (pendingVoteSyncCount > 0) {
+        return;
+      }
+      failedTermCount++;
+    }
+    leader = null;
+    phase = Phase.IDLE;
+    nextAttemptNs = drawDeadlineNs(PRE_VOTE_INTERVAL_NS);
+    if (successor.position().isAfter(group.log.getConfiguration().position())) {
+      queryMembership(successor);
+    }
+    if (canCampaign()) {
+      startPhase(Phase.PRE_VOTE);
+      addOwnBallot();
+    } else {
+      queryMembership(group.log.getConfiguration());
+    }
+  }
+
+  private void startVote() {
+    group.enterTerm(group.getTerm() + 1, group.incarnation);
+    startPhase(Phase.VOTE);
+    long term = group.getTerm();
+    syncVote(() -> {
+      if (phase == Phase.VOTE && group.getTerm() == term) {
+        addOwnBallot();
+      }
+    });
+  }
+
+  private void startPhase(Phase newPhase) {
+    phase = newPhase;
+    ballots.clear();
+    requestVotes();
+  }
+
+  private void requestVotes() {
+    for (String name : getElectors()) {
+      if (!name.equals(context.nodeName)) {
+        requestVote(context.network.getChannel(name));
+      }
+    }
+  }
+
+  private void requestVote(PeerChannel peer) {
+    group.send(
+        peer, new VoteRequest(phase == Phase.PRE_VOTE, group.log.getLastPosition(), getUptimeS()));
+  }
+
+  private long getUptimeS() {
+    return context.clock.getTimeNs() / 1_000_000_000;
+  }
+
+  /** Runs {@code action} once the term and vote are durable. */
+  private void syncVote(Runnable action) {
+    pendingVoteSyncCount++;
+    context.store.sync(() -> {
+      pendingVoteSyncCount--;
+      if (!group.isStopped()) {
+        postponeElection();
+        action.run();
+      }
+    });
+  }
+
+  private void addOwnBallot() {
+    addBallot(createOwnBallot());
+  }
+
+  Ballot createOwnBallot() {
+    return new Ballot(
+        context.nodeName,
+        group.incarnation,
+        group.getBarrierState(),
+        true,
+        group.round.getNumber());
+  }
+
+  private void addBallot(Ballot ballot) {
+    ballots.put(ballot.name(), ballot);
+    if (!ballots.containsKey(context.nodeName) || !(hasJoinedMajority() || hasExtendedQuorum())) {
+      return;
+    }
+    if (phase == Phase.PRE_VOTE) {
+      startVote();
+    } else {
+      phase = Phase.IDLE;
+      failedTermCount = 0;
+      group.becomeLeader(getBallots(getElectors()), hasJoinedMajority());
+    }
+  }
+
+  private boolean hasJoinedMajority() {
+    List<String> stayingVoters =
+        group.log.getConfiguration().getNames(Configuration.MemberRole.VOTER);
+    return JoinBarrier.getMajorityValue(getBallots(stayingVoters), Ballot::getVoteCount) == 1;
+  }
+
+  private boolean hasExtendedQuorum() {
+    Configuration configuration = group.log.getConfiguration();
+    long round = phase == Phase.VOTE ? group.round.getNumber() : QuorumRound.NONE;
+    // A creation needs every voter, since the group may exist on any one of them.
+    List<String> requiredNames =
+        group.log.getLastIndex() == 0
+            ? configuration.getVoters()
+            : JoinBarrier.getRequiredLearners(configuration);
+    List<Ballot> voters = getBallots(configuration.getVoters());
+    return JoinBarrier.getExtendedQuorumValue(voters, round, Ballot::getVoteCount) == 1
+        && getBallots(requiredNames).stream()
+            .allMatch(ballot -> ballot.granted() && ballot.round() >= round);
+  }
+
+  private List<Ballot> getBallots(List<String> names) {
+    return names.stream()
+        .map(name -> ballots.getOrDefault(name, Ballot.createUnanswered(name)))
+        .toList();
+  }
+
+  /** Returns the members whose votes may be needed. */
+  List<String> getElectors() {
+    Configuration configuration = group.log.getConfiguration();
+    return Stream.concat(
+            configuration.getVoters().stream(),
+            JoinBarrier.getRequiredLearners(configuration).stream())
+        .toList();
+  }
+
+  private void queryMembership(Configuration configuration) {
+    for (Configuration.Member member : configuration.members()) {
+      if (!member.name().equals(context.nodeName)) {
+        group.send(context.network.getChannel(member.name()), new Message.MembershipQuery());
+      }
+    }
+  }
+
+  private int getRank(String name) {
+    return group.log.getConfiguration().getVoters().indexOf(name);
+  }
+
+  private long drawDeadlineNs(long minimumDelayNs) {
+    return context.clock.getTimeNs()
+        + context.loop.getRandom().nextLong(minimumDelayNs, minimumDelayNs * 3 / 2);
+  }
+}

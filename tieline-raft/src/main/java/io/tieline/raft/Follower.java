@@ -1,0 +1,175 @@
+package io.tieline.raft;
+
+import io.tieline.raft.Message.Append;
+import io.tieline.raft.Message.Header;
+import io.tieline.raft.storage.LogEntry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving end of log replication.
+ *
+ * <p>An acknowledgement states only what is durable, and normally waits for the sync so that one
+ * message answers a whole round. If the disk is slow, a tick sends it anyway, because it also
+ * confirms the leadership.
+ */
+final class Follower {
+  private static final long MAX_LAG_NS = 500_000_000L;
+
+  private final RaftGroup group;
+  private final GroupLog log;
+  private final SnapshotReceiver snapshotReceiver;
+
+  private @Nullable PeerChannel leader;
+  private long leaderIncarnation;
+  private long latestSendTimeNs;
+  private long latestRound;
+
+  /** The log equals this term's leader's up to this index. */
+  private long verifiedIndex;
+
+  private long acknowledgedIndex;
+  private long replicatedIndex;
+
+  /**
+   * A commit index of the leader that this replica has not reached since {@link #announcementNs}.
+   */
+  private long announcedIndex;
+
+  private long announcementNs;
+  private long lastAppendNs;
+  private boolean appendUnanswered;
+  private boolean answerOverdue;
+
+  private long leaderContactNs = Replica.NO_TIME;
+
+  /** The term of the last command that this process appended; 0 if unknown. */
+  private long lastCommandTerm;
+
+  Follower(RaftGroup group) {
+    this.group = group;
+    log = group.log;
+    snapshotReceiver = new SnapshotReceiver(group);
+  }
+
+  long getReplicatedIndex() {
+    return replicatedIndex;
+  }
+
+  /**
+   * Returns when the author of the log's last command was last known to lead. A leader that wrote
+   * no command does not count: it may have been elected after a long outage, and not have logged
+   * that.
+   */
+  long getLeaderContactNs() {
+    return leaderContactNs;
+  }
+
+  void setLeaderContactNs(long timeNs) {
+    leaderContactNs = timeNs;
+    lastCommandTerm = 0;
+  }
+
+  boolean isLagging() {
+    return log.getCommitIndex() < announcedIndex
+        && lastAppendNs - announcementNs > MAX_LAG_NS
+        && group.context.loop.getNowNs() - lastAppendNs < MAX_LAG_NS;
+  }
+
+  boolean isReceivingSnapshot() {
+    return snapshotReceiver.isReceiving() || group.applier.isInstallingSnapshot();
+  }
+
+  void onNewTerm() {
+    leader = null;
+    latestSendTimeNs = JoinBarrier.NO_VALUE;
+    latestRound = QuorumRound.NONE;
+    verifiedIndex = 0;
+    acknowledgedIndex = 0;
+    appendUnanswered = false;
+    snapshotReceiver.reset();
+  }
+
+  void onAppend(PeerChannel peer, Header header, Append append) {
+    recordLeader(peer, header);
+    latestSendTimeNs = Math.max(latestSendTimeNs, append.sendTimeNs());
+    latestRound = Math.max(latestRound, header.round());
+    lastAppendNs = group.context.loop.getNowNs();
+    if (log.getCommitIndex() >= announcedIndex) {
+      announcedIndex = append.commitIndex();
+      announcementNs = lastAppendNs;
+    }
+    LogPosition previous = append.previous();
+    if (group.applier.isInstallingSnapshot() || group.applier.isLogFull()) {
+      // The log must not change until the snapshot replaces it, or the node restarts.
+      appendUnanswered = true;
+    } else if (log.containsEntry(previous.index(), previous.term())) {
+      appendEntries(append);
+      if (!append.entries().isEmpty()) {
+        group.context.syncGate.recordEntries(peer);
+      }
+      appendUnanswered = true;
+    } else {
+      long hintIndex = Math.max(log.findLastPossibleMatch(previous), log.getCommitIndex());
+      group.respond(
+          peer,
+          header.round(),
+          new Message.AppendRejected(
+              leaderIncarnation,
+              append.sendTimeNs(),
+              append.attempt(),
+              log.getPosition(hintIndex)));
+    }
+    group.requestCycle();
+  }
+
+  void onSnapshotChunk(PeerChannel peer, Header header, Message.SnapshotChunk chunk) {
+    recordLeader(peer, header);
+    snapshotReceiver.onChunk(peer, header, chunk);
+  }
+
+  void onTick() {
+    if (appendUnanswered) {
+      answerOverdue = true;
+      group.requestCycle();
+    }
+  }
+
+  void sendAcknowledgement() {
+    long matchIndex = Math.min(verifiedIndex, log.getDurableIndex());
+    if (leader != null
+        && (matchIndex > acknowledgedIndex
+            || (appendUnanswered && (matchIndex == verifiedIndex || answerOverdue)))) {
+      group.respond(
+          leader,
+          latestRound,
+          new Message.AppendAccepted(leaderIncarnation, latestSendTimeNs, matchIndex));
+      acknowledgedIndex = matchIndex;
+      appendUnanswered = false;
+      answerOverdue = false;
+    }
+  }
+
+  private void recordLeader(PeerChannel peer, Header header) {
+    group.election.onLeaderContact(peer);
+    leader = peer;
+    leaderIncarnation = header.incarnation();
+  }
+
+  private void appendEntries(Append append) {
+    for (LogEntry entry : append.entries()) {
+      if (!log.containsEntry(entry.index(), entry.term())) {
+        if (entry.kind() == GroupLog.COMMAND || entry.index() <= log.getLastIndex()) {
+          leaderContactNs = Replica.NO_TIME;
+          lastCommandTerm = entry.kind() == GroupLog.COMMAND ? entry.term() : 0;
+        }
+        log.append(entry);
+      }
+    }
+    verifiedIndex = Math.max(verifiedIndex, append.previous().index() + append.entries().size());
+    replicatedIndex = append.replicatedIndex();
+    group.commitUpTo(Math.min(append.commitIndex(), verifiedIndex));
+    if (lastCommandTerm == group.getTerm() && verifiedIndex >= append.commitIndex()) {
+      leaderContactNs = group.context.loop.getNowNs();
+    }
+  }
+}

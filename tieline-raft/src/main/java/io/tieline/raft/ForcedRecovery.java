@@ -1,0 +1,88 @@
+package io.tieline.raft;
+
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's override for a group without a quorum: one replica applies its whole log and
+ * becomes the only voter. It then adds the former voters again, as they return.
+ *
+ * <p>The other replicas may hold committed entries that this one lacks, and readers may have seen
+ * them. The term and the index therefore jump beyond any that the group can have reached, and so do
+ * the state machine's versions. A former member that returns needs this replica's vote to pass the
+ * join barrier, is refused, and gets a snapshot instead.
+ */
+final class ForcedRecovery {
+  /** An ordinary election ends well within this time. */
+  private static final long MIN_LEADERLESS_NS = 2_000_000_000;
+
+  private static final long MIN_INDEX_JUMP = 1L << 32;
+  private static final long MIN_TERM_JUMP = 1L << 20;
+
+  private static final String STOPPED_MESSAGE =
+      " was stopped by an exception; first restart its node with a corrected application";
+
+  private ForcedRecovery() {}
+
+  /** Replies once the new configuration is durable. */
+  static void start(@Nullable RaftGroup group, GroupStatus expected, ControlCallback reply) {
+    String prefix = "the replica of group " + expected.groupId();
+    if (group == null || group.log.getConfiguration().isEmpty()) {
+      reply.onFailure(prefix + " has no data on this node");
+    } else if (group.election.getLeaderlessNs() < MIN_LEADERLESS_NS
+        || group.applier.isInstallingSnapshot()) {
+      reply.onFailure(prefix + " had a leader or started less than 2 s ago");
+    } else if (!group
+        .log
+        .getLastPosition()
+        .equals(new LogPosition(expected.lastEntryTerm(), expected.lastIndex()))) {
+      reply.onFailure(prefix + " has changed since its status was read");
+    } else if (group.applier.getStateMachine().isStopped()) {
+      reply.onFailure(prefix + STOPPED_MESSAGE);
+    } else {
+      recoverGroup(group, reply);
+    }
+  }
+
+  private static void recoverGroup(RaftGroup group, ControlCallback reply) {
+    HostContext context = group.context;
+    GroupLog log = group.log;
+    List<String> formerVoters = group.getVoters();
+    // The clock orders two recoveries whose replicas did not know of each other.
+    Discontinuity discontinuity = Discontinuity.create(context.loop.getRandom(), group);
+    LogPosition position =
+        new LogPosition(
+            Math.max(group.getTerm() + MIN_TERM_JUMP, discontinuity.getWallClockSeconds()),
+            Math.max(log.getLastIndex() + MIN_INDEX_JUMP, discontinuity.getClockFloor()));
+    context
+        .loop
+        .getLog()
+        .logWarning(
+            "group "
+                + group.getGroupId()
+                + ": forced recovery from entry "
+                + log.getLastIndex()
+                + " without a quorum of "
+                + formerVoters);
+    group.beginForcedRecovery(position.term());
+    log.commitUpTo(log.getLastIndex());
+    while (group.applier.getAppliedIndex() < log.getLastIndex()) {
+      group.applier.applyCommittedEntries();
+    }
+    group.applier.getStateMachine().onHistoryReset(position.index());
+    if (!group.applier.getStateMachine().prepareSnapshot()) {
+      // The commit index has no quorum, so the replica ignores its peers until it restarts.
+      reply.onFailure("the replica of group " + group.getGroupId() + STOPPED_MESSAGE);
+      return;
+    }
+    Configuration configuration = Configuration.ofVoters(position, List.of(context.nodeName));
+    group.applier.replaceLog(
+        group.applier.createSnapshot(position, configuration),
+        state -> {
+          group.finishForcedRecovery(formerVoters);
+          reply.onSuccess(new WireWriter(0));
+        });
+  }
+}

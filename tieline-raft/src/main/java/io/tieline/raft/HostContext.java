@@ -1,0 +1,114 @@
+package io.tieline.raft;
+
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.storage.LogStore;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What the replicas of one node share, and the cycle in which they do their deferred work. */
+final class HostContext {
+  /** A sync that takes longer makes a leader give up leadership, and a follower not seek it. */
+  private static final long STALLED_SYNC_NS = 600_000_000;
+
+  private static final int MAX_SNAPSHOT_TRANSFERS = 2;
+
+  final EventLoop loop;
+  final String nodeName;
+  final LogStore store;
+  final ReplicationLimits limits;
+  final TimeoutClock clock;
+  final PeerNetwork network;
+  final RoundPacer pacer;
+  final SyncGate syncGate;
+
+  private final Timer cycleTimer;
+  private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
+  private final Timer preparationTimer;
+  private final SequencedSet<RaftGroup> unpreparedGroups = new LinkedHashSet<>();
+  private boolean groupsRunning;
+  private int snapshotTransferCount;
+
+  HostContext(
+      EventLoop loop,
+      String nodeName,
+      LogStore store,
+      ReplicationLimits limits,
+      Function<String, @Nullable Endpoint> resolver,
+      PeerChannel.Listener listener) {
+    this.loop = loop;
+    this.nodeName = nodeName;
+    this.store = store;
+    this.limits = limits;
+    clock = new TimeoutClock(loop);
+    pacer = new RoundPacer(loop);
+    syncGate = new SyncGate(loop, pacer);
+    cycleTimer = loop.createTimer(this::runCycle);
+    preparationTimer = loop.createTimer(this::prepareNextGroup);
+    network = new PeerNetwork(loop, clock, nodeName, resolver, listener, this::scheduleCycle);
+  }
+
+  /** Calls {@link RaftGroup#runCycle} after the frames that were already read. */
+  void enqueueGroup(RaftGroup group) {
+    pendingGroups.add(group);
+    scheduleCycle();
+  }
+
+  /**
+   * Calls {@link StateMachine#onLeaderSilent} for one group per callback, so that this node's own
+   * heartbeats continue.
+   */
+  void requestPreparation(RaftGroup group) {
+    unpreparedGroups.add(group);
+    preparationTimer.scheduleBy(loop.getNowNs());
+  }
+
+  private void prepareNextGroup() {
+    RaftGroup group = unpreparedGroups.removeFirst();
+    if (!group.isStopped() && !group.isElected()) {
+      group.applier.getStateMachine().onLeaderSilent();
+    }
+    if (!unpreparedGroups.isEmpty()) {
+      preparationTimer.scheduleBy(loop.getNowNs());
+    }
+  }
+
+  boolean isDiskStalled() {
+    return network.isDiskSlow() && store.getSyncDelayNs() > STALLED_SYNC_NS;
+  }
+
+  /** Reserves one of the outgoing transfers, each of which holds a snapshot in memory. */
+  boolean tryStartSnapshotTransfer() {
+    if (snapshotTransferCount == MAX_SNAPSHOT_TRANSFERS) {
+      return false;
+    }
+    snapshotTransferCount++;
+    return true;
+  }
+
+  void finishSnapshotTransfer() {
+    snapshotTransferCount--;
+  }
+
+  private void scheduleCycle() {
+    if (!groupsRunning) {
+      cycleTimer.scheduleBy(loop.getNowNs());
+    }
+  }
+
+  private void runCycle() {
+    groupsRunning = true;
+    for (int count = pendingGroups.size(); count > 0; count--) {
+      pendingGroups.remove().runCycle();
+    }
+    groupsRunning = false;
+    network.flush();
+    if (!pendingGroups.isEmpty()) {
+      scheduleCycle();
+    }
+  }
+}

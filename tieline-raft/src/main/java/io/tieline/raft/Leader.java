@@ -1,0 +1,285 @@
+package io.tieline.raft;
+
+import io.tieline.raft.Configuration.Member;
+import io.tieline.raft.Message.Header;
+import io.tieline.raft.storage.LogEntry;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's leadership of one term: the commit index, the proof and check-quorum.
+ *
+ * <p>The term starts with a configuration entry, which names the incarnations that voted. The
+ * leader serves once that entry is applied. It sends entries while its own sync runs, and counts
+ * itself like any other voter, by its durable index.
+ */
+final class Leader {
+  /** The silence of a quorum after which the leader steps down. */
+  private static final long QUORUM_TIMEOUT_NS = 10 * TimeoutClock.TICK_NS;
+
+  /** A member that receives a snapshot needs all entries that are appended meanwhile. */
+  private static final int SNAPSHOT_RETENTION_FACTOR = 8;
+
+  final LeadershipTransfer transfer;
+  final MembershipChange membership;
+
+  /** When this leader last proposed a command, or {@link Replica#NO_TIME}. */
+  long lastCommandNs = Replica.NO_TIME;
+
+  private final RaftGroup group;
+  private final HostContext context;
+  private final GroupLog log;
+  private final long firstIndex;
+  private final MemberProgress self;
+  private final List<MemberProgress> voters = new ArrayList<>();
+  private final List<MemberProgress> stayingVoters = new ArrayList<>();
+  private List<Replicator> replicators = List.of();
+  private boolean serving;
+  private long releasedIndex;
+
+  /** The last index of the round whose commit is being timed, or 0. */
+  private long timedIndex;
+
+  private long timedRoundNs;
+  private long proofNs = Replica.NO_TIME;
+
+  /** A confirmed time that becomes the proof once {@link #pendingProofIndex} is applied. */
+  private long pendingProofNs = Replica.NO_TIME;
+
+  private long pendingProofIndex;
+
+  Leader(RaftGroup group, List<Ballot> ballots, boolean electedByJoinedMajority) {
+    this.group = group;
+    context = group.context;
+    log = group.log;
+    if (!electedByJoinedMajority && log.getLastIndex() > 0) {
+      // It precedes the configuration, so no voter joins with a log that lacks it.
+      byte[] payload =
+          Discontinuity.create(context.loop.getRandom(), group)
+              .write(new WireWriter())
+              .toByteArray();
+      log.append(
+          new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.DISCONTINUITY, payload));
+    }
+    firstIndex = log.getLastIndex() + 1;
+    self = new MemberProgress(context.nodeName, context.clock.getTimeNs());
+    transfer = new LeadershipTransfer(group, this);
+    membership = new MembershipChange(group, this);
+    List<Member> members = log.getConfiguration().members();
+    for (Ballot ballot : ballots) {
+      if (ballot.granted()) {
+        members = MembershipChange.withIncarnation(members, ballot.name(), ballot.incarnation());
+      }
+    }
+    appendConfiguration(members);
+    // Until they answer, voters keep the state of their ballots for the purpose of check-quorum.
+    for (Ballot ballot : ballots) {
+      Replicator replicator = findReplicator(ballot.name());
+      if (replicator != null) {
+        replicator.incarnation = ballot.incarnation();
+        replicator.barrierState = ballot.barrierState();
+      }
+    }
+  }
+
+  boolean isServing() {
+    return serving;
+  }
+
+  long getProofNs() {
+    return proofNs;
+  }
+
+  List<Replicator> getReplicators() {
+    return replicators;
+  }
+
+  @Nullable Replicator findReplicator(String name) {
+    for (Replicator replicator : replicators) {
+      if (replicator.name.equals(name)) {
+        return replicator;
+      }
+    }
+    return null;
+  }
+
+  /** Appends a configuration and starts to use it. A removed member is not sent the entry. */
+  void appendConfiguration(List<Member> members) {
+    List<Replicator> newReplicators = new ArrayList<>();
+    voters.clear();
+    stayingVoters.clear();
+    for (Member member : members) {
+      MemberProgress progress = self;
+      if (!member.name().equals(self.name)) {
+        Replicator replicator = findReplicator(member.name());
+        if (replicator == null) {
+          long sentIndex = member.isVoter() ? log.getLastIndex() : log.getCommitIndex();
+          replicator = new Replicator(group, member.name(), sentIndex);
+        }
+        replicator.voter = member.isVoter();
+        newReplicators.add(replicator);
+        progress = replicator;
+      }
+      if (member.isVoter()) {
+        voters.add(progress);
+      }
+      if (member.role() == Configuration.MemberRole.VOTER) {
+        stayingVoters.add(progress);
+      }
+    }
+    replicators.stream()
+        .filter(replicator -> !newReplicators.contains(replicator))
+        .forEach(Replicator::stopSnapshotTransfer);
+    replicators = newReplicators;
+    LogPosition position = new LogPosition(group.getTerm(), log.getLastIndex() + 1);
+    WireWriter payload = new WireWriter();
+    new Configuration(position, members).write(payload);
+    log.append(
+        new LogEntry(
+            position.index(), position.term(), GroupLog.CONFIGURATION, payload.toByteArray()));
+    releaseEntries();
+  }
+
+  /** Lets the entries appended so far be sent and synced. */
+  void releaseEntries() {
+    releasedIndex = log.getLastIndex();
+    if (timedIndex == 0 && serving && releasedIndex > log.getCommitIndex()) {
+      timedIndex = releasedIndex;
+      timedRoundNs = context.loop.getNowNs();
+    }
+    group.requestCycle();
+  }
+
+  long getReleasedIndex() {
+    return releasedIndex;
+  }
+
+  void onResponse(PeerChannel peer, Header header, Message response) {
+    Replicator replicator = findReplicator(peer.getName());
+    if (replicator != null) {
+      if (group.round.recordResponse(replicator.name, header)) {
+        replicators.forEach(Replicator::requestHeartbeat);
+      }
+      replicator.onResponse(header, response);
+      membership.nameIncarnation(replicator);
+      group.requestCycle();
+    }
+  }
+
+  void onPeerConnected(PeerChannel peer) {
+    Replicator replicator = findReplicator(peer.getName());
+    if (replicator != null) {
+      replicator.requestHeartbeat();
+      group.requestCycle();
+    }
+  }
+
+  void onTick() {
+    updateOwnProgress();
+    long allowanceNs = 0;
+    for (Replicator replicator : replicators) {
+      replicator.onTick();
+      allowanceNs = Math.max(allowanceNs, replicator.peer.getAllowanceNs());
+    }
+    if (JoinBarrier.getAgreedValue(
+            stayingVoters, voters, QuorumRound.NONE, voter -> voter.lastResponseNs)
+        < context.clock.getTimeNs() - QUORUM_TIMEOUT_NS - allowanceNs) {
+      replicators.forEach(replicator -> group.send(replicator.peer, new Message.Resignation()));
+      group.stepDown("no quorum has responded");
+      return;
+    }
+    if (serving) {
+      transfer.onTick();
+      membership.advance();
+    }
+    group.requestCycle();
+  }
+
+  /** Advances the commit index, and sends entries and due heartbeats. */
+  void replicate() {
+    updateOwnProgress();
+    long agreedIndex =
+        JoinBarrier.getAgreedValue(
+            stayingVoters, voters, group.round.getNumber(), voter -> voter.matchIndex);
+    // An entry of an earlier term is committed only together with one of this term.
+    if (agreedIndex >= firstIndex && agreedIndex > log.getCommitIndex()) {
+      long configurationIndex = log.getConfiguration().position().index();
+      if (log.getCommitIndex() < configurationIndex && configurationIndex <= agreedIndex) {
+        // A member passes the join barrier only when it learns of this commit.
+        replicators.forEach(Replicator::requestHeartbeat);
+      }
+      if (timedIndex != 0 && agreedIndex >= timedIndex) {
+        context.pacer.recordCommitTime(context.loop.getNowNs() - timedRoundNs);
+        timedIndex = 0;
+      }
+      group.commitUpTo(agreedIndex);
+    }
+    long replicatedIndex = getReplicatedIndex();
+    for (Replicator replicator : replicators) {
+      replicator.sendMessages(releasedIndex, replicatedIndex);
+    }
+  }
+
+  /** Renews the proof and notifies the state machine, after committed entries were applied. */
+  void finishCycle(boolean applied) {
+    long previousProofNs = proofNs;
+    if (group.applier.getAppliedIndex() >= firstIndex && group.hasJoined()) {
+      renewProof();
+      if (!serving) {
+        serving = true;
+        group.applier.getStateMachine().onLeadershipGained();
+      }
+      if (applied || proofNs != previousProofNs) {
+        group.applier.getStateMachine().onProgress();
+      }
+      transfer.advance();
+    }
+    long retainedBytes = context.limits.retainedLogBytes();
+    for (Replicator replicator : replicators) {
+      if (replicator.isSendingSnapshot()) {
+        retainedBytes = (long) SNAPSHOT_RETENTION_FACTOR * context.limits.retainedLogBytes();
+      }
+    }
+    group.trimLog(getReplicatedIndex(), retainedBytes);
+  }
+
+  void stop() {
+    replicators.forEach(Replicator::stopSnapshotTransfer);
+    if (serving) {
+      group.follower.setLeaderContactNs(proofNs);
+      group.applier.getStateMachine().onLeadershipLost();
+    }
+  }
+
+  private void renewProof() {
+    long appliedIndex = group.applier.getAppliedIndex();
+    if (appliedIndex >= pendingProofIndex) {
+      proofNs = Math.max(proofNs, pendingProofNs);
+      pendingProofNs =
+          JoinBarrier.getAgreedValue(
+              stayingVoters, voters, group.round.getNumber(), voter -> voter.confirmedNs);
+      pendingProofIndex = log.getCommitIndex();
+      if (appliedIndex >= pendingProofIndex) {
+        proofNs = Math.max(proofNs, pendingProofNs);
+      }
+    }
+  }
+
+  private void updateOwnProgress() {
+    self.barrierState = group.getBarrierState();
+    self.round = group.round.getNumber();
+    self.matchIndex = log.getDurableIndex();
+    self.confirmedNs = context.loop.getNowNs();
+    self.lastResponseNs = context.clock.getTimeNs();
+  }
+
+  private long getReplicatedIndex() {
+    long index = log.getDurableIndex();
+    for (Replicator replicator : replicators) {
+      index = Math.min(index, replicator.getUnneededIndex());
+    }
+    return index;
+  }
+}

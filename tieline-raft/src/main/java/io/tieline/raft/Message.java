@@ -1,0 +1,82 @@
+package io.tieline.raft;
+
+import io.tieline.raft.storage.LogEntry;
+import java.util.List;
+
+/** The messages between replicas. Any of them may be lost, delayed or reordered. */
+sealed interface Message {
+  /**
+   * What every message states about its sender.
+   *
+   * @param configuration the position of the sender's latest configuration
+   * @param round in a request, the sender's {@link QuorumRound}; in a response, the request's
+   */
+  record Header(
+      int groupId,
+      long term,
+      long incarnation,
+      JoinBarrier.State barrierState,
+      LogPosition configuration,
+      long round) {}
+
+  /** A message that only the incarnation which sent the request may use. */
+  sealed interface Response extends Message {
+    long requesterIncarnation();
+  }
+
+  /**
+   * Asks for the vote of the header's term or, as a pre-vote, about the term after it.
+   *
+   * @param uptimeS for how many whole seconds the sender's process has run
+   */
+  record VoteRequest(boolean preVote, LogPosition lastEntry, long uptimeS) implements Message {}
+
+  record VoteResponse(long requesterIncarnation, boolean preVote, boolean granted)
+      implements Response {}
+
+  /**
+   * Entries that follow {@code previous}; a heartbeat has none.
+   *
+   * @param sendTimeNs the leader's clock; its echo confirms the leadership at that time
+   * @param attempt changes when the leader rewinds, so that it can ignore older rejections
+   * @param replicatedIndex every member has the log up to this index, so none needs to retain it
+   */
+  record Append(
+      long sendTimeNs,
+      long attempt,
+      LogPosition previous,
+      long commitIndex,
+      long replicatedIndex,
+      List<LogEntry> entries)
+      implements Message {}
+
+  /** The follower's log is durable and equal to the leader's up to {@code matchIndex}. */
+  record AppendAccepted(long requesterIncarnation, long sendTimeNs, long matchIndex)
+      implements Response {}
+
+  /** The follower lacks the previous entry; {@code hint} is its last one that may match. */
+  record AppendRejected(long requesterIncarnation, long sendTimeNs, long attempt, LogPosition hint)
+      implements Response {}
+
+  record SnapshotChunk(long attempt, LogPosition position, int totalBytes, int offset, byte[] bytes)
+      implements Message {}
+
+  record SnapshotProgress(long requesterIncarnation, long attempt, int receivedBytes)
+      implements Response {}
+
+  /**
+   * The leader tells an up-to-date voter to start an election without a pre-vote.
+   *
+   * @param commandAgeNs the time since the leader last proposed a command; -1 if it never did
+   */
+  record TimeoutNow(long commandAgeNs) implements Message {}
+
+  /** The leader has stepped down, so its followers need not wait for a timeout. */
+  record Resignation() implements Message {}
+
+  /** A replica without a leader asks whether it was removed. Only {@link Superseded} answers. */
+  record MembershipQuery() implements Message {}
+
+  /** The requester's configuration was replaced by {@code committed}. */
+  record Superseded(long requesterIncarnation, Configuration committed) implements Response {}
+}

@@ -1,0 +1,239 @@
+package io.tieline.raft;
+
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.Message.Header;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.ConnectionListener;
+import io.tieline.runtime.Service;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to one other node, and the frame that collects this cycle's messages of all
+ * groups.
+ *
+ * <p>Either end dials when it has a request and no connection, or when its requests stay
+ * unanswered. Frames are accepted from every connection and sent on the selected one. Both ends
+ * converge on one connection, because the node with the greater name follows the other's selection.
+ */
+final class PeerChannel {
+  private static final int FORMAT_VERSION = 2;
+  private static final long DIAL_INTERVAL_NS = 100_000_000;
+  private static final long SILENCE_TIMEOUT_NS = 200_000_000;
+  private static final long UNSELECTED_IDLE_TIMEOUT_NS = 3_000_000_000L;
+  private static final long SELECTED_IDLE_TIMEOUT_NS = 600_000_000_000L;
+  private static final int MAX_PENDING_DIALS = 12;
+  private static final int FULL_FRAME_BYTES = 512 << 10;
+
+  /** Above this backlog only small messages are sent, so that heartbeats are not delayed. */
+  private static final long CONGESTED_QUEUE_BYTES = 1 << 20;
+
+  /** Above this backlog frames are dropped. */
+  private static final long MAX_QUEUE_BYTES = 16 << 20;
+
+  /** Receives what happens on the channels. */
+  interface Listener {
+    void onMessage(PeerChannel peer, Header header, Message message);
+
+    /** Messages that were sent while the peer was not connected are lost. */
+    void onConnected(PeerChannel peer);
+
+    /** The last connection in use was closed, as when the peer's process ends. */
+    void onDisconnected(PeerChannel peer);
+  }
+
+  private final PeerNetwork network;
+  private final TimeoutClock clock;
+  private final String name;
+  private final PeerClock peerClock;
+  private final List<Session> sessions = new ArrayList<>();
+  private WireWriter frame = new WireWriter();
+  private @Nullable Session selected;
+  private long nextDialNs;
+  private long firstUnansweredNs = Long.MAX_VALUE;
+  private long allowanceNs;
+  private boolean diskSlow;
+
+  PeerChannel(PeerNetwork network, TimeoutClock clock, String name) {
+    this.network = network;
+    this.clock = clock;
+    this.name = name;
+    peerClock = new PeerClock(network.getLoop(), clock);
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Returns what to add to a timeout, because this node or the peer was recently stalled. */
+  long getAllowanceNs() {
+    return Math.max(allowanceNs, clock.getAllowanceNs());
+  }
+
+  /** Returns the part of {@link #getAllowanceNs} that the peer asked for. */
+  long getPeerAllowanceNs() {
+    return allowanceNs;
+  }
+
+  PeerClock getPeerClock() {
+    return peerClock;
+  }
+
+  boolean isDiskSlow() {
+    return diskSlow;
+  }
+
+  /** Returns whether entries and snapshot chunks may be sent now. */
+  boolean hasCapacity() {
+    return selected != null && selected.connection.getQueuedBytes() < CONGESTED_QUEUE_BYTES;
+  }
+
+  /** Adds a message to this cycle's frame, or drops it if there is no connection. */
+  void send(Header header, Message message) {
+    if (!(message instanceof Message.Response)) {
+      dialIfNeeded();
+    }
+    if (selected == null) {
+      return;
+    }
+    if (frame.getLength() == 0) {
+      frame
+          .writeByte(FORMAT_VERSION)
+          .writeVarLong(clock.getAllowanceNs() / 1_000_000)
+          .writeBoolean(network.isDiskSlow())
+          .writeSignedVarLong(network.getLoop().getWallClockMs());
+      network.requestFlush(this);
+    }
+    MessageCodec.write(frame, header, message);
+    if (frame.getLength() >= network.getLoop().varyConstant(FULL_FRAME_BYTES, 64, 2000)) {
+      flush();
+    }
+  }
+
+  void flush() {
+    if (frame.getLength() > 0
+        && selected != null
+        && selected.connection.getQueuedBytes() < MAX_QUEUE_BYTES) {
+      selected.connection.send(frame);
+    }
+    frame.reset();
+  }
+
+  ConnectionListener accept(Connection connection) {
+    Session session = new Session(false);
+    session.connection = connection;
+    sessions.add(session);
+    return session;
+  }
+
+  void releaseIdleResources() {
+    for (Session session : List.copyOf(sessions)) {
+      long timeoutNs = session == selected ? SELECTED_IDLE_TIMEOUT_NS : UNSELECTED_IDLE_TIMEOUT_NS;
+      if (session.getSilenceNs() > timeoutNs) {
+        session.connection.close();
+        session.onClose(session.connection, "idle");
+      }
+    }
+    if (frame.getLength() == 0 && frame.getArray().length > FULL_FRAME_BYTES) {
+      frame = new WireWriter();
+    }
+  }
+
+  private void dialIfNeeded() {
+    long nowNs = clock.getTimeNs();
+    firstUnansweredNs = Math.min(firstUnansweredNs, nowNs);
+    boolean silent = nowNs - firstUnansweredNs > SILENCE_TIMEOUT_NS + getAllowanceNs();
+    if (nowNs < nextDialNs || (selected != null && !silent)) {
+      return;
+    }
+    nextDialNs = nowNs + (sessions.isEmpty() ? DIAL_INTERVAL_NS : SILENCE_TIMEOUT_NS);
+    Endpoint endpoint = network.findEndpoint(name);
+    if (endpoint != null
+        && sessions.stream().filter(session -> session.dialling).count() < MAX_PENDING_DIALS) {
+      Session session = new Session(true);
+      session.connection = network.getLoop().connect(endpoint, Service.REPLICATION, session);
+      sessions.add(session);
+    }
+  }
+
+  private void select(Session session) {
+    boolean resumed = selected == null || selected.getSilenceNs() > SILENCE_TIMEOUT_NS;
+    selected = session;
+    if (resumed) {
+      network.getListener().onConnected(this);
+    }
+  }
+
+  private final class Session implements ConnectionListener {
+    @SuppressWarnings("NullAway.Init") // The connection is created with its listener.
+    private Connection connection;
+
+    private boolean dialling;
+    private long lastReceiveNs = clock.getTimeNs();
+
+    Session(boolean dialling) {
+      this.dialling = dialling;
+    }
+
+    long getSilenceNs() {
+      return clock.getTimeNs() - lastReceiveNs;
+    }
+
+    @Override
+    public void onOpen(Connection source) {
+      if (!dialling) {
+        return;
+      }
+      dialling = false;
+      if (!source.getPeer().name().equals(name)) {
+        source.close();
+        sessions.remove(this);
+        return;
+      }
+      lastReceiveNs = clock.getTimeNs();
+      if (selected == null || selected.getSilenceNs() > SILENCE_TIMEOUT_NS) {
+        firstUnansweredNs = Long.MAX_VALUE;
+        select(this);
+      }
+    }
+
+    @Override
+    public void onFrame(Connection source, WireReader input) {
+      GroupMetadata.requireVersion("replication frame", input.readByte(), FORMAT_VERSION);
+      allowanceNs = input.readVarInt() * 1_000_000L;
+      diskSlow = input.readBoolean();
+      peerClock.recordSample(input.readSignedVarLong());
+      lastReceiveNs = clock.getTimeNs();
+      firstUnansweredNs = Long.MAX_VALUE;
+      if (selected != this
+          && (selected == null
+              || selected.getSilenceNs() > SILENCE_TIMEOUT_NS
+              || name.compareTo(network.getNodeName()) < 0)) {
+        select(this);
+      }
+      while (input.hasRemaining()) {
+        Header header = MessageCodec.readHeader(input);
+        network.getListener().onMessage(PeerChannel.this, header, MessageCodec.readMessage(input));
+      }
+    }
+
+    @Override
+    public void onClose(Connection source, String reason) {
+      sessions.remove(this);
+      if (selected != this) {
+        return;
+      }
+      selected =
+          sessions.stream()
+              .filter(session -> !session.dialling && session.getSilenceNs() <= SILENCE_TIMEOUT_NS)
+              .findFirst()
+              .orElse(null);
+      if (selected == null) {
+        network.getListener().onDisconnected(PeerChannel.this);
+      }
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.tieline.raft;
+
+import io.tieline.runtime.EventLoop;
+
+/**
+ * Estimates another node's wall clock from the timestamps of its frames.
+ *
+ * <p>The estimate advances with this node's monotonic clock, so it is independent of this node's
+ * wall clock and remains usable while the peer is down. A delayed frame can only lower the offset
+ * between the clocks, so the highest offset of the last two windows is used.
+ */
+final class PeerClock {
+  private static final long WINDOW_NS = 1_000_000_000;
+
+  private final EventLoop loop;
+  private final TimeoutClock timeoutClock;
+  private long windowEndNs;
+  private long offsetMs = Replica.NO_TIME;
+  private long previousOffsetMs = Replica.NO_TIME;
+
+  PeerClock(EventLoop loop, TimeoutClock timeoutClock) {
+    this.loop = loop;
+    this.timeoutClock = timeoutClock;
+  }
+
+  void recordSample(long peerWallClockMs) {
+    long nowNs = timeoutClock.getTimeNs();
+    if (nowNs >= windowEndNs) {
+      windowEndNs = nowNs + WINDOW_NS;
+      previousOffsetMs = offsetMs;
+      offsetMs = Replica.NO_TIME;
+    }
+    offsetMs = Math.max(offsetMs, peerWallClockMs - getElapsedMs());
+  }
+
+  boolean hasSample() {
+    return offsetMs != Replica.NO_TIME;
+  }
+
+  /** Requires {@link #hasSample}. */
+  long estimateWallClockMs() {
+    return getElapsedMs() + Math.max(offsetMs, previousOffsetMs);
+  }
+
+  private long getElapsedMs() {
+    return loop.getNowNs() / 1_000_000;
+  }
+}

@@ -1,0 +1,395 @@
+package io.tieline.raft;
+
+import io.tieline.raft.Message.Header;
+import io.tieline.raft.storage.LogEntry;
+import io.tieline.raft.storage.RecoveredGroup;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation of a replica: its term and vote, and the dispatch to the parts of the protocol.
+ *
+ * <pre>
+ * follower -> pre-candidate -> candidate -> leader      (Election)
+ * follower -> candidate                                 (leadership transfer)
+ * any      -> follower                                  (higher term, or a leader of this term)
+ * leader   -> follower                                  (no quorum responds)
+ * </pre>
+ *
+ * Handlers only change state and request a cycle. {@link #runCycle} then sends, syncs and applies
+ * once for all that arrived together.
+ */
+final class RaftGroup implements Replica {
+  /** A replica that never got a configuration is dropped after this long without a message. */
+  private static final long ABANDON_TIMEOUT_NS = 10_000_000_000L;
+
+  final HostContext context;
+  final long incarnation;
+  final GroupLog log;
+  final LogApplier applier;
+  final Election election;
+  final Follower follower;
+  final QuorumRound round = new QuorumRound();
+
+  private final int groupId;
+  private final Runnable syncListener = this::requestCycle;
+  private GroupMetadata metadata;
+  private JoinBarrier.State barrierState;
+  private long joinIndex = Long.MAX_VALUE;
+  private @Nullable Leader leader;
+  private long previousLeaderContactNs = NO_TIME;
+  private List<String> votersBeforeRecovery = List.of();
+  private long lastMessageNs;
+  private boolean cycleRequested;
+  private boolean stopped;
+  private boolean recovering;
+
+  RaftGroup(
+      HostContext context,
+      int groupId,
+      GroupMetadata metadata,
+      @Nullable RecoveredGroup recovered) {
+    this.context = context;
+    this.groupId = groupId;
+    this.metadata = metadata;
+    incarnation = context.loop.getRandom().nextLong() | 1;
+    log = new GroupLog(groupId, context.store, metadata.initial());
+    applier = new LogApplier(this, recovered == null ? null : recovered.snapshot());
+    if (recovered != null) {
+      log.restore(recovered.entries());
+    }
+    long lastTerm = log.getLastPosition().term();
+    if (lastTerm > metadata.term()) {
+      // A snapshot can reach the disk before its term. That term had a leader, so no vote is left.
+      this.metadata = metadata.withVote(lastTerm, incarnation);
+    }
+    barrierState =
+        log.getConfiguration().isEmpty() ? JoinBarrier.State.EMPTY : JoinBarrier.State.STARTED;
+    election = new Election(this);
+    follower = new Follower(this);
+    lastMessageNs = context.clock.getTimeNs();
+  }
+
+  void start(StateMachineFactory factory) {
+    applier.start(factory.create(this));
+  }
+
+  void stop() {
+    stepDown("the replica was removed");
+    stopped = true;
+    applier.getStateMachine().onRemoved();
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  boolean isAbandoned() {
+    return log.getConfiguration().isEmpty()
+        && context.clock.getTimeNs() - lastMessageNs > ABANDON_TIMEOUT_NS;
+  }
+
+  void onMessage(PeerChannel peer, Header header, Message message) {
+    // A vote now could let the old log continue, and the recovery would then discard its commits.
+    if (message instanceof Message.MembershipQuery || recovering) {
+      return;
+    }
+    lastMessageNs = context.clock.getTimeNs();
+    if (header.term() > getTerm()) {
+      stepDown(peer.getName() + " is in term " + header.term());
+      enterTerm(header.term(), Configuration.NO_INCARNATION);
+    }
+    if (header.term() < getTerm()) {
+      if (!(message instanceof Message.Response)) {
+        // Any response tells the sender the current term.
+        respond(
+            peer, QuorumRound.NONE, new Message.VoteResponse(header.incarnation(), true, false));
+      }
+      return;
+    }
+    switch (message) {
+      case Message.VoteRequest request -> election.onVoteRequest(peer, header, request);
+      case Message.VoteResponse response -> election.onVoteResponse(peer, header, response);
+      case Message.Append append -> follower.onAppend(peer, header, append);
+      case Message.SnapshotChunk chunk -> follower.onSnapshotChunk(peer, header, chunk);
+      case Message.TimeoutNow request -> {
+        // A replica that has just installed a snapshot has seen none of the leader's commands.
+        if (request.commandAgeNs() >= 0) {
+          follower.setLeaderContactNs(context.loop.getNowNs() - request.commandAgeNs());
+        }
+        election.onTimeoutNow();
+      }
+      case Message.Resignation _ -> election.onLeaderFailure(peer);
+      default -> {
+        if (leader != null) {
+          leader.onResponse(peer, header, message);
+        }
+      }
+    }
+  }
+
+  void onPeerConnected(PeerChannel peer) {
+    if (leader != null) {
+      leader.onPeerConnected(peer);
+    } else {
+      election.onPeerConnected(peer);
+    }
+  }
+
+  void onTick() {
+    if (leader != null) {
+      leader.onTick();
+    } else {
+      follower.onTick();
+      election.onTick();
+    }
+  }
+
+  void requestCycle() {
+    if (!cycleRequested) {
+      cycleRequested = true;
+      context.enqueueGroup(this);
+    }
+  }
+
+  void runCycle() {
+    cycleRequested = false;
+    if (stopped) {
+      return;
+    }
+    if (leader != null) {
+      leader.replicate();
+    } else {
+      follower.sendAcknowledgement();
+    }
+    long dueIndex = leader == null ? log.getLastIndex() : leader.getReleasedIndex();
+    if (dueIndex > log.getSyncRequestIndex() && context.syncGate.admitSync(this)) {
+      log.syncNewEntries(syncListener);
+    }
+    boolean applied = applier.applyCommittedEntries();
+    if (leader != null) {
+      leader.finishCycle(applied);
+    } else {
+      trimLog(follower.getReplicatedIndex(), context.limits.retainedLogBytes());
+    }
+  }
+
+  void trimLog(long unneededIndex, long retainedBytes) {
+    log.trim(applier.getAppliedIndex(), unneededIndex, retainedBytes);
+  }
+
+  /** Raises the commit index, and passes the join barrier if the committed log now allows it. */
+  void commitUpTo(long index) {
+    log.commitUpTo(index);
+    if (barrierState != JoinBarrier.State.JOINED
+        && log.getConfigurationAt(log.getCommitIndex())
+            .namesIncarnation(context.nodeName, incarnation)) {
+      barrierState = JoinBarrier.State.JOINED;
+      joinIndex = log.getCommitIndex();
+    }
+  }
+
+  /** Starts a later term. The caller syncs before it acts on the vote. */
+  void enterTerm(long term, long votedIncarnation) {
+    saveMetadata(metadata.withVote(term, votedIncarnation));
+    election.onNewTerm();
+    follower.onNewTerm();
+  }
+
+  void saveMetadata(GroupMetadata newMetadata) {
+    metadata = newMetadata;
+    context.store.saveMetadata(groupId, metadata.encode());
+  }
+
+  void becomeLeader(List<Ballot> ballots, boolean electedByJoinedMajority) {
+    previousLeaderContactNs = follower.getLeaderContactNs();
+    leader = new Leader(this, ballots, electedByJoinedMajority);
+    if (!votersBeforeRecovery.isEmpty()) {
+      leader.membership.setTargetVoters(votersBeforeRecovery);
+      votersBeforeRecovery = List.of();
+    }
+    logInfo("elected leader of term " + getTerm());
+    requestCycle();
+  }
+
+  void stepDown(String reason) {
+    Leader formerLeader = leader;
+    if (formerLeader != null) {
+      leader = null;
+      logInfo("stopped leading in term " + getTerm() + ": " + reason);
+      election.onStepDown();
+      formerLeader.stop();
+    }
+  }
+
+  /** Ignores the other members until the recovered log is durable. */
+  void beginForcedRecovery(long term) {
+    recovering = true;
+    enterTerm(term, incarnation);
+  }
+
+  /** Trusts the log from now on. The next leadership restores {@code formerVoters}. */
+  void finishForcedRecovery(List<String> formerVoters) {
+    recovering = false;
+    votersBeforeRecovery = formerVoters;
+    if (barrierState == JoinBarrier.State.EMPTY) {
+      barrierState = JoinBarrier.State.STARTED;
+    }
+  }
+
+  /** Returns whether this replica won its term's election, even if it cannot serve yet. */
+  boolean isElected() {
+    return leader != null;
+  }
+
+  /** Returns the committed configuration if it shows that the sender of a request was removed. */
+  @Nullable Configuration findExcludingConfiguration(String senderName, Header header) {
+    if (log.getConfiguration().hasMember(senderName)) {
+      return null;
+    }
+    Configuration committed = log.getConfigurationAt(log.getCommitIndex());
+    return committed.position().isAfter(header.configuration()) && !committed.hasMember(senderName)
+        ? committed
+        : null;
+  }
+
+  Header createHeader(long roundNumber) {
+    return new Header(
+        groupId,
+        getTerm(),
+        incarnation,
+        barrierState,
+        log.getConfiguration().position(),
+        roundNumber);
+  }
+
+  void send(PeerChannel peer, Message request) {
+    peer.send(createHeader(round.getNumber()), request);
+  }
+
+  void respond(PeerChannel peer, long requestRound, Message.Response response) {
+    peer.send(createHeader(requestRound), response);
+  }
+
+  void logInfo(String message) {
+    context.loop.getLog().logInfo("group " + groupId + ": " + message);
+  }
+
+  long getTerm() {
+    return metadata.term();
+  }
+
+  GroupMetadata getMetadata() {
+    return metadata;
+  }
+
+  JoinBarrier.State getBarrierState() {
+    return barrierState;
+  }
+
+  GroupStatus getStatus() {
+    return new GroupStatus(
+        groupId,
+        isLeader(),
+        hasJoined(),
+        getLeaderName(),
+        getTerm(),
+        getVoters(),
+        log.getConfiguration().getLearners(),
+        log.getLastPosition().term(),
+        log.getLastIndex(),
+        log.getCommitIndex(),
+        applier.getAppliedIndex(),
+        WaitReasons.describeWait(this));
+  }
+
+  @Override
+  public int getGroupId() {
+    return groupId;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leader != null && leader.isServing();
+  }
+
+  @Override
+  public boolean isLagging() {
+    return follower.isLagging();
+  }
+
+  @Override
+  public boolean hasJoined() {
+    return applier.getAppliedIndex() >= joinIndex;
+  }
+
+  @Override
+  public String getLeaderName() {
+    return leader != null ? context.nodeName : election.getLeaderName();
+  }
+
+  @Override
+  public long propose(byte[] command) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException(
+          "command has " + command.length + " bytes; the limit is " + MAX_COMMAND_BYTES);
+    }
+    if (leader == null || !leader.isServing() || leader.transfer.isActive()) {
+      return -1;
+    }
+    log.append(new LogEntry(log.getLastIndex() + 1, getTerm(), GroupLog.COMMAND, command));
+    leader.lastCommandNs = context.loop.getNowNs();
+    context.pacer.requestRound(leader, command.length);
+    return log.getLastIndex();
+  }
+
+  @Override
+  public void runBeforeNextRound(Runnable task) {
+    context.pacer.runBeforeNextRound(task);
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return getPendingBytes() >= context.limits.backlogBytes();
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return log.getBytesBetween(applier.getAppliedIndex(), log.getLastIndex());
+  }
+
+  @Override
+  public long getProofNs() {
+    return leader == null ? NO_TIME : leader.getProofNs();
+  }
+
+  @Override
+  public long getPreviousLeaderContactNs() {
+    return leader != null ? previousLeaderContactNs : follower.getLeaderContactNs();
+  }
+
+  @Override
+  public long getMedianWallClockMs() {
+    return context.network.getMedianWallClockMs(log.getConfiguration());
+  }
+
+  @Override
+  public List<String> getVoters() {
+    return log.getConfiguration().getVoters();
+  }
+
+  @Override
+  public void transferLeadership(String nodeName) {
+    if (leader != null) {
+      leader.transfer.start(nodeName);
+    }
+  }
+
+  @Override
+  public void changeVoters(List<String> voters) {
+    List<String> targetVoters = Configuration.requireValidVoters(voters);
+    if (leader != null) {
+      leader.membership.setTargetVoters(targetVoters);
+    }
+  }
+}

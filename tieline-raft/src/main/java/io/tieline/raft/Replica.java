@@ -1,0 +1,89 @@
+package io.tieline.raft;
+
+import java.util.List;
+
+/** This node's member of one group, as its state machine sees it. */
+public interface Replica {
+  /** The value of a time that is not known. */
+  long NO_TIME = Long.MIN_VALUE;
+
+  /** The limit on the length of a command. */
+  int MAX_COMMAND_BYTES = 2 << 20;
+
+  int getGroupId();
+
+  /**
+   * Returns whether this replica leads, has passed the join barrier and has applied every entry of
+   * earlier terms.
+   */
+  boolean isLeader();
+
+  /**
+   * Returns whether a committed entry names this incarnation, so that the replica may answer from
+   * its applied state.
+   */
+  boolean hasJoined();
+
+  /**
+   * Returns whether this replica hears a leader, but has for a while lacked entries that it
+   * committed.
+   */
+  boolean isLagging();
+
+  /** Returns the name of the presumed leader; empty if unknown. */
+  String getLeaderName();
+
+  /**
+   * Appends a command and takes ownership of the array. Returns its index, or -1 if this replica
+   * does not lead or is transferring leadership. If {@link StateMachine#apply} gets that index
+   * before {@link StateMachine#onLeadershipLost}, it is this command.
+   */
+  long propose(byte[] command);
+
+  /**
+   * Runs {@code task} once, later, at the last moment at which a proposal joins the next round of
+   * replication. It runs even if this replica no longer leads.
+   */
+  void runBeforeNextRound(Runnable task);
+
+  /** Returns the bytes that are proposed and not yet applied. */
+  long getPendingBytes();
+
+  /**
+   * Returns whether {@link #getPendingBytes} has reached {@link ReplicationLimits#backlogBytes}.
+   */
+  boolean hasBacklog();
+
+  /**
+   * Returns when this leader sent the latest round that a majority confirmed, once all that was
+   * committed by then is applied; or {@link #NO_TIME}.
+   */
+  long getProofNs();
+
+  /**
+   * Returns when this process last heard from, or was, the leader of an earlier term; or {@link
+   * #NO_TIME} if it never did or its log has since gained entries by other means.
+   */
+  long getPreviousLeaderContactNs();
+
+  /**
+   * Returns the median of the voters' wall clocks, in Unix milliseconds. It covers this node and
+   * the voters that this process has heard from, which on a leader are a majority. Of two middle
+   * values it returns the later one.
+   */
+  long getMedianWallClockMs();
+
+  /** Returns the voters of the latest configuration in the log. */
+  List<String> getVoters();
+
+  /**
+   * On a leader: starts to move leadership to a voter. The attempt ends by itself after a timeout.
+   */
+  void transferLeadership(String nodeName);
+
+  /**
+   * On a leader: moves the membership toward {@code voters}, one change at a time and through
+   * learners. Idempotent; repeat it after a failover.
+   */
+  void changeVoters(List<String> voters);
+}

@@ -1,0 +1,278 @@
+package io.tieline.raft;
+
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.Message.Header;
+import io.tieline.raft.storage.LogStore;
+import io.tieline.raft.storage.RecoveredGroup;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas of one node. All methods run on the event loop.
+ *
+ * <p>A replica starts from the disk, from {@link #createGroup}, or empty when a leader or a
+ * candidate of an existing group addresses this node. It ends when a committed configuration
+ * excludes the node. That configuration stays on disk as a tombstone and answers every request from
+ * an older configuration, so that former members cannot revive a second group.
+ */
+public final class ReplicationHost {
+  /** The control method that returns {@link #getStatuses}. */
+  public static final String LIST_REPLICAS_METHOD = "replication.list-replicas";
+
+  /** The control method of {@link #forceRecovery}. */
+  public static final String FORCE_RECOVERY_METHOD = "replication.force-recover";
+
+  private static final long MAINTENANCE_INTERVAL_NS = 200_000_000;
+
+  private final HostContext context;
+  private final StateMachineFactory factory;
+  private final Timer tickTimer;
+  private final Int2ObjectHashMap<RaftGroup> groupsById = new Int2ObjectHashMap<>();
+
+  /** The groups that have metadata on this node and no replica. */
+  private final Int2ObjectHashMap<GroupMetadata> inactiveGroups = new Int2ObjectHashMap<>();
+
+  /** Ordered by id, and replaced on each change so that callbacks may create groups. */
+  private List<RaftGroup> groups = List.of();
+
+  private long nextMaintenanceNs;
+
+  /** {@code resolver} gives the endpoint of a node name, or null while it is unknown. */
+  public ReplicationHost(
+      EventLoop loop,
+      String nodeName,
+      LogStore store,
+      Function<String, @Nullable Endpoint> resolver,
+      StateMachineFactory factory,
+      ReplicationLimits limits) {
+    this.factory = factory;
+    context = new HostContext(loop, nodeName, store, limits, resolver, new Dispatcher());
+    tickTimer = loop.createTimer(this::runTick);
+  }
+
+  /** Starts the replicas that the disk holds, and accepts connections. Call it once, first. */
+  public void start() {
+    for (RecoveredGroup recovered : context.store.recover()) {
+      GroupMetadata metadata = GroupMetadata.decode(recovered.metadata());
+      RaftGroup group = new RaftGroup(context, recovered.groupId(), metadata, recovered);
+      Configuration configuration = group.log.getConfiguration();
+      if (configuration.isEmpty() || metadata.isRemovedSince(configuration.position())) {
+        inactiveGroups.put(recovered.groupId(), metadata);
+        if (group.log.getLastIndex() > 0) {
+          context.store.deleteLog(recovered.groupId());
+        }
+      } else {
+        startGroup(group);
+      }
+    }
+    context.network.listen();
+    tickTimer.scheduleBy(context.clock.getNextTickNs());
+  }
+
+  /**
+   * Takes part in creating a group. Every one of {@code voters} must call this with the group's
+   * initial voters, and the first becomes the leader. Does nothing if this node is not among them,
+   * has the group's log or was removed from it. If the group exists on another of the voters, the
+   * creation fails and this node waits for the group's leader instead.
+   */
+  public void createGroup(int groupId, List<String> voters) {
+    Configuration initial =
+        Configuration.ofVoters(LogPosition.START, Configuration.requireValidVoters(voters));
+    RaftGroup existing = groupsById.get(groupId);
+    GroupMetadata metadata = findMetadata(groupId, existing);
+    if (!voters.contains(context.nodeName) || !metadata.tombstone().isEmpty()) {
+      return;
+    }
+    if (existing == null) {
+      context.store.saveMetadata(groupId, metadata.withInitial(initial).encode());
+      context.store.sync(() -> {});
+      startGroup(new RaftGroup(context, groupId, metadata.withInitial(initial), null));
+    }
+  }
+
+  public @Nullable Replica findReplica(int groupId) {
+    return groupsById.get(groupId);
+  }
+
+  public @Nullable GroupStatus findStatus(int groupId) {
+    RaftGroup group = groupsById.get(groupId);
+    return group == null ? null : group.getStatus();
+  }
+
+  /** Returns the status of each replica on this node, ordered by group id. */
+  public List<GroupStatus> getStatuses() {
+    return groups.stream().map(RaftGroup::getStatus).toList();
+  }
+
+  /**
+   * Makes this node's replica the whole group; see {@link ForcedRecovery}. {@code expected} is the
+   * status on which the operator decided.
+   */
+  public void forceRecovery(GroupStatus expected, ControlCallback reply) {
+    ForcedRecovery.start(groupsById.get(expected.groupId()), expected, reply);
+  }
+
+  public void registerControlMethods(ControlServer server) {
+    server.register(
+        LIST_REPLICAS_METHOD,
+        Role.ADMIN,
+        (request, reply) ->
+            reply.onSuccess(
+                new WireWriter()
+                    .writeList(getStatuses(), (output, status) -> status.write(output))));
+    server.register(
+        FORCE_RECOVERY_METHOD,
+        Role.ADMIN,
+        (request, reply) -> forceRecovery(GroupStatus.read(request), reply));
+  }
+
+  private GroupMetadata findMetadata(int groupId, @Nullable RaftGroup group) {
+    return group != null
+        ? group.getMetadata()
+        : inactiveGroups.getOrDefault(groupId, GroupMetadata.EMPTY);
+  }
+
+  private RaftGroup startGroup(RaftGroup group) {
+    inactiveGroups.remove(group.getGroupId());
+    groupsById.put(group.getGroupId(), group);
+    listGroups();
+    group.start(factory);
+    return group;
+  }
+
+  private void removeGroup(RaftGroup group, GroupMetadata metadata) {
+    int groupId = group.getGroupId();
+    groupsById.remove(groupId);
+    inactiveGroups.put(groupId, metadata);
+    listGroups();
+    // The tombstone is durable before the log is gone.
+    context.store.saveMetadata(groupId, metadata.encode());
+    context.store.deleteLog(groupId);
+    context.store.sync(() -> {});
+    group.stop();
+  }
+
+  private void listGroups() {
+    groups =
+        groupsById.values().stream()
+            .sorted(Comparator.comparingInt(RaftGroup::getGroupId))
+            .toList();
+  }
+
+  private void runTick() {
+    context.clock.recordTick();
+    tickTimer.scheduleBy(context.clock.getNextTickNs());
+    context.network.recordSyncDelay(context.store.getSyncDelayNs());
+    groups.forEach(RaftGroup::onTick);
+    if (context.clock.getTimeNs() >= nextMaintenanceNs) {
+      runMaintenance();
+    }
+  }
+
+  /** Starts at most one snapshot, at random intervals, so that replicas do not stall together. */
+  private void runMaintenance() {
+    nextMaintenanceNs =
+        context.clock.getTimeNs()
+            + context
+                .loop
+                .getRandom()
+                .nextLong(MAINTENANCE_INTERVAL_NS, 2 * MAINTENANCE_INTERVAL_NS);
+    context.network.releaseIdleResources();
+    for (RaftGroup group : groups) {
+      if (group.isAbandoned()) {
+        removeGroup(group, group.getMetadata());
+      }
+    }
+    if (groups.stream().noneMatch(group -> group.applier.isSavingSnapshot())) {
+      groups.stream()
+          .map(group -> group.applier)
+          .filter(LogApplier::needsSnapshot)
+          .max(Comparator.comparingLong(LogApplier::getBytesSinceSnapshot))
+          .ifPresent(LogApplier::saveSnapshot);
+    }
+  }
+
+  private final class Dispatcher implements PeerChannel.Listener {
+    @Override
+    public void onMessage(PeerChannel peer, Header header, Message message) {
+      RaftGroup group = groupsById.get(header.groupId());
+      if (message instanceof Message.Response response) {
+        if (group != null && response.requesterIncarnation() == group.incarnation) {
+          handleResponse(group, peer, header, response);
+        }
+        return;
+      }
+      GroupMetadata metadata = findMetadata(header.groupId(), group);
+      Configuration superseding =
+          group == null ? null : group.findExcludingConfiguration(peer.getName(), header);
+      if (superseding == null && metadata.isRemovedSince(header.configuration())) {
+        superseding = metadata.tombstone();
+      }
+      if (superseding != null) {
+        sendWithoutReplica(peer, header, new Message.Superseded(header.incarnation(), superseding));
+      } else if (group != null) {
+        group.onMessage(peer, header, message);
+      } else if (header.configuration().index() > 0) {
+        handleWithoutReplica(peer, header, message, metadata);
+      }
+    }
+
+    @Override
+    public void onConnected(PeerChannel peer) {
+      groups.forEach(group -> group.onPeerConnected(peer));
+    }
+
+    @Override
+    public void onDisconnected(PeerChannel peer) {
+      groups.forEach(group -> group.election.onLeaderFailure(peer));
+    }
+
+    private void handleResponse(
+        RaftGroup group, PeerChannel peer, Header header, Message.Response response) {
+      if (!(response instanceof Message.Superseded(_, Configuration committed))) {
+        group.onMessage(peer, header, response);
+      } else if (group.log.getConfiguration().position().isAfter(committed.position())) {
+        // A later configuration may have added this node again.
+        return;
+      } else if (committed.hasMember(context.nodeName)) {
+        group.election.setSuccessor(committed);
+      } else {
+        group.logInfo("replica removed; the voters are now " + committed.getVoters());
+        removeGroup(group, group.getMetadata().withTombstone(committed));
+      }
+    }
+
+    /** Handles a request of an existing group that counts this node as a member. */
+    private void handleWithoutReplica(
+        PeerChannel peer, Header header, Message message, GroupMetadata metadata) {
+      if (message instanceof Message.VoteRequest request && request.preVote()) {
+        sendWithoutReplica(
+            peer, header, new Message.VoteResponse(header.incarnation(), true, true));
+      } else if (message instanceof Message.VoteRequest || message instanceof Message.Append) {
+        startGroup(new RaftGroup(context, header.groupId(), metadata, null))
+            .onMessage(peer, header, message);
+      }
+    }
+
+    private void sendWithoutReplica(PeerChannel peer, Header request, Message.Response response) {
+      peer.send(
+          new Header(
+              request.groupId(),
+              request.term(),
+              Configuration.NO_INCARNATION,
+              JoinBarrier.State.EMPTY,
+              LogPosition.START,
+              QuorumRound.NONE),
+          response);
+    }
+  }
+}

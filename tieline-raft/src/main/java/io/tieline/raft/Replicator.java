@@ -1,0 +1,200 @@
+package io.tieline.raft;
+
+import io.tieline.raft.Message.Header;
+import io.tieline.raft.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending end of log replication, toward one member.
+ *
+ * <p>Entries are pipelined up to a window. Nothing is retransmitted on a timer: a heartbeat names
+ * the last entry sent, a member that lacks it rejects the heartbeat, and the replicator rewinds. If
+ * the entry to resume from is no longer in memory, it sends a snapshot.
+ */
+final class Replicator extends MemberProgress {
+  /** A tick sends no heartbeat after a message this recent. */
+  private static final long HEARTBEAT_SUPPRESSION_NS = 10_000_000;
+
+  private static final long RESPONSIVE_NS = 5 * TimeoutClock.TICK_NS;
+  private static final long TRANSFER_ABORT_NS = 2_000_000_000;
+
+  final PeerChannel peer;
+  private final RaftGroup group;
+  private final HostContext context;
+  private final GroupLog log;
+  private long sentIndex;
+
+  /** Entries after this index and after the match index count against the window. */
+  private long rewindIndex;
+
+  /** When the replicator last rewound. Unique per rewind, also among replicators of one member. */
+  private long attempt;
+
+  private long lastSendNs;
+  private boolean heartbeatDue = true;
+  private @Nullable SnapshotSender snapshotSender;
+
+  Replicator(RaftGroup group, String name, long sentIndex) {
+    super(name, group.context.clock.getTimeNs());
+    this.group = group;
+    context = group.context;
+    log = group.log;
+    peer = context.network.getChannel(name);
+    rewindTo(sentIndex);
+  }
+
+  /** Returns whether the member answered recently. */
+  boolean isResponsive() {
+    return confirmedNs != JoinBarrier.NO_VALUE
+        && getSilenceNs() < RESPONSIVE_NS + peer.getAllowanceNs();
+  }
+
+  /** Returns whether the member has joined, answers, and lacks less than a window of entries. */
+  boolean isCaughtUp() {
+    return barrierState == JoinBarrier.State.JOINED
+        && isResponsive()
+        && matchIndex >= log.getBaseIndex()
+        && log.getBytesBetween(matchIndex, log.getCommitIndex()) < context.limits.windowBytes();
+  }
+
+  boolean isSendingSnapshot() {
+    return snapshotSender != null;
+  }
+
+  /** Returns the index up to which the member needs no entry. */
+  long getUnneededIndex() {
+    return snapshotSender != null ? snapshotSender.getPosition().index() : matchIndex;
+  }
+
+  void requestHeartbeat() {
+    heartbeatDue = true;
+  }
+
+  void onTick() {
+    heartbeatDue |= context.loop.getNowNs() - lastSendNs >= HEARTBEAT_SUPPRESSION_NS;
+    if (getSilenceNs() > TRANSFER_ABORT_NS) {
+      stopSnapshotTransfer();
+    }
+  }
+
+  void onResponse(Header header, Message response) {
+    boolean restarted = header.incarnation() != incarnation;
+    if (restarted) {
+      incarnation = header.incarnation();
+      matchIndex = 0;
+      round = QuorumRound.NONE;
+      confirmedNs = JoinBarrier.NO_VALUE;
+      stopSnapshotTransfer();
+    }
+    if (restarted || barrierState != JoinBarrier.State.JOINED) {
+      barrierState = header.barrierState();
+    }
+    round = Math.max(round, header.round());
+    lastResponseNs = context.clock.getTimeNs();
+    switch (response) {
+      case Message.AppendAccepted accepted -> onAccepted(accepted);
+      case Message.AppendRejected rejected -> onRejected(rejected, restarted);
+      case Message.SnapshotProgress progress when snapshotSender != null ->
+          snapshotSender.onProgress(progress);
+      default -> {}
+    }
+  }
+
+  /** Sends what the window allows, or a heartbeat if one is due. */
+  void sendMessages(long releasedIndex, long replicatedIndex) {
+    if (snapshotSender != null && snapshotSender.getPosition().index() < log.getBaseIndex()) {
+      stopSnapshotTransfer();
+    }
+    if (sentIndex < log.getBaseIndex()) {
+      rewindTo(log.getBaseIndex());
+    }
+    if (snapshotSender != null) {
+      snapshotSender.sendChunks();
+    } else {
+      // A learner cannot campaign, so it must never have the longest log.
+      long lastIndex = voter ? releasedIndex : log.getCommitIndex();
+      while (sentIndex < lastIndex && hasWindow()) {
+        sendAppend(collectEntries(lastIndex), replicatedIndex);
+      }
+    }
+    if (heartbeatDue) {
+      sendAppend(List.of(), replicatedIndex);
+    }
+  }
+
+  void stopSnapshotTransfer() {
+    if (snapshotSender != null) {
+      snapshotSender = null;
+      context.finishSnapshotTransfer();
+    }
+  }
+
+  private void onAccepted(Message.AppendAccepted accepted) {
+    confirmedNs = Math.max(confirmedNs, accepted.sendTimeNs());
+    matchIndex = Math.max(matchIndex, Math.min(accepted.matchIndex(), log.getLastIndex()));
+    sentIndex = Math.max(sentIndex, matchIndex);
+    if (snapshotSender != null && matchIndex >= snapshotSender.getPosition().index()) {
+      stopSnapshotTransfer();
+    }
+  }
+
+  private void onRejected(Message.AppendRejected rejected, boolean restarted) {
+    confirmedNs = Math.max(confirmedNs, rejected.sendTimeNs());
+    if (snapshotSender != null || (rejected.attempt() != attempt && !restarted)) {
+      return;
+    }
+    long index = Math.max(matchIndex, log.findLastPossibleMatch(rejected.hint()));
+    if (index >= log.getBaseIndex()) {
+      rewindTo(index);
+      heartbeatDue = true;
+    } else if (group.applier.getStateMachine().prepareSnapshot()
+        && context.tryStartSnapshotTransfer()) {
+      rewindTo(group.applier.getAppliedIndex());
+      snapshotSender = new SnapshotSender(group, peer, attempt, group.applier.createSnapshot());
+    }
+  }
+
+  private void rewindTo(long index) {
+    sentIndex = index;
+    rewindIndex = index;
+    attempt = Math.max(attempt + 1, context.loop.getNowNs());
+  }
+
+  private boolean hasWindow() {
+    return peer.hasCapacity()
+        && log.getBytesBetween(Math.max(rewindIndex, matchIndex), sentIndex)
+            < context.limits.windowBytes()
+        && getSilenceNs() < TRANSFER_ABORT_NS;
+  }
+
+  private long getSilenceNs() {
+    return context.clock.getTimeNs() - lastResponseNs;
+  }
+
+  private List<LogEntry> collectEntries(long lastIndex) {
+    List<LogEntry> entries = new ArrayList<>();
+    long index = sentIndex;
+    while (index < lastIndex
+        && log.getBytesBetween(sentIndex, index) < context.limits.messageBytes()) {
+      entries.add(log.getEntry(++index));
+    }
+    return entries;
+  }
+
+  private void sendAppend(List<LogEntry> entries, long replicatedIndex) {
+    lastSendNs = context.loop.getNowNs();
+    heartbeatDue = false;
+    group.send(
+        peer,
+        new Message.Append(
+            lastSendNs,
+            attempt,
+            log.getPosition(sentIndex),
+            log.getCommitIndex(),
+            replicatedIndex,
+            entries));
+    sentIndex += entries.size();
+  }
+}

@@ -1,0 +1,67 @@
+package io.tieline.raft;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
+/** The replicated state of one group. Calls never happen inside a {@link Replica} method. */
+public interface StateMachine {
+  /**
+   * Applies a committed command, deterministically. Indexes increase and may skip. {@code command}
+   * never changes afterwards.
+   */
+  void apply(long index, byte[] command);
+
+  /**
+   * Applies the first entry of a leader that no majority of joined voters elected. Every disk may
+   * have been an old copy, so entries that were committed before may be missing. Never called on a
+   * leader that serves.
+   */
+  default void applyDiscontinuity(long index, Discontinuity discontinuity) {}
+
+  /**
+   * Returns whether a failure has made the state invalid. The replica then keeps its log for a
+   * later replay.
+   */
+  default boolean isStopped() {
+    return false;
+  }
+
+  /** Precedes {@link #writeSnapshot}. Returns false if the state machine is or becomes stopped. */
+  default boolean prepareSnapshot() {
+    return true;
+  }
+
+  /** Writes the state after the last applied command. */
+  void writeSnapshot(WireWriter output);
+
+  /** Replaces the state. Never called on a leader. */
+  void restoreSnapshot(long index, WireReader input);
+
+  /**
+   * An operator forced the group to continue from this replica, so readers may hold versions whose
+   * entries are lost. The log continues at {@code index}, which is above them all. Never called on
+   * a leader.
+   */
+  void onHistoryReset(long index);
+
+  /**
+   * On a follower, at each tick while an election is likely to follow. Work that it has deferred
+   * and does now does not delay the takeover.
+   */
+  default void onLeaderSilent() {}
+
+  /** {@link Replica#isLeader} became true. */
+  void onLeadershipGained();
+
+  /**
+   * {@link Replica#isLeader} became false. Proposals that were not yet applied have an unknown
+   * outcome.
+   */
+  void onLeadershipLost();
+
+  /** On a leader: a run of {@link #apply} calls ended, or {@link Replica#getProofNs} advanced. */
+  void onProgress();
+
+  /** The replica was removed from this node; no call follows. */
+  void onRemoved();
+}

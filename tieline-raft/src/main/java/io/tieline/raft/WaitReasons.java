@@ -1,0 +1,78 @@
+package io.tieline.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells an operator why a replica does not serve. */
+final class WaitReasons {
+  private WaitReasons() {}
+
+  /** Returns the reason, or an empty string if the replica leads or follows normally. */
+  static String describeWait(RaftGroup group) {
+    if (group.isElected()) {
+      return group.isLeader() ? "" : "elected, and waits for a quorum to store its first entry";
+    }
+    String leaderName = group.getLeaderName();
+    if (leaderName.isEmpty()) {
+      return "no leader: " + describeElection(group);
+    }
+    if (group.follower.isReceivingSnapshot()) {
+      return "receives a snapshot from " + leaderName;
+    }
+    return group.hasJoined() ? "" : "catches up with " + leaderName + " after a start";
+  }
+
+  private static String describeElection(RaftGroup group) {
+    Configuration configuration = group.log.getConfiguration();
+    String nodeName = group.context.nodeName;
+    if (configuration.isEmpty()) {
+      return "this replica is empty, and waits for the other members to elect one";
+    }
+    List<String> voters = configuration.getVoters();
+    if (!voters.contains(nodeName)) {
+      return "this replica is not a voter, and waits for " + voters + " to elect one";
+    }
+    if (group.context.isDiskStalled()) {
+      return "this node's disk is stalled";
+    }
+    if (group.log.getLastIndex() == 0) {
+      return "the group is being created, which needs all of " + voters;
+    }
+    List<String> silentNames = new ArrayList<>();
+    List<String> restartedNames = new ArrayList<>();
+    List<String> emptyNames = new ArrayList<>();
+    for (String name : group.election.getElectors()) {
+      Ballot ballot =
+          name.equals(nodeName)
+              ? group.election.createOwnBallot()
+              : group.election.findRecentBallot(name);
+      if (ballot == null) {
+        silentNames.add(name);
+      } else if (ballot.barrierState() != JoinBarrier.State.JOINED) {
+        restartedNames.add(name);
+        if (ballot.barrierState() == JoinBarrier.State.EMPTY) {
+          emptyNames.add(name);
+        }
+      }
+    }
+    if (voters.size() - emptyNames.size() < JoinBarrier.getRequiredNonEmptyCount(voters.size())) {
+      return emptyNames
+          + " lost their data, so acknowledged writes may be missing; restore their disks or run"
+          + " 'tieline cluster force-recover'";
+    }
+    if (JoinBarrier.isMajority(
+            voters.size() - silentNames.size() - restartedNames.size(), voters.size())
+        || silentNames.isEmpty()) {
+      return "an election is in progress";
+    }
+    int quorumSize = JoinBarrier.getExtendedQuorumSize(voters.size());
+    return "no response from "
+        + silentNames
+        + (restartedNames.isEmpty()
+            ? ", and an election needs a majority of " + voters
+            : "; "
+                + restartedNames
+                + " restarted, and count only in an election by "
+                + (quorumSize == voters.size() ? "all members" : quorumSize + " voters"));
+  }
+}

@@ -1,0 +1,44 @@
+package io.tieline.raft.storage;
+
+import java.util.List;
+
+/**
+ * Durable state of all groups on a node, in one write-ahead log with group commit. Writes become
+ * durable in call order. Callbacks run later on the event loop. After a write or sync error no
+ * callback runs again and the node stops.
+ */
+public interface LogStore {
+  /** Reads the disk. Called once, before any other method. */
+  List<RecoveredGroup> recover();
+
+  /** Appends an entry, which replaces any entry of the group at its index or above. */
+  void append(int groupId, LogEntry entry);
+
+  /** Replaces the group's metadata: term, vote, tombstone. */
+  void saveMetadata(int groupId, byte[] metadata);
+
+  /**
+   * Runs {@code callback} once every earlier {@link #append}, {@link #saveMetadata} and {@link
+   * #deleteLog} is durable. Callbacks run in call order.
+   */
+  void sync(Runnable callback);
+
+  /**
+   * Writes a snapshot without delaying the log, then frees the entries up to its index. Recovery
+   * keeps later entries only if they continue the snapshot: the log either has the snapshot's
+   * (index, term) or was appended from index + 1 after the callback ran.
+   */
+  void saveSnapshot(int groupId, Snapshot snapshot, Runnable callback);
+
+  /** Deletes the group's entries and snapshot, and keeps its metadata. */
+  void deleteLog(int groupId);
+
+  /**
+   * Returns whether the group's entries keep so much old log on disk that it should save a
+   * snapshot.
+   */
+  boolean needsSnapshot(int groupId);
+
+  /** Returns how long the oldest unfinished {@link #sync} has waited; 0 if there is none. */
+  long getSyncDelayNs();
+}

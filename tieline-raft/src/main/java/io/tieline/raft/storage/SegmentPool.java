@@ -1,0 +1,105 @@
+package io.tieline.raft.storage;
+
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.disk.Disk.JobQueue;
+import io.tieline.runtime.disk.FileOperations;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The segment files. One spare file is prepared in the background, by renaming a released segment
+ * or by writing zeros, so a commit changes no file size and no directory entry.
+ */
+final class SegmentPool {
+  /** The limit on released segments is half of those in use, but at least this. */
+  private static final int MIN_KEPT_COUNT = 8;
+
+  private static final int ZERO_CHUNK_BYTES = 64 << 10;
+
+  private final Disk disk;
+
+  /** By sequence number: whether the file has the full size, so that it is worth recycling. */
+  private final TreeMap<Long, Boolean> usedSegments = new TreeMap<>();
+
+  private final ArrayDeque<Long> releasedSequences = new ArrayDeque<>();
+  private long spareSequence;
+  private boolean spareReady;
+
+  SegmentPool(Disk disk) {
+    this.disk = disk;
+  }
+
+  void addExistingSegment(long sequence, int fileBytes) {
+    usedSegments.put(sequence, fileBytes >= disk.getSegmentBytes());
+  }
+
+  /** Returns a sequence number above those of all files, for a segment that is not preallocated. */
+  long addFirstSegment() {
+    spareSequence = usedSegments.isEmpty() ? 1 : usedSegments.lastKey() + 1;
+    usedSegments.put(spareSequence, false);
+    return spareSequence;
+  }
+
+  boolean hasSpare() {
+    return spareReady;
+  }
+
+  /** Returns the spare's sequence number and starts to prepare the next spare. */
+  long takeSpare() {
+    long sequence = spareSequence;
+    usedSegments.put(sequence, true);
+    prepareSpare();
+    return sequence;
+  }
+
+  void prepareSpare() {
+    spareReady = false;
+    String name = SegmentFormat.getName(++spareSequence);
+    Long recycledSequence = releasedSequences.poll();
+    int segmentBytes = disk.getSegmentBytes();
+    disk.submit(
+        JobQueue.BACKGROUND,
+        files -> {
+          if (recycledSequence == null) {
+            writeZeros(files, name, segmentBytes);
+          } else {
+            files.renameFile(SegmentFormat.getName(recycledSequence), name);
+          }
+          files.syncDirectory();
+        },
+        () -> spareReady = true);
+  }
+
+  /** Releases the segments before {@code endSequence} that are not in {@code liveSequences}. */
+  void releaseSegments(long endSequence, Set<Long> liveSequences) {
+    int keptCount = Math.max(MIN_KEPT_COUNT, usedSegments.size() / 2);
+    for (long sequence : List.copyOf(usedSegments.headMap(endSequence).keySet())) {
+      if (liveSequences.contains(sequence)) {
+        continue;
+      }
+      if (Boolean.TRUE.equals(usedSegments.remove(sequence))) {
+        releasedSequences.add(sequence);
+      } else {
+        deleteSegment(sequence);
+      }
+    }
+    while (releasedSequences.size() > keptCount) {
+      deleteSegment(releasedSequences.removeLast());
+    }
+  }
+
+  private void deleteSegment(long sequence) {
+    disk.submit(
+        JobQueue.BACKGROUND, files -> files.deleteFile(SegmentFormat.getName(sequence)), () -> {});
+  }
+
+  private static void writeZeros(FileOperations files, String name, int length) {
+    byte[] zeros = new byte[Math.min(length, ZERO_CHUNK_BYTES)];
+    for (int position = 0; position < length; position += zeros.length) {
+      files.writeFile(name, position, zeros, 0, zeros.length);
+    }
+    files.syncFile(name);
+  }
+}

@@ -1,0 +1,176 @@
+package io.tieline.raft.storage;
+
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.disk.Disk.JobQueue;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * The {@link LogStore} of a node: one sequence of segment files for all groups, and one snapshot
+ * file per group.
+ *
+ * <p>A segment is released once no group has an entry in it after its snapshot. Each segment starts
+ * with the metadata of all groups, so any older one can be released, and a group that cannot commit
+ * retains only the segments that hold its own entries.
+ */
+public final class WriteAheadLog implements LogStore {
+  private static final int MIN_RETAINED_SEGMENT_COUNT = 8;
+
+  private final EventLoop loop;
+  private final Disk disk;
+  private final SegmentPool pool;
+  private final LogWriter writer;
+  private final Map<Integer, GroupIndex> groups = new Int2ObjectHashMap<>();
+  private long totalSnapshotBytes;
+  private int unfinishedSnapshotCount;
+
+  public WriteAheadLog(EventLoop loop, Disk disk) {
+    this.loop = loop;
+    this.disk = disk;
+    pool = new SegmentPool(disk);
+    writer = new LogWriter(loop, disk, pool, this::writeCheckpoint);
+  }
+
+  @Override
+  public List<RecoveredGroup> recover() {
+    List<RecoveredGroup> recoveredGroups =
+        new LogRecovery(disk.getBlockingOperations(), loop.getLog(), pool).recoverGroups(groups);
+    writer.start();
+    groups.forEach(this::deleteObsoleteSnapshot);
+    updateSnapshotBytes();
+    pool.releaseSegments(writer.getSegmentSequence(), findLiveSequences());
+    pool.prepareSpare();
+    return recoveredGroups;
+  }
+
+  @Override
+  public void append(int groupId, LogEntry entry) {
+    GroupIndex group = getGroup(groupId);
+    long previousTerm = group.getTerm(entry.index() - 1);
+    if (previousTerm == GroupIndex.NO_TERM) {
+      throw new IllegalArgumentException(
+          "entry "
+              + entry.index()
+              + " of group "
+              + groupId
+              + " follows neither an entry nor the snapshot at index "
+              + group.getSnapshotIndex());
+    }
+    SegmentFormat.writeEntry(
+        writer.getBuffer(), groupId, group.state.generation(), previousTerm, entry);
+    group.addEntry(entry, writer.getSegmentSequence());
+  }
+
+  @Override
+  public void saveMetadata(int groupId, byte[] metadata) {
+    saveState(groupId, getGroup(groupId).state.generation(), metadata.clone());
+  }
+
+  @Override
+  public void sync(Runnable callback) {
+    writer.sync(callback);
+  }
+
+  @Override
+  public void saveSnapshot(int groupId, Snapshot snapshot, Runnable callback) {
+    GroupIndex group = getGroup(groupId);
+    SnapshotFile file = new SnapshotFile(groupId, group.state, snapshot);
+    group.snapshotFileGeneration = group.state.generation();
+    unfinishedSnapshotCount++;
+    disk.submit(
+        JobQueue.BACKGROUND,
+        file::write,
+        () -> {
+          unfinishedSnapshotCount--;
+          if (file.state().generation() == group.state.generation()) {
+            group.applySnapshot(snapshot);
+            updateSnapshotBytes();
+            releaseSegmentsAfterSync();
+          }
+          callback.run();
+        });
+  }
+
+  @Override
+  public void deleteLog(int groupId) {
+    GroupIndex group = getGroup(groupId);
+    saveState(groupId, group.state.generation() + 1, group.state.metadata());
+    group.clear();
+    updateSnapshotBytes();
+    long generation = group.state.generation();
+    writer.sync(() -> {
+      if (group.state.generation() == generation) {
+        deleteObsoleteSnapshot(groupId, group);
+      }
+    });
+    releaseSegmentsAfterSync();
+  }
+
+  /**
+   * The retained log is at least twice the size of the snapshots, which bounds their share of the
+   * writes. Only one snapshot is requested at a time, which bounds their memory.
+   */
+  @Override
+  public boolean needsSnapshot(int groupId) {
+    long retainedCount =
+        Math.max(MIN_RETAINED_SEGMENT_COUNT, 2 * totalSnapshotBytes / disk.getSegmentBytes());
+    GroupIndex group = groups.get(groupId);
+    return group != null
+        && unfinishedSnapshotCount == 0
+        && writer.getSegmentSequence() - group.getOldestSegmentSequence() >= retainedCount;
+  }
+
+  @Override
+  public long getSyncDelayNs() {
+    return writer.getSyncDelayNs();
+  }
+
+  private GroupIndex getGroup(int groupId) {
+    return groups.computeIfAbsent(groupId, unused -> new GroupIndex());
+  }
+
+  private void saveState(int groupId, long generation, byte[] metadata) {
+    GroupIndex group = getGroup(groupId);
+    group.state = new GroupState(group.state.revision() + 1, generation, metadata);
+    SegmentFormat.writeState(writer.getBuffer().getWriter(), groupId, group.state);
+  }
+
+  private void writeCheckpoint(WireWriter output) {
+    groups.forEach((groupId, group) -> {
+      if (group.state.revision() > 0) {
+        SegmentFormat.writeState(output, groupId, group.state);
+      }
+    });
+  }
+
+  private void updateSnapshotBytes() {
+    totalSnapshotBytes = groups.values().stream().mapToLong(group -> group.snapshotBytes).sum();
+  }
+
+  private void deleteObsoleteSnapshot(int groupId, GroupIndex group) {
+    if (group.snapshotFileGeneration >= 0
+        && group.snapshotFileGeneration != group.state.generation()) {
+      group.snapshotFileGeneration = -1;
+      disk.submit(
+          JobQueue.BACKGROUND, files -> files.deleteFile(SnapshotFile.getName(groupId)), () -> {});
+    }
+  }
+
+  /** Waits for the records that made segments obsolete, and for the current one's checkpoint. */
+  private void releaseSegmentsAfterSync() {
+    long endSequence = writer.getSegmentSequence();
+    Set<Long> liveSequences = findLiveSequences();
+    writer.sync(() -> pool.releaseSegments(endSequence, liveSequences));
+  }
+
+  private Set<Long> findLiveSequences() {
+    Set<Long> sequences = new HashSet<>();
+    groups.values().forEach(group -> group.collectSegmentSequences(sequences));
+    return sequences;
+  }
+}

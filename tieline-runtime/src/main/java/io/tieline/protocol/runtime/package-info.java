@@ -1,0 +1,2 @@
+/** The address of a node, in the package that client programs import. */
+package io.tieline.protocol.runtime;

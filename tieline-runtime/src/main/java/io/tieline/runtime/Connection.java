@@ -1,0 +1,38 @@
+package io.tieline.runtime;
+
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireWriter;
+
+/** An ordered, reliable stream of frames, like TCP: it can stall without closing. */
+public interface Connection {
+  /** The limit on the length of a frame. */
+  int MAX_FRAME_BYTES = 4 << 20;
+
+  /**
+   * Copies and queues a frame. Frames of one cycle share a system call. Frames sent before {@code
+   * onOpen} wait for it; frames sent after the close are dropped.
+   */
+  void send(WireWriter frame);
+
+  /**
+   * Returns the bytes that the operating system has not yet accepted. Senders use it to bound their
+   * queues.
+   */
+  long getQueuedBytes();
+
+  /**
+   * Call it while handling a frame: it closes the connection of a peer that sends without reading.
+   */
+  default void checkQueuedBytes(long maxBytes) {
+    if (getQueuedBytes() > maxBytes) {
+      throw new MalformedDataException(
+          "peer has more than " + maxBytes + " bytes of unread replies");
+    }
+  }
+
+  /** Returns who is at the other end. Valid from {@code onOpen}. */
+  Peer getPeer();
+
+  /** Closes the connection. The listener gets no further call, not even {@code onClose}. */
+  void close();
+}

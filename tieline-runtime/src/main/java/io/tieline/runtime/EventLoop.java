@@ -1,0 +1,61 @@
+package io.tieline.runtime;
+
+import io.tieline.protocol.runtime.Endpoint;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread and its environment. All methods and callbacks run on that thread, and no method
+ * invokes a callback before it returns.
+ */
+public interface EventLoop {
+  /**
+   * Returns the monotonic time, which is positive and constant during a callback. It was read after
+   * the callback's frame arrived and before anything that the callback sends; the process may have
+   * been paused since.
+   */
+  long getNowNs();
+
+  /** Returns Unix milliseconds. The wall clock can step, so no safety property may depend on it. */
+  long getWallClockMs();
+
+  /** Returns the detector that all loops of the process share. Any thread may use it. */
+  SleepDetector getSleepDetector();
+
+  RandomGenerator getRandom();
+
+  EventLog getLog();
+
+  /**
+   * Returns the size at which a sender that can split its data must end a frame. The simulator
+   * lowers it, so that small graphs exercise the states between the frames of a sweep.
+   */
+  default int getFrameLimitBytes() {
+    return Connection.MAX_FRAME_BYTES;
+  }
+
+  /** Returns the process's maximum heap, from which each {@link HeapShare} is computed. */
+  default long getMaxHeapBytes() {
+    return 4L << 30;
+  }
+
+  /**
+   * Returns {@code value}, a batch limit or an interval on which no result may depend. The
+   * simulator may return any number from {@code minimum} to {@code maximum} instead, the same for a
+   * whole run, so that a small workload reaches the paths for high load.
+   */
+  default int varyConstant(int value, int minimum, int maximum) {
+    return value;
+  }
+
+  /** Creates a timer that is not scheduled. */
+  Timer createTimer(Runnable task);
+
+  /**
+   * Dials {@code target}. The listener gets {@code onOpen} after the handshake, or {@code onClose}
+   * if the attempt fails. Dropped packets cause neither until the connect timeout of two seconds.
+   */
+  Connection connect(Endpoint target, Service service, ConnectionListener listener);
+
+  /** Accepts the connections of {@code service} on this node's endpoint. */
+  void listen(Service service, ConnectionAcceptor acceptor);
+}

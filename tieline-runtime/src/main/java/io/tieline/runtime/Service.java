@@ -1,0 +1,12 @@
+package io.tieline.runtime;
+
+/**
+ * What a connection carries. Each service has its own connections, so bulk traffic of one never
+ * delays another.
+ */
+public enum Service {
+  REPLICATION,
+  LINK,
+  INGEST,
+  CONTROL
+}

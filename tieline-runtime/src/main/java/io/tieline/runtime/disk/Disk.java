@@ -1,0 +1,27 @@
+package io.tieline.runtime.disk;
+
+import java.util.function.Consumer;
+
+/**
+ * A node's data directory. Jobs run outside the event loop, so a job may use only data that the
+ * loop leaves unchanged until the job's callback. If a job throws, the node stops and no callback
+ * runs again.
+ */
+public interface Disk {
+  /** The jobs of one queue run in order. The queues do not wait for each other. */
+  enum JobQueue {
+    LOG,
+    BACKGROUND
+  }
+
+  /**
+   * Runs {@code job} after the earlier jobs of {@code queue}, then {@code callback} on the loop.
+   */
+  void submit(JobQueue queue, Consumer<FileOperations> job, Runnable callback);
+
+  /** Returns operations that block the event loop. For use while the node starts. */
+  FileOperations getBlockingOperations();
+
+  /** Returns the size to which log segments are preallocated. */
+  int getSegmentBytes();
+}

@@ -1,0 +1,31 @@
+package io.tieline.runtime.disk;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking operations on the files of one directory. A power loss keeps any subset of the unsynced
+ * sectors and directory changes. Failures throw {@link StorageException}.
+ */
+public interface FileOperations {
+  /** Returns the file names in ascending order. */
+  List<String> listFiles();
+
+  /** Returns the file's content, or null if it does not exist. */
+  byte @Nullable [] readFile(String name);
+
+  /** Writes a range of {@code data}, and creates the file if necessary. */
+  void writeFile(String name, long position, byte[] data, int offset, int length);
+
+  /** Makes the file's content and length durable, but not its name. */
+  void syncFile(String name);
+
+  /** Renames atomically, replacing any file named {@code newName}. */
+  void renameFile(String oldName, String newName);
+
+  /** Deletes the file if it exists. */
+  void deleteFile(String name);
+
+  /** Makes every earlier creation, rename and deletion durable. */
+  void syncDirectory();
+}

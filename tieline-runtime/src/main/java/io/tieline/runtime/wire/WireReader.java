@@ -1,0 +1,149 @@
+package io.tieline.runtime.wire;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Reads what {@link WireWriter} wrote. Truncated or out-of-range input throws {@link
+ * MalformedDataException}.
+ */
+public final class WireReader {
+  private final byte[] bytes;
+  private final int limit;
+  private int position;
+
+  public WireReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public WireReader(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    position = offset;
+    limit = offset + length;
+  }
+
+  public byte[] getArray() {
+    return bytes;
+  }
+
+  /** Returns the offset of the next byte in {@link #getArray}. */
+  public int getPosition() {
+    return position;
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+
+  /** Skips {@code count} bytes and returns the offset of the first. */
+  public int skipBytes(long count) {
+    if (count < 0 || count > limit - position) {
+      throw new MalformedDataException(
+          "expected " + count + " bytes, but " + getRemaining() + " remain");
+    }
+    int offset = position;
+    position += (int) count;
+    return offset;
+  }
+
+  /** Reads an unsigned byte. */
+  public int readByte() {
+    return bytes[skipBytes(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public int readInt() {
+    return (int) WireWriter.INT.get(bytes, skipBytes(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return (long) WireWriter.LONG.get(bytes, skipBytes(Long.BYTES));
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    int offset = position;
+    for (int shift = 0; shift < Long.SIZE && offset < limit; shift += 7) {
+      byte next = bytes[offset++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        position = offset;
+        return value;
+      }
+    }
+    throw new MalformedDataException("varint at offset " + position + " is truncated or too long");
+  }
+
+  public long readSignedVarLong() {
+    long value = readVarLong();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Reads a varint between 0 and {@link Integer#MAX_VALUE}. */
+  public int readVarInt() {
+    return readIndex(1L << 31);
+  }
+
+  /** Reads a varint that is at least 0 and below {@code bound}. */
+  public int readIndex(long bound) {
+    long value = readVarLong();
+    if (value < 0 || value >= bound) {
+      throw new MalformedDataException("expected a value below " + bound + ", got " + value);
+    }
+    return (int) value;
+  }
+
+  /** Reads the size of a collection whose elements take at least one byte each. */
+  public int readCount() {
+    return readIndex(getRemaining());
+  }
+
+  /** Reads an ordinal that was written as a varint. */
+  public <T> T readEnum(T[] values) {
+    return values[readIndex(values.length)];
+  }
+
+  public byte[] readRaw(int count) {
+    int offset = skipBytes(count);
+    return Arrays.copyOfRange(bytes, offset, offset + count);
+  }
+
+  public void readLongs(long[] destination, int offset, int count) {
+    int start = skipBytes((long) count * Long.BYTES);
+    ByteBuffer.wrap(bytes, start, count * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(destination, offset, count);
+  }
+
+  public byte[] readBytes() {
+    return readRaw(readVarInt());
+  }
+
+  public String readString() {
+    int count = readVarInt();
+    return new String(bytes, skipBytes(count), count, StandardCharsets.UTF_8);
+  }
+
+  public <T> List<T> readList(Function<WireReader, T> elementReader) {
+    int count = readCount();
+    List<T> elements = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      elements.add(elementReader.apply(this));
+    }
+    return Collections.unmodifiableList(elements);
+  }
+}

@@ -1,0 +1,150 @@
+package io.tieline.runtime.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** A growable, reusable output buffer. Fixed-width values are little-endian; varints are LEB128. */
+public final class WireWriter {
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] bytes;
+  private int length;
+
+  public WireWriter() {
+    this(128);
+  }
+
+  public WireWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  public WireWriter reset() {
+    length = 0;
+    return this;
+  }
+
+  /** Drops what was written after the first {@code newLength} bytes. */
+  public void truncate(int newLength) {
+    length = Math.min(length, newLength);
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  /** Returns the backing array, which is valid up to {@link #getLength} until the next write. */
+  public byte[] getArray() {
+    return bytes;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, length);
+  }
+
+  public WireWriter writeByte(int value) {
+    ensureCapacity(1);
+    bytes[length++] = (byte) value;
+    return this;
+  }
+
+  public WireWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public WireWriter writeInt(int value) {
+    ensureCapacity(Integer.BYTES);
+    INT.set(bytes, length, value);
+    length += Integer.BYTES;
+    return this;
+  }
+
+  /** Overwrites four bytes that were written earlier. */
+  public void setInt(int offset, int value) {
+    INT.set(bytes, offset, value);
+  }
+
+  public WireWriter writeLong(long value) {
+    ensureCapacity(Long.BYTES);
+    LONG.set(bytes, length, value);
+    length += Long.BYTES;
+    return this;
+  }
+
+  /** Writes an unsigned varint; a negative value takes ten bytes. */
+  public WireWriter writeVarLong(long value) {
+    ensureCapacity(10);
+    byte[] output = bytes;
+    int offset = length;
+    while ((value & ~0x7FL) != 0) {
+      output[offset++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    output[offset] = (byte) value;
+    length = offset + 1;
+    return this;
+  }
+
+  /** Writes a zigzag varint. */
+  public WireWriter writeSignedVarLong(long value) {
+    return writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes bytes without a length prefix. */
+  public WireWriter writeRaw(byte[] source, int offset, int count) {
+    ensureCapacity(count);
+    System.arraycopy(source, offset, bytes, length, count);
+    length += count;
+    return this;
+  }
+
+  /** Writes fixed-width values without a length prefix, as one bulk copy. */
+  public WireWriter writeLongs(long[] source, int offset, int count) {
+    int byteCount = Math.multiplyExact(count, Long.BYTES);
+    ensureCapacity(byteCount);
+    ByteBuffer.wrap(bytes, length, byteCount)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .put(source, offset, count);
+    length += byteCount;
+    return this;
+  }
+
+  public WireWriter writeBytes(byte[] source) {
+    return writeVarLong(source.length).writeRaw(source, 0, source.length);
+  }
+
+  public WireWriter writeString(String text) {
+    return writeBytes(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public <T> WireWriter writeList(Collection<T> elements, BiConsumer<WireWriter, T> elementWriter) {
+    writeVarLong(elements.size());
+    for (T element : elements) {
+      elementWriter.accept(this, element);
+    }
+    return this;
+  }
+
+  /** Adds {@code count} bytes that the caller fills in, and returns the offset of the first. */
+  public int skipBytes(int count) {
+    ensureCapacity(count);
+    length += count;
+    return length - count;
+  }
+
+  /** Makes room for {@code count} more bytes. */
+  public void ensureCapacity(int count) {
+    if (bytes.length - length < count) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(length, count), bytes.length * 2));
+    }
+  }
+}

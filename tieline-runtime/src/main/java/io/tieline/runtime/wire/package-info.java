@@ -1,0 +1,2 @@
+/** Primitive encodings that frames, log entries and snapshots share. */
+package io.tieline.runtime.wire;

@@ -1,4 +1,0 @@
-/**
- * Runs administrative operations against a cluster, over real sockets, for a caller that blocks.
- */
-package io.tieline.server.admin;

@@ -1,5 +1,0 @@
-/**
- * Open-loop synthetic meter traffic, and the independent recomputation of the views that it must
- * produce.
- */
-package io.tieline.testkit.load;

@@ -1,2 +1,0 @@
-/** Child JVMs, ports and the files that describe them. */
-package io.tieline.testkit.process;

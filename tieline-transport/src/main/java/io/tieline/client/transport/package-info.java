@@ -1,0 +1,2 @@
+/** TLS settings and tokens, in the package that client programs import. */
+package io.tieline.client.transport;

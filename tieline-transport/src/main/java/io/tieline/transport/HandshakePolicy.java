@@ -1,0 +1,104 @@
+package io.tieline.transport;
+
+import io.netty.channel.Channel;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Service;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one event loop states in its handshakes, and which handshakes of peers it accepts. */
+final class HandshakePolicy {
+  /** The peer's role if {@code refusal} is empty, and null otherwise. */
+  record Decision(@Nullable Role role, String refusal) {}
+
+  /** Starts a refusal that no new attempt with the same token can change. */
+  private static final String TOKEN_REFUSAL_CODE = "unauthenticated: ";
+
+  private final TransportOptions options;
+  private final ClientConnections clients;
+  private long clusterId;
+  private BiConsumer<String, String> tokenRefusalListener = (nodeName, cause) -> {};
+
+  HandshakePolicy(TransportOptions options, ClientConnections clients) {
+    this.options = options;
+    this.clients = clients;
+  }
+
+  void setClusterId(long clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  void setTokenRefusalListener(BiConsumer<String, String> listener) {
+    tokenRefusalListener = listener;
+  }
+
+  void reportRefusal(Handshake reply) {
+    if (reply.refusal().startsWith(TOKEN_REFUSAL_CODE)) {
+      tokenRefusalListener.accept(
+          reply.nodeName(), reply.refusal().substring(TOKEN_REFUSAL_CODE.length()));
+    }
+  }
+
+  WireWriter encodeHandshake(Service service) {
+    return encodeHandshake("", service);
+  }
+
+  WireWriter encodeRefusal(String refusal) {
+    return encodeHandshake(refusal, Service.CONTROL);
+  }
+
+  private WireWriter encodeHandshake(String refusal, Service service) {
+    String token = options.credentials().getToken();
+    return new Handshake(refusal, service, clusterId, options.nodeName(), options.site(), token)
+        .encode();
+  }
+
+  /** Checks the peer's certificate, token, role and cluster, and the limit on clients. */
+  Decision checkHandshake(Handshake handshake, Channel socket, boolean fromClient) {
+    Role role =
+        fromClient ? clients.getAdmission().authenticator().findRole(handshake.token()) : Role.NODE;
+    String refusal =
+        options.credentials().usesTls()
+            ? PeerCertificates.findRefusal(socket, handshake.nodeName())
+            : "";
+    if (refusal.isEmpty()) {
+      refusal = findRefusal(handshake, role, fromClient);
+    }
+    return new Decision(refusal.isEmpty() ? role : null, refusal);
+  }
+
+  private String findRefusal(Handshake handshake, @Nullable Role role, boolean fromClient) {
+    if (role == null) {
+      return TOKEN_REFUSAL_CODE
+          + (handshake.token().isEmpty()
+              ? "the node requires a token"
+              : "the token is unknown or revoked");
+    }
+    Role requiredRole = findRequiredRole(handshake.service());
+    if (requiredRole != null && !role.includes(requiredRole)) {
+      return "the %s service needs the role %s; the token has the role %s"
+          .formatted(handshake.service(), requiredRole, role)
+          .toLowerCase(Locale.ROOT);
+    }
+    int maxConnectionCount = clients.getAdmission().maxConnectionCount();
+    if (fromClient && clients.getCount() >= maxConnectionCount) {
+      return "the node has reached its limit of " + maxConnectionCount + " client connections";
+    }
+    if (clusterId != 0 && handshake.clusterId() != 0 && clusterId != handshake.clusterId()) {
+      return "the two ends belong to different clusters";
+    }
+    return "";
+  }
+
+  /** Returns null for the control service, whose methods have their own roles. */
+  private static @Nullable Role findRequiredRole(Service service) {
+    return switch (service) {
+      case REPLICATION -> Role.NODE;
+      case LINK -> Role.VIEWER;
+      case INGEST -> Role.INGEST;
+      case CONTROL -> null;
+    };
+  }
+}

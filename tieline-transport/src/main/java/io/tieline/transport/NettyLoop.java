@@ -1,0 +1,321 @@
+package io.tieline.transport;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.ConnectionAcceptor;
+import io.tieline.runtime.ConnectionListener;
+import io.tieline.runtime.ControlCharacters;
+import io.tieline.runtime.EventLog;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Service;
+import io.tieline.runtime.SleepDetector;
+import io.tieline.runtime.Timer;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An {@link EventLoop} on one Netty thread. A cycle reads the sockets, runs the due timers and then
+ * flushes each connection once.
+ *
+ * <p>Any thread may call {@link #execute}, {@link #submit}, {@link #bind}, {@link #close} and the
+ * static methods. Everything else, including the construction of components, belongs on the loop.
+ */
+public final class NettyLoop implements EventLoop, EventLog, Executor, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyLoop.class);
+
+  private static final long TIMER_RESOLUTION_NS = 500_000;
+
+  /**
+   * Bounds the timers of one cycle, so that a timer which reschedules itself cannot starve the
+   * sockets.
+   */
+  private static final long MAX_TIMER_RUN_NS = 2_000_000;
+
+  private final TransportOptions options;
+  private final EventLoopGroup group;
+  private final io.netty.channel.EventLoop thread;
+  private final SocketFactory socketFactory;
+  private final HandshakePolicy handshakePolicy;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final TimerQueue timers = new TimerQueue(this::requestCycle);
+  private final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
+  private final ArrayDeque<SocketConnection> unflushedConnections = new ArrayDeque<>();
+  private final Runnable cycleTask = this::runCycle;
+  private volatile @Nullable Endpoint ownEndpoint;
+  private volatile boolean stopped;
+  private final ClientConnections clientConnections = new ClientConnections(this);
+  private @Nullable ScheduledFuture<?> wakeUp;
+  private long wakeUpNs = Long.MAX_VALUE;
+  private boolean cyclePending;
+  private long nowNs = readClockNs();
+  private final FrameBufferPool frameBuffers = new FrameBufferPool();
+
+  public NettyLoop(TransportOptions options) {
+    this.options = options;
+    group = NettyTransport.createGroup("tieline-loop", 1);
+    thread = group.next();
+    socketFactory = new SocketFactory(this, group, timers);
+    handshakePolicy = new HandshakePolicy(options, clientConnections);
+  }
+
+  /** Reads the clock of {@link #getNowNs}, which all loops in a process share. */
+  public static long readClockNs() {
+    return SystemClocks.readAlignedNs();
+  }
+
+  /**
+   * Accepts connections on {@code address}. Connections from this loop to {@code advertised} stay
+   * in memory. Must not be called on the loop.
+   */
+  public void bind(Endpoint address, Endpoint advertised) throws IOException {
+    bind(address, advertised, ClientAdmission.OPEN);
+  }
+
+  /**
+   * Like {@link #bind(Endpoint, Endpoint)}, for the clients that {@code clientAdmission} accepts.
+   */
+  public void bind(Endpoint address, Endpoint advertised, ClientAdmission clientAdmission)
+      throws IOException {
+    clientConnections.setAdmission(clientAdmission);
+    ownEndpoint = advertised;
+    socketFactory.bindAddress(address);
+  }
+
+  /** From now on, refuses handshakes that name another cluster. */
+  public void setClusterId(long clusterId) {
+    handshakePolicy.setClusterId(clusterId);
+  }
+
+  /**
+   * {@code listener} gets the node's name and the cause whenever a node refuses this loop's token.
+   */
+  public void setTokenRefusalListener(BiConsumer<String, String> listener) {
+    handshakePolicy.setTokenRefusalListener(listener);
+  }
+
+  /** Runs {@code task} on the loop, later. After a close or failure the task is dropped. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      thread.execute(() -> runCallback(task));
+    } catch (RejectedExecutionException exception) {
+      LOGGER.debug("dropped a task of a closed loop", exception);
+    }
+  }
+
+  /** Runs {@code task} on the loop. Its exception fails the future and not the loop. */
+  public <T> CompletableFuture<T> submit(Callable<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    try {
+      thread.execute(() -> {
+        try {
+          if (stopped) {
+            throw new IllegalStateException("the event loop has stopped");
+          }
+          nowNs = readClockNs();
+          result.complete(task.call());
+        } catch (Throwable failure) {
+          result.completeExceptionally(failure);
+        }
+      });
+    } catch (RejectedExecutionException exception) {
+      result.completeExceptionally(
+          new IllegalStateException("the event loop has stopped", exception));
+    }
+    return result;
+  }
+
+  public boolean isLoopThread() {
+    return thread.inEventLoop();
+  }
+
+  @Override
+  public void close() {
+    stopped = true;
+    socketFactory.close();
+    io.netty.util.concurrent.Future<?> termination =
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    if (!thread.inEventLoop()) {
+      termination.awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+  }
+
+  @Override
+  public long getNowNs() {
+    return nowNs;
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public SleepDetector getSleepDetector() {
+    return SystemClocks.SLEEP_DETECTOR;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public long getMaxHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
+  public EventLog getLog() {
+    return this;
+  }
+
+  @Override
+  public void logInfo(String message) {
+    LOGGER.info("{}", ControlCharacters.replaceAll(message));
+  }
+
+  @Override
+  public void logWarning(String message) {
+    LOGGER.warn("{}", ControlCharacters.replaceAll(message));
+  }
+
+  @Override
+  public Timer createTimer(Runnable task) {
+    return timers.createTimer(task);
+  }
+
+  @Override
+  public Connection connect(Endpoint target, Service service, ConnectionListener listener) {
+    if (target.equals(ownEndpoint)) {
+      return MemoryConnection.dial(this, service, listener);
+    }
+    SocketConnection connection = SocketConnection.createOutbound(this, target, service, listener);
+    socketFactory.dialTarget(target, service, connection);
+    return connection;
+  }
+
+  @Override
+  public void listen(Service service, ConnectionAcceptor acceptor) {
+    acceptors.put(service, acceptor);
+  }
+
+  SocketFactory getSocketFactory() {
+    return socketFactory;
+  }
+
+  @Nullable ConnectionAcceptor findAcceptor(Service service) {
+    return acceptors.get(service);
+  }
+
+  HandshakePolicy getHandshakePolicy() {
+    return handshakePolicy;
+  }
+
+  /** Returns the number of open connections from clients. */
+  public int getClientConnectionCount() {
+    return clientConnections.getCount();
+  }
+
+  ClientConnections getClientConnections() {
+    return clientConnections;
+  }
+
+  TransportOptions getOptions() {
+    return options;
+  }
+
+  FrameBufferPool getFrameBuffers() {
+    return frameBuffers;
+  }
+
+  void requestFlush(SocketConnection connection) {
+    unflushedConnections.add(connection);
+    requestCycle(0);
+  }
+
+  /**
+   * Runs a callback with a new clock reading. State may be inconsistent after an exception, so none
+   * runs after one.
+   */
+  void runCallback(Runnable callback) {
+    if (stopped) {
+      return;
+    }
+    nowNs = readClockNs();
+    try {
+      callback.run();
+    } catch (Throwable failure) {
+      stopped = true;
+      options.failureHandler().accept(failure);
+    }
+  }
+
+  private void requestCycle(long deadlineNs) {
+    if (cyclePending || stopped) {
+      return;
+    }
+    if (deadlineNs <= nowNs) {
+      cyclePending = true;
+      thread.execute(cycleTask);
+    } else if (deadlineNs < wakeUpNs) {
+      scheduleWakeUp(deadlineNs);
+    }
+  }
+
+  private void scheduleWakeUp(long deadlineNs) {
+    if (wakeUp != null) {
+      wakeUp.cancel(false);
+    }
+    wakeUpNs = deadlineNs;
+    long delayNs = deadlineNs - readClockNs() + Math.floorMod(-deadlineNs, TIMER_RESOLUTION_NS);
+    wakeUp =
+        thread.schedule(
+            () -> {
+              wakeUp = null;
+              wakeUpNs = Long.MAX_VALUE;
+              if (!cyclePending) {
+                runCycle();
+              }
+            },
+            Math.max(1, delayNs),
+            TimeUnit.NANOSECONDS);
+  }
+
+  private void runCycle() {
+    cyclePending = true;
+    long startNs = readClockNs();
+    nowNs = startNs;
+    Runnable task;
+    while (!stopped
+        && nowNs - startNs < MAX_TIMER_RUN_NS
+        && (task = timers.pollDueTask(nowNs)) != null) {
+      runCallback(task);
+    }
+    while (!stopped && !unflushedConnections.isEmpty()) {
+      unflushedConnections.remove().flush();
+    }
+    cyclePending = false;
+    long deadlineNs = timers.getFirstDeadlineNs();
+    // A later deadline moves the wake-up too: most rounds cancel the timer of their sync gate.
+    if (!stopped && deadlineNs != wakeUpNs && deadlineNs != Long.MAX_VALUE) {
+      scheduleWakeUp(deadlineNs);
+    }
+  }
+}

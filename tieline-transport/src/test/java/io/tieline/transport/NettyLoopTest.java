@@ -1,0 +1,223 @@
+package io.tieline.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.ConnectionListener;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Service;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NettyLoopTest {
+  private static final int MAX_BUFFERED_BYTES = 5_000_000;
+
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private final NettyLoop node =
+      new NettyLoop(
+          new TransportOptions(
+              "node-1",
+              "site-a",
+              Map.of(),
+              failure -> events.add("failure " + failure.getMessage())));
+  private final NettyLoop client =
+      new NettyLoop(TransportOptions.forClient("", failure -> events.add("failure " + failure)));
+  private Endpoint endpoint;
+
+  private final ConnectionListener recorder =
+      new ConnectionListener() {
+        @Override
+        public void onOpen(Connection connection) {
+          events.add("open " + connection.getPeer().name());
+        }
+
+        @Override
+        public void onFrame(Connection connection, WireReader frame) {
+          events.add("length " + frame.readVarLong());
+        }
+
+        @Override
+        public void onClose(Connection connection, String reason) {
+          events.add("close " + reason);
+        }
+      };
+
+  @BeforeEach
+  void startNode() throws Exception {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      endpoint = new Endpoint("localhost", socket.getLocalPort());
+    }
+    node.bind(
+        endpoint, endpoint, new ClientAdmission(token -> Role.ADMIN, 100, 100, MAX_BUFFERED_BYTES));
+    node.submit(
+            () -> {
+              node.setClusterId(7);
+              node.listen(
+                  Service.CONTROL,
+                  accepted ->
+                      new ConnectionListener() {
+                        @Override
+                        public void onFrame(Connection connection, WireReader frame) {
+                          connection.send(new WireWriter().writeVarLong(frame.readBytes().length));
+                        }
+
+                        @Override
+                        public void onClose(Connection connection, String reason) {}
+                      });
+              return true;
+            })
+        .get();
+  }
+
+  @AfterEach
+  void closeLoops() {
+    client.close();
+    node.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversFramesInOrderAndClosesOnMalformedFrame(boolean inMemory) throws Exception {
+    NettyLoop loop = inMemory ? node : client;
+    Connection connection =
+        loop.submit(
+                () -> {
+                  Connection dialled = loop.connect(endpoint, Service.CONTROL, recorder);
+                  dialled.send(new WireWriter().writeBytes(new byte[3_000_000]));
+                  dialled.send(new WireWriter().writeBytes(new byte[5]));
+                  return dialled;
+                })
+            .get();
+    assertThat(events.poll(10, SECONDS)).isEqualTo("open node-1");
+    assertThat(events.poll(10, SECONDS)).isEqualTo("length 3000000");
+    assertThat(events.poll(10, SECONDS)).isEqualTo("length 5");
+    assertThat(loop.submit(connection::getQueuedBytes).get()).isZero();
+    loop.execute(() -> connection.send(new WireWriter().writeVarLong(99)));
+    assertThat(events.poll(10, SECONDS)).isEqualTo("close closed by peer");
+  }
+
+  @Test
+  void closesTheClientWithTheLargestIncompleteFrameAboveTheTotalLimit() throws Exception {
+    try (Socket small = openClientSocket();
+        Socket large = openClientSocket()) {
+      // Just enough to reserve the whole length: unread bytes would turn the close into a reset.
+      writeFrameStart(large, 4_000_000, FrameDecoder.LONG_FRAME_BYTES - Integer.BYTES);
+      writeFrameStart(small, 1_500_000, 1_400_000);
+      assertThat(large.getInputStream().read()).isEqualTo(-1);
+      small.getOutputStream().write(new byte[100_000]);
+      assertThat(small.getInputStream().readNBytes(5)).containsExactly(1, 0, 0, 0, 0);
+    }
+  }
+
+  @Test
+  void countsShortIncompleteFramesTowardTheTotalLimit() throws Exception {
+    try (Socket large = openClientSocket();
+        Socket medium = openClientSocket();
+        Socket small = openClientSocket()) {
+      int reservingCount = FrameDecoder.LONG_FRAME_BYTES - Integer.BYTES;
+      writeFrameStart(large, 4_000_000, reservingCount);
+      writeFrameStart(medium, MAX_BUFFERED_BYTES - 4_000_000, reservingCount);
+      writeFrameStart(small, 100, 1);
+      assertThat(large.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void closesAClientWhoseUnreadOutputExceedsTheTotalLimit() throws Exception {
+    node.submit(
+            () -> {
+              node.listen(
+                  Service.CONTROL,
+                  accepted -> {
+                    for (int count = 0; count < 16; count++) {
+                      accepted.send(new WireWriter().writeBytes(new byte[3_000_000]));
+                    }
+                    return recorder;
+                  });
+              return true;
+            })
+        .get();
+    try (Socket socket = new Socket(endpoint.host(), endpoint.port())) {
+      writeHandshake(socket);
+      assertThat(events.poll(10, SECONDS)).startsWith("open");
+      assertThat(events.poll(10, SECONDS)).endsWith("the limit of " + MAX_BUFFERED_BYTES);
+    }
+  }
+
+  private Socket openClientSocket() throws IOException {
+    Socket socket = new Socket(endpoint.host(), endpoint.port());
+    socket.setSoTimeout(10_000);
+    writeHandshake(socket);
+    InputStream input = socket.getInputStream();
+    input.skipNBytes(new WireReader(input.readNBytes(Integer.BYTES)).readInt());
+    return socket;
+  }
+
+  private static void writeHandshake(Socket socket) throws IOException {
+    byte[] handshake = new Handshake("", Service.CONTROL, 0, "", "", "").encode().toByteArray();
+    writeFrameStart(socket, handshake.length, 0);
+    socket.getOutputStream().write(handshake);
+  }
+
+  private static void writeFrameStart(Socket socket, int frameLength, int zeroCount)
+      throws IOException {
+    socket.getOutputStream().write(new WireWriter().writeInt(frameLength).toByteArray());
+    socket.getOutputStream().write(new byte[zeroCount]);
+  }
+
+  @Test
+  void refusesAnotherCluster() throws Exception {
+    client.execute(() -> {
+      client.setClusterId(8);
+      client.connect(endpoint, Service.CONTROL, recorder);
+    });
+    assertThat(events.poll(10, SECONDS)).contains("different clusters");
+  }
+
+  @Test
+  void namesTheLimitOfAnOversizedFrame() throws Exception {
+    try (Socket socket = new Socket(endpoint.host(), endpoint.port())) {
+      socket.setSoTimeout(10_000);
+      socket.getOutputStream().write("GET ".getBytes(StandardCharsets.UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains("the limit is 4096");
+    }
+  }
+
+  @Test
+  void runsTimersInDeadlineOrderAndStopsAfterAFailure() throws Exception {
+    node.execute(() -> {
+      long nowNs = node.getNowNs();
+      node.createTimer(
+              () -> {
+                throw new IllegalStateException("planted");
+              })
+          .scheduleBy(nowNs + 20_000_000);
+      Timer first = node.createTimer(() -> events.add("first"));
+      first.scheduleBy(nowNs + 60_000_000_000L);
+      first.scheduleBy(nowNs + 5_000_000);
+      Timer cancelled = node.createTimer(() -> events.add("cancelled"));
+      cancelled.scheduleBy(nowNs);
+      cancelled.cancel();
+    });
+    assertThat(events.poll(10, SECONDS)).isEqualTo("first");
+    assertThat(events.poll(10, SECONDS)).isEqualTo("failure planted");
+    assertThat(node.submit(() -> true)).failsWithin(10, SECONDS);
+  }
+}
