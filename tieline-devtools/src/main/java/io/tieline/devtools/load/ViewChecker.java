@@ -55,7 +55,7 @@ public final class ViewChecker implements AutoCloseable {
   }
 
   /** Accepts copies that are stale only because of a feed, as after the end of an earlier load. */
-  void allowLostFeeds() {
+  public void allowLostFeeds() {
     lostFeedsAllowed = true;
   }
 

@@ -117,6 +117,7 @@ public record ShardResult(
     }
     try (ViewChecker checker =
         ViewChecker.open(cluster, first.shape().listSites(), expected.keySet())) {
+      checker.allowLostFeeds();
       report.addErrors(checker.findMismatches(expected, name -> true, Harness.CHECK_TIMEOUT));
     }
     // A marker's sender and its subscriber can each be off, in opposite directions.
