@@ -19,8 +19,10 @@ import io.tieline.server.rule.RuleFile;
 import io.tieline.testkit.verification.client.Clients;
 import io.tieline.testkit.verification.fault.FaultInjector;
 import io.tieline.testkit.verification.fault.FaultKind;
+import io.tieline.testkit.verification.fault.TopologyFaults;
 import io.tieline.testkit.verification.history.History;
 import io.tieline.testkit.verification.history.Recorder;
+import io.tieline.testkit.verification.history.ScenarioRegion;
 import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
@@ -29,6 +31,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -37,9 +41,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records one run: starts the clients, waits until every copy is fresh, lets faults happen for
- * {@code seconds}, stops the load, waits until every copy claims that all meters have been idle for
- * the silence timeout, and checks each meter's row.
+ * Records one run: adds the scenario regions, starts the clients, waits until every copy is fresh,
+ * lets faults happen for {@code seconds}, stops the load, waits until every copy claims that all
+ * meters have been idle for the silence timeout, and checks each meter's row.
  */
 public record ClusterVerification(Topology topology, int seconds, long seed, Consumer<String> log) {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -91,8 +95,10 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
     SplittableRandom random = new SplittableRandom(seed);
     try (AdminSession admin = new AdminSession(access.credentials(), TIMEOUT)) {
       ClusterMap map = admin.fetchMap(access.urls());
-      Recorder recorder = new Recorder(topology, seconds + EXTRA_SECONDS);
-      checkNoReadings(access, recorder.getWorkload());
+      checkNoReadings(access, new Workload(topology));
+      Topology extended = ScenarioRegion.extendTopology(topology);
+      TopologyFaults.applyTopology(admin, access.urls(), extended);
+      Recorder recorder = new Recorder(extended, seconds + EXTRA_SECONDS);
       int readyMs;
       int loadEndMs;
       try (Clients clients =
@@ -110,7 +116,9 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
             "watching "
                 + recorder.getWorkload().getViews().stream().map(WatchedView::address).toList());
         log.accept("all copies are fresh at " + readyMs + " ms");
+        clients.startScenarios();
         faults.run(recorder, clients, random.split());
+        clients.stopScenarios();
         loadEndMs = recorder.readClockMs();
         clients.stopProducing();
         Thread.sleep(5L * Workload.TICK_MS);
@@ -149,28 +157,44 @@ public record ClusterVerification(Topology topology, int seconds, long seed, Con
     }
   }
 
+  private static Map<String, Object> createRule(
+      WatchedView view,
+      String field,
+      long shedAbove,
+      long restoreBelow,
+      int holdMs,
+      String webhook) {
+    Map<String, Object> rule = new HashMap<>(Map.of("view", view.address(), "field", field));
+    rule.putAll(Map.of("shed_above", shedAbove, "restore_below", restoreBelow, "hold_ms", holdMs));
+    rule.putAll(Map.of("mode", "armed", "webhook", webhook));
+    return rule;
+  }
+
   private static List<Rule> createRules(Workload workload, String webhook) throws IOException {
-    List<Map<String, Object>> rules =
-        workload.listRuleViews().stream()
-            .map(view ->
-                Map.<String, Object>of(
-                    "name",
-                    "verify-" + workload.getViews().indexOf(view),
-                    "view",
-                    view.address(),
-                    "field",
-                    "max_voltage_mv",
-                    "shed_above",
-                    Workload.HIGH_VOLTAGE_MV - 1,
-                    "restore_below",
-                    Workload.NORMAL_VOLTAGE_MV + 1,
-                    "hold_ms",
-                    0,
-                    "mode",
-                    "armed",
-                    "webhook",
-                    webhook))
-            .toList();
+    List<Map<String, Object>> rules = new ArrayList<>();
+    for (WatchedView view : workload.listRuleViews()) {
+      rules.add(
+          createRule(
+              view,
+              "max_voltage_mv",
+              Workload.HIGH_VOLTAGE_MV - 1,
+              Workload.NORMAL_VOLTAGE_MV + 1,
+              0,
+              webhook));
+    }
+    for (ScenarioRegion region : workload.getScenarioRegions()) {
+      rules.add(
+          createRule(
+              region.view(),
+              "power_w",
+              ScenarioRegion.SHED_ABOVE_W,
+              ScenarioRegion.RESTORE_BELOW_W,
+              region.getHoldMs(),
+              webhook));
+    }
+    for (int index = 0; index < rules.size(); index++) {
+      rules.get(index).put("name", "verify-" + index);
+    }
     Path file = Files.createTempFile("tieline-rules-", ".yaml");
     try {
       JsonFiles.write(file, Map.of("rules", rules));

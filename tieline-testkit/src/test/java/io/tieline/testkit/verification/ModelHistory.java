@@ -2,6 +2,7 @@ package io.tieline.testkit.verification;
 
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.history.History;
 import io.tieline.testkit.verification.history.History.Command;
@@ -15,12 +16,14 @@ import io.tieline.testkit.verification.history.Workload.Meter;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The history of an ideal cluster without faults, for tests to doctor. Sites a and b have one meter
@@ -55,6 +58,8 @@ final class ModelHistory {
             LOAD_END_MS + 1_000,
             createTimes(0),
             createTimes(10),
+            new HashMap<>(),
+            new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
@@ -96,8 +101,14 @@ final class ModelHistory {
   }
 
   static Read createRead(int timeMs, int ageMs, Value value) {
-    return new Read(
-        timeMs, timeMs, ageMs > 1_000 ? ViewStatus.STALE : ViewStatus.FRESH, ageMs, value, false);
+    return ageMs > 1_000
+        ? createRead(timeMs, ageMs, value, ViewStatus.STALE, StaleReason.OWNER_UNREACHABLE)
+        : createRead(timeMs, ageMs, value, ViewStatus.FRESH, null);
+  }
+
+  static Read createRead(
+      int timeMs, int ageMs, Value value, ViewStatus status, @Nullable StaleReason reason) {
+    return new Read(timeMs, timeMs, status, ageMs, value, ageMs, reason, null);
   }
 
   Value createValue(String view, int timeMs) {
@@ -122,7 +133,15 @@ final class ModelHistory {
       voltageMv = Math.max(voltageMv, meter.computeVoltageMv(sequence));
     }
     return new Value(
-        version, readingCount, powerW, energyWh, voltageMv, view.meters().size(), 0, 0);
+        version,
+        readingCount,
+        powerW,
+        energyWh,
+        voltageMv,
+        view.meters().size(),
+        0,
+        Value.Held.NONE,
+        0);
   }
 
   /** Adds a {@code shed} for each overload, except at 5 s and where {@code isSkippedMs} holds. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.devtools.emulator.NetworkState.Block;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.check.Verdict;
 import io.tieline.testkit.verification.history.Fault;
@@ -32,8 +33,9 @@ class VerdictTest {
   private final History history = model.history;
 
   private Verdict assertViolations(Check... expected) {
-    model.addRegularSheds(
-        timeMs -> history.faults().stream().anyMatch(fault -> fault.overlaps(timeMs, timeMs)));
+    model.addRegularSheds(timeMs ->
+        history.faults().stream()
+            .anyMatch(fault -> fault.gateways().isEmpty() && fault.overlaps(timeMs, timeMs)));
     Verdict verdict = Verdict.checkHistory(history);
     assertThat(verdict.violationCounts().keySet())
         .as("%s", verdict.violations())
@@ -78,8 +80,12 @@ class VerdictTest {
 
   /** Returns a read that is flagged {@code topology_changing} and has no readings. */
   private Read createPartialRead(int timeMs, long version, ViewStatus status) {
-    return new Read(
-        timeMs, timeMs, status, AGE_MS, model.createValue(REGION, version, meter -> 0), true);
+    return ModelHistory.createRead(
+        timeMs,
+        AGE_MS,
+        model.createValue(REGION, version, meter -> 0),
+        status,
+        StaleReason.TOPOLOGY_CHANGING);
   }
 
   private void addOneWayCut() {
@@ -180,6 +186,7 @@ class VerdictTest {
                 value.maxVoltageMv(),
                 value.meterCount(),
                 0,
+                value.held(),
                 value.hash() + 1)));
     assertViolations(Check.TWO_VALUES);
   }
@@ -201,7 +208,8 @@ class VerdictTest {
   @Test
   void findsFreshStatusWithHighAge() {
     addCopyWith(
-        new Read(5_000, 5_000, ViewStatus.FRESH, 1_001, model.createValue(REGION, 4_900), false));
+        ModelHistory.createRead(
+            5_000, 1_001, model.createValue(REGION, 4_900), ViewStatus.FRESH, null));
     assertViolations(Check.WRONG_STATUS);
   }
 
@@ -223,7 +231,7 @@ class VerdictTest {
   void findsFreshCopyBehindLostFeed() {
     addFault(List.of(), List.of(), List.of("java_feed@b"));
     addStalledCopy(OWN_TRANSFORMER, 0);
-    assertViolations(Check.UNFLAGGED_CUT);
+    assertViolations(Check.UNFLAGGED_CUT, Check.WRONG_FEED_AGE);
   }
 
   @Test

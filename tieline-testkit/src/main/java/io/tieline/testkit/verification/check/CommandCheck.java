@@ -9,6 +9,8 @@ import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload;
 import io.tieline.testkit.verification.history.Workload.Meter;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  * its age is checked like that of a read.
  */
 final class CommandCheck {
-  private static final int STALE_AFTER_MS = 1_000;
-
-  /** Decision times are on the owner's wall clock. */
-  private static final int CLOCK_ERROR_MS = 100;
 
   /** Covers two overloads and a stall of {@link FaultModel#FLAG_TIMEOUT_MS}. */
   private static final int SHED_TIMEOUT_MS = 5_000;
@@ -42,20 +40,44 @@ final class CommandCheck {
     this.findings = findings;
   }
 
-  void checkCommands(WatchedView view, Map<Long, Value> values) {
+  /** Checks what holds for every rule, and returns the first delivery of each command. */
+  List<Command> checkDecisions(WatchedView view, Map<Long, Value> values) {
+    Map<String, CommandBody> decisions = new HashMap<>();
+    List<Command> commands = new ArrayList<>();
+    for (Command command : history.commands()) {
+      CommandBody body = command.body();
+      if (body.view().equals(view.address()) && checkIdentity(command, decisions)) {
+        checkBasis(command, view, values.get(body.version()), computeEarliestDecisionMs(body));
+        commands.add(command);
+      }
+    }
+    commands.sort(Comparator.comparingLong(command -> command.body().sequence()));
+    for (int index = 1; index < commands.size(); index++) {
+      Command lower = commands.get(index - 1);
+      CommandBody higher = commands.get(index).body();
+      if (lower.body().decidedUnixMs() > higher.decidedUnixMs() + FaultModel.CLOCK_ERROR_MS) {
+        addViolation(
+            Check.VERSION_REGRESSION, lower, "has a lower sequence than the earlier " + higher);
+      }
+    }
+    return commands;
+  }
+
+  private long computeEarliestDecisionMs(CommandBody body) {
+    return body.decidedUnixMs() - history.startUnixMs() - FaultModel.CLOCK_ERROR_MS;
+  }
+
+  /** Checks the result of {@link #checkDecisions} for a rule on {@code max_voltage_mv}. */
+  void checkVoltageCommands(WatchedView view, List<Command> commands) {
     Meter trigger = view.meters().stream().filter(Meter::triggersRule).findFirst().orElseThrow();
     int[] sentMs = Totals.computeReachedMs(history.sentMs().get(trigger.index()));
     int[] acknowledgedMs = Totals.computeReachedMs(history.acknowledgedMs().get(trigger.index()));
     List<Fault> faults = model.listAffectingFaults(view.sites());
     Map<String, CommandBody> decisions = new HashMap<>();
     TreeSet<Integer> shedTimesMs = new TreeSet<>(List.of(History.NEVER));
-    for (Command command : history.commands()) {
+    for (Command command : commands) {
       CommandBody body = command.body();
-      if (!body.view().equals(view.address()) || !checkIdentity(command, decisions)) {
-        continue;
-      }
-      long decidedMs = body.decidedUnixMs() - history.startUnixMs() - CLOCK_ERROR_MS;
-      checkBasis(command, view, values.get(body.version()), decidedMs);
+      long decidedMs = computeEarliestDecisionMs(body);
       if (!body.action().equals("shed")) {
         continue;
       }
@@ -64,13 +86,16 @@ final class CommandCheck {
       long residue = body.value() - Workload.HIGH_VOLTAGE_MV;
       int sequence = highest - Math.floorMod(highest - residue, Workload.VOLTAGE_MODULUS);
       if (sequence < Math.max(1, Totals.findSequence(acknowledgedMs, decidedMs - body.ageMs()))
+          || sentMs[sequence] < decidedMs - body.ageMs() - MeterTimeline.MAX_LIVE_AGE_MS
           || trigger.computeVoltageMv(sequence) != body.value()) {
         addViolation(Check.STALE_COMMAND, command, "rests on the outdated sequence " + sequence);
         continue;
       }
       int firstSequence = sequence - sequence % Workload.READINGS_PER_VOLTAGE_PHASE;
       CommandBody earlier = decisions.put("phase " + firstSequence, body);
-      if (earlier != null && body.decidedUnixMs() < earlier.expiresUnixMs()) {
+      if (earlier != null
+          && body.decidedUnixMs() < earlier.expiresUnixMs()
+          && !model.hasRollback(view, computeEarliestDecisionMs(earlier), command.receivedMs())) {
         addViolation(Check.DUPLICATE_COMMAND, command, "repeats " + earlier);
       } else if (model.isHealthy(faults, sentMs[firstSequence], command.receivedMs())) {
         latenciesMs.recordValue(command.receivedMs() - sentMs[firstSequence]);
@@ -113,15 +138,17 @@ final class CommandCheck {
   private void checkBasis(
       Command command, WatchedView view, @Nullable Value value, long decidedMs) {
     CommandBody body = command.body();
-    if (!body.status().equals("fresh") || body.ageMs() > STALE_AFTER_MS) {
-      addViolation(Check.STALE_COMMAND, command, "is not fresh");
+    if (!List.of("fresh", "degraded").contains(body.status())
+        || body.ageMs() > FaultModel.STALE_AFTER_MS) {
+      addViolation(Check.STALE_COMMAND, command, "rests on a stale view");
     }
-    if (value != null && value.maxVoltageMv() != body.value()) {
+    if (value != null
+        && (view.isScripted() ? value.powerW() : value.maxVoltageMv()) != body.value()) {
       addViolation(Check.TWO_VALUES, command, "differs from " + value);
     }
     for (Fault fault : history.faults()) {
       if (decidedMs > fault.activeMs() + FaultModel.FLAG_TIMEOUT_MS
-          && decidedMs + 2L * CLOCK_ERROR_MS < fault.undoMs()
+          && decidedMs + 2L * FaultModel.CLOCK_ERROR_MS < fault.undoMs()
           && model.cutsInputs(fault, view)) {
         addViolation(Check.STALE_COMMAND, command, "was decided in " + fault.formatSummary());
       }

@@ -1,5 +1,7 @@
 package io.tieline.testkit.verification.check;
 
+import io.tieline.protocol.link.DegradedReason;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.history.History;
 import io.tieline.testkit.verification.history.History.Copy;
@@ -9,10 +11,9 @@ import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload;
 import io.tieline.testkit.verification.history.Workload.Meter;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -22,26 +23,31 @@ import java.util.TreeMap;
  * change, only the sums of a copy that is flagged {@code topology_changing} are exempt.
  */
 final class ContentCheck {
-  private static final int STALE_AFTER_MS = 1_000;
-  private static final int DEGRADED_PERCENT = 10;
 
   private record Marker(Meter meter, int[] acknowledgedMs, int[] sentMs) {}
 
   private final History history;
+  private final FaultModel model;
   private final WatchedView view;
   private final Findings findings;
   private final Totals acknowledged;
   private final Totals sent;
+  private final boolean hasPermanentFeed;
   private final List<Marker> markers;
   private final Map<Long, Value> values = new TreeMap<>();
-  private final Set<Long> completeVersions = new HashSet<>();
 
-  ContentCheck(History history, WatchedView view, Findings findings) {
+  /** By version, the end of its first read without the reason {@code topology_changing}. */
+  private final Map<Long, Integer> firstReadMs = new HashMap<>();
+
+  ContentCheck(History history, FaultModel model, WatchedView view, Findings findings) {
+    this.model = model;
     this.history = history;
     this.view = view;
     this.findings = findings;
     acknowledged = new Totals(view.meters(), history.acknowledgedMs(), history.endMs());
     sent = new Totals(view.meters(), history.sentMs(), history.endMs());
+    hasPermanentFeed =
+        !view.isScripted() && view.meters().stream().anyMatch(meter -> meter.gateway().isFeed());
     markers =
         view.meters().stream()
             .filter(meter -> meter.digit() >= 0)
@@ -57,15 +63,22 @@ final class ContentCheck {
   Map<Long, Value> checkCopies(List<Copy> copies) {
     copies.forEach(this::checkCopy);
     Value previous = null;
+    int previousMs = 0;
     for (Value value : values.values()) {
-      if (!completeVersions.contains(value.version())) {
+      Integer readMs = firstReadMs.get(value.version());
+      if (readMs == null) {
         continue;
       }
-      if (previous != null && value.readingCount() < previous.readingCount()) {
+      if (previous != null
+          && value.readingCount() < previous.readingCount()
+          && !model.hasRollback(view, previousMs, readMs)) {
         findings.addViolation(
-            Check.VERSION_REGRESSION, 0, view.address() + ": " + value + " follows " + previous);
+            Check.VERSION_REGRESSION,
+            readMs,
+            view.address() + ": " + value + " follows " + previous);
       }
       previous = value;
+      previousMs = readMs;
     }
     return values;
   }
@@ -78,31 +91,37 @@ final class ContentCheck {
         continue;
       }
       if (latest != null && value.version() < latest.version()) {
-        addViolation(Check.VERSION_REGRESSION, copy, read, "follows " + latest);
+        findings.addViolation(Check.VERSION_REGRESSION, copy, read, "follows " + latest);
       }
       latest = value;
       Value other = values.putIfAbsent(value.version(), value);
       if (other != null && !other.equals(value)) {
-        addViolation(Check.TWO_VALUES, copy, read, "differs from " + other);
+        findings.addViolation(Check.TWO_VALUES, copy, read, "differs from " + other);
       }
-      if (read.topologyChanging()) {
+      if (read.hasMixedTopology()) {
         checkTopologyFlag(copy, read);
       } else {
-        completeVersions.add(value.version());
+        firstReadMs.merge(value.version(), read.endMs(), Math::min);
         checkBounds(copy, read, value);
         checkStatus(copy, read, value);
         checkSilence(copy, read, value);
       }
     }
     long finalCount = sent.getReadingCount(history.endMs());
-    if (latest == null
-        || latest.readingCount() != finalCount
-        || latest.powerW() != sent.getPowerW(history.endMs())) {
+    if (latest == null || !isFinal(latest)) {
       findings.addViolation(
           Check.NO_RECOVERY,
           history.endMs(),
           copy.formatName() + " ends at " + latest + ", expected " + finalCount + " readings");
     }
+  }
+
+  /** A scripted meter's readings may have been rejected, and its power does not grow. */
+  private boolean isFinal(Value value) {
+    return view.isScripted()
+        ? value.readingCount() >= acknowledged.getReadingCount(history.endMs())
+        : value.readingCount() == sent.getReadingCount(history.endMs())
+            && value.powerW() == sent.getPowerW(history.endMs());
   }
 
   /** A copy that is cut off keeps the flag, so its proof time decides rather than the read's. */
@@ -115,28 +134,30 @@ final class ContentCheck {
                         && fault.overlaps(
                             read.computeProofMs() - FaultModel.HEAL_TIMEOUT_MS, read.endMs()));
     if (read.status() != ViewStatus.STALE || !isInChange) {
-      addViolation(Check.WRONG_STATUS, copy, read, "must be stale, and within a topology change");
+      findings.addViolation(
+          Check.WRONG_STATUS, copy, read, "must be stale, and within a topology change");
     }
   }
 
   private void checkBounds(Copy copy, Read read, Value value) {
     int proofMs = read.computeProofMs();
     if (value.readingCount() < acknowledged.getReadingCount(proofMs)
-        || value.powerW() < acknowledged.getPowerW(proofMs)) {
+        || (!view.isScripted() && value.powerW() < acknowledged.getPowerW(proofMs))) {
       String expected = formatTotals(acknowledged, proofMs);
-      addViolation(Check.MISSING_READING, copy, read, "is below the acknowledged " + expected);
+      findings.addViolation(
+          Check.MISSING_READING, copy, read, "is below the acknowledged " + expected);
     }
     if (value.readingCount() > sent.getReadingCount(read.endMs())
-        || value.powerW() > sent.getPowerW(read.endMs())) {
+        || (!view.isScripted() && value.powerW() > sent.getPowerW(read.endMs()))) {
       String expected = formatTotals(sent, read.endMs());
-      addViolation(Check.EXTRA_READING, copy, read, "is above the sent " + expected);
+      findings.addViolation(Check.EXTRA_READING, copy, read, "is above the sent " + expected);
     }
     for (Marker marker : markers) {
       int lowest = Totals.findSequence(marker.acknowledgedMs(), proofMs);
       int highest = Totals.findSequence(marker.sentMs(), read.endMs());
       long digit = value.energyWh() >> (marker.meter().digit() * Workload.DIGIT_BITS);
       if (lowest + Math.floorMod(digit - lowest, Workload.DIGIT_MODULUS) > highest) {
-        addViolation(
+        findings.addViolation(
             Check.MISSING_READING,
             copy,
             read,
@@ -149,18 +170,54 @@ final class ContentCheck {
     return totals.getReadingCount(timeMs) + " readings and " + totals.getPowerW(timeMs) + " W";
   }
 
+  /** A meter's value does not say whether it is held, or behind a lost feed. */
+  private boolean hasConsistentStatus(Read read, Value value) {
+    boolean isMeter = view.hasType("meter");
+    boolean isExpired = read.ageMs() == Read.NO_PROOF || read.ageMs() > FaultModel.STALE_AFTER_MS;
+    boolean isStaleByFeed =
+        FaultModel.isLargeShare(value.held().unreachableCount(), value.meterCount());
+    boolean hasLateFeed =
+        value.held().unreachableCount() > 0 || read.feedAgeMs() > FaultModel.STALE_AFTER_MS;
+    boolean hasManyHeld =
+        FaultModel.isLargeShare(
+            Math.max(value.held().meterCount(), value.silentMeterCount()), value.meterCount());
+    if ((read.status() == ViewStatus.STALE) != (read.reason() != null)
+        || (read.status() == ViewStatus.DEGRADED) != (read.degradedReason() != null)) {
+      return false;
+    }
+    if (read.reason() == StaleReason.FEED_BEHIND) {
+      return (isExpired || isStaleByFeed || isMeter)
+          && (read.ageMs() == Read.NO_PROOF || read.ageMs() >= read.feedAgeMs());
+    }
+    if (read.status() == ViewStatus.STALE) {
+      return isExpired;
+    }
+    if (isExpired || isStaleByFeed) {
+      return false;
+    }
+    if (read.status() == ViewStatus.FRESH) {
+      return !hasLateFeed && !hasManyHeld;
+    }
+    // A feed without a proof is behind at any estimated age.
+    return read.degradedReason() == DegradedReason.FEED_BEHIND || hasManyHeld || isMeter;
+  }
+
   private void checkStatus(Copy copy, Read read, Value value) {
-    boolean isStale = read.ageMs() == Read.NO_PROOF || read.ageMs() > STALE_AFTER_MS;
-    boolean isDegraded = value.silentMeterCount() * 100 > value.meterCount() * DEGRADED_PERCENT;
-    // A meter's value does not say whether it is silent.
-    boolean hasWrongDegradation =
-        !isStale && !view.hasType("meter") && isDegraded != (read.status() == ViewStatus.DEGRADED);
-    if (isStale != (read.status() == ViewStatus.STALE) || hasWrongDegradation) {
-      addViolation(Check.WRONG_STATUS, copy, read, "contradicts its age or its silent meters");
+    boolean isStale = read.status() == ViewStatus.STALE;
+    if (!hasConsistentStatus(read, value)) {
+      findings.addViolation(
+          Check.WRONG_STATUS, copy, read, "contradicts its reasons, ages or counts");
+    }
+    if (hasPermanentFeed
+        && read.status() == ViewStatus.FRESH
+        && read.feedAgeMs() == Read.NO_PROOF
+        && read.startMs() >= history.readyMs()) {
+      findings.addViolation(Check.WRONG_FEED_AGE, copy, read, "has a feed, but no feed_age_ms");
     }
     if (value.meterCount() != view.meters().size()
         && (!isStale || read.startMs() >= history.readyMs())) {
-      addViolation(Check.WRONG_REPLY, copy, read, "lacks meter_count " + view.meters().size());
+      findings.addViolation(
+          Check.WRONG_REPLY, copy, read, "lacks meter_count " + view.meters().size());
     }
   }
 
@@ -171,12 +228,8 @@ final class ContentCheck {
         && idleSinceMs >= 0
         && acknowledged.getReadingCount(idleSinceMs) == sent.getReadingCount(read.endMs())
         && value.silentMeterCount() != value.meterCount()) {
-      addViolation(
+      findings.addViolation(
           Check.UNFLAGGED_SILENCE, copy, read, "has had no reading since " + idleSinceMs + " ms");
     }
-  }
-
-  private void addViolation(Check check, Copy copy, Read read, String problem) {
-    findings.addViolation(check, read.startMs(), copy.formatName() + ": " + read + " " + problem);
   }
 }

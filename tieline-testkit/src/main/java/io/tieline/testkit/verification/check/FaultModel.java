@@ -3,8 +3,10 @@ package io.tieline.testkit.verification.check;
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.History;
 import io.tieline.testkit.verification.history.History.Reader;
+import io.tieline.testkit.verification.history.Workload.Meter;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +16,7 @@ import java.util.stream.Collectors;
 /**
  * Says what a fault must do and what it may do, from the documented architecture alone. A fault
  * <em>cuts</em> a copy if no chain of running nodes can carry its inputs to it. It <em>affects</em>
- * a set of sites if it hits one of their nodes or feeds, or a path between two of them.
+ * a set of sites if it hits one of their nodes, or a path between two of them.
  */
 final class FaultModel {
   /** The time after a fault within which P5 demands convergence. */
@@ -26,6 +28,11 @@ final class FaultModel {
   /** The time within which a site must serve again after the fault of a single node. */
   static final int FAILOVER_TIMEOUT_MS = 3_000;
 
+  static final int STALE_AFTER_MS = 1_000;
+
+  /** The most by which the nodes' wall clocks may differ from the verifier's. */
+  static final int CLOCK_ERROR_MS = 100;
+
   private final History history;
 
   FaultModel(History history) {
@@ -36,11 +43,39 @@ final class FaultModel {
     return history.faults().stream().filter(fault -> affectsSites(fault, sites)).toList();
   }
 
+  List<Fault> listAffectingFaults(WatchedView view, Reader reader) {
+    Set<String> sites = new HashSet<>(view.sites());
+    sites.add(reader.site());
+    return listAffectingFaults(sites);
+  }
+
+  List<Fault> listFeedFaults(List<Meter> meters) {
+    Set<String> names = meters.stream().map(Meter::gatewayName).collect(Collectors.toSet());
+    return history.faults().stream()
+        .filter(fault -> !Collections.disjoint(names, fault.gateways()))
+        .toList();
+  }
+
+  /** Returns whether {@code count} is over 10% of {@code meterCount}. */
+  static boolean isLargeShare(long count, long meterCount) {
+    return count * 10 > meterCount;
+  }
+
+  /**
+   * Returns whether a site of {@code view} can have lost its state of {@code stateMs} in a rollback
+   * that took effect by {@code timeMs}.
+   */
+  boolean hasRollback(WatchedView view, long stateMs, long timeMs) {
+    return listAffectingFaults(view.sites()).stream()
+        .anyMatch(fault ->
+            fault.kind().equals(Fault.SITE_ROLLBACK)
+                && fault.overlaps(stateMs - HEAL_TIMEOUT_MS, stateMs)
+                && fault.undoMs() <= timeMs);
+  }
+
   private boolean affectsSites(Fault fault, Set<String> sites) {
     return (fault.slowNetwork() && sites.size() > 1)
         || fault.stoppedNodes().stream().anyMatch(node -> sites.contains(findSite(node)))
-        || fault.gateways().stream()
-            .anyMatch(feed -> sites.stream().anyMatch(site -> feed.endsWith("@" + site)))
         || fault.blocks().stream()
             .anyMatch(block ->
                 sites.contains(findSite(block.from())) && sites.contains(findSite(block.to())));
@@ -91,12 +126,6 @@ final class FaultModel {
   boolean cutsInputs(Fault fault, WatchedView view) {
     Set<String> owners = listPossibleOwners(fault, view.ownerSite());
     return view.sites().stream().anyMatch(site -> !reachesAny(fault, site, owners));
-  }
-
-  static boolean cutsFeed(Fault fault, WatchedView view) {
-    return !fault.gateways().isEmpty()
-        && view.meters().stream()
-            .anyMatch(meter -> fault.gateways().contains(meter.gateway().formatName(meter.site())));
   }
 
   /** Returns whether data can flow from an owner in {@code site} to one of {@code targets}. */

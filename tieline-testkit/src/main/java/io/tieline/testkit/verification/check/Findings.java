@@ -1,5 +1,7 @@
 package io.tieline.testkit.verification.check;
 
+import io.tieline.testkit.verification.history.History.Copy;
+import io.tieline.testkit.verification.history.Read;
 import io.tieline.testkit.verification.history.Violation;
 import io.tieline.testkit.verification.history.Violation.Check;
 import java.util.ArrayList;
@@ -23,6 +25,10 @@ final class Findings {
     if (kept.size() > EXAMPLES_PER_CHECK) {
       kept.removeLast();
     }
+  }
+
+  void addViolation(Check check, Copy copy, Read read, String problem) {
+    addViolation(check, read.startMs(), copy.formatName() + ": " + read + " " + problem);
   }
 
   Map<Check, Long> getCounts() {

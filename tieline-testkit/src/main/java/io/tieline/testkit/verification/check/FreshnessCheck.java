@@ -1,5 +1,6 @@
 package io.tieline.testkit.verification.check;
 
+import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.History;
@@ -8,11 +9,9 @@ import io.tieline.testkit.verification.history.Read;
 import io.tieline.testkit.verification.history.Value;
 import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
-import java.util.Collections;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -21,7 +20,6 @@ import java.util.TreeMap;
  * after the fault of a single node. A copy that is cut off keeps its last version (P4).
  */
 final class FreshnessCheck {
-  private static final int STALE_AFTER_MS = 1_000;
 
   /** P4 is stated for the 99th percentile. */
   private static final double MAX_STALE_FRACTION = 0.01;
@@ -31,9 +29,9 @@ final class FreshnessCheck {
     long totalMs;
     long staleMs;
 
-    void addInterval(long durationMs, Read read) {
+    void addInterval(long durationMs, boolean isFresh) {
       totalMs += durationMs;
-      staleMs += read.status() == ViewStatus.FRESH ? 0 : durationMs;
+      staleMs += isFresh ? 0 : durationMs;
     }
 
     double computeFraction() {
@@ -51,6 +49,7 @@ final class FreshnessCheck {
   private final History history;
   private final FaultModel model;
   private final Findings findings;
+  private boolean allowsHeldMeters;
 
   FreshnessCheck(History history, FaultModel model, Findings findings) {
     this.history = history;
@@ -59,15 +58,14 @@ final class FreshnessCheck {
   }
 
   void checkCopy(WatchedView view, Copy copy) {
-    Set<String> sites = new HashSet<>(view.sites());
-    sites.add(copy.reader().site());
-    List<Fault> faults = model.listAffectingFaults(sites);
+    List<Fault> faults = new ArrayList<>(model.listAffectingFaults(view, copy.reader()));
     for (Fault fault : faults) {
-      boolean cutsFeed = FaultModel.cutsFeed(fault, view);
-      if (cutsFeed || model.cutsCopy(fault, view, copy.reader())) {
-        checkFlag(copy, fault, cutsFeed);
+      if (model.cutsCopy(fault, view, copy.reader())) {
+        checkFlag(copy, fault);
       }
     }
+    faults.addAll(model.listFeedFaults(view.meters()));
+    allowsHeldMeters = view.isScripted();
     if (!copy.reader().slow()) {
       checkHealthyReads(copy, faults);
       faults.forEach(fault -> checkHeal(copy, fault, faults));
@@ -79,15 +77,21 @@ final class FreshnessCheck {
     checkCopyIsKept(copy);
   }
 
+  /** {@link MeasurementCheck} decides how many scripted meters may be held. */
+  private boolean isFresh(Read read) {
+    return read.status() == ViewStatus.FRESH
+        || (allowsHeldMeters && read.degradedReason() == DegradedReason.SOURCES_SILENT);
+  }
+
   /** Only a restart of the reader's own node may take a copy away. */
   private void checkCopyIsKept(Copy copy) {
     Read previous = null;
-    for (Read read : listReadsFrom(copy, history.readyMs())) {
+    for (Read read : copy.listReadsFrom(history.readyMs())) {
       if (read.value() == null
           && previous != null
           && previous.value() != null
           && !model.wasStopped(copy.reader().node(), previous.startMs(), read.endMs())) {
-        addViolation(Check.LOST_COPY, copy, read, "follows " + previous);
+        findings.addViolation(Check.LOST_COPY, copy, read, "follows " + previous);
       }
       previous = read;
     }
@@ -107,8 +111,8 @@ final class FreshnessCheck {
 
   /** Returns when the copy was first fresh with a proof from {@code proofMs} or later. */
   private long findFreshMs(Copy copy, long proofMs) {
-    return listReadsFrom(copy, proofMs).stream()
-        .filter(read -> read.status() == ViewStatus.FRESH && read.computeProofMs() >= proofMs)
+    return copy.listReadsFrom(proofMs).stream()
+        .filter(read -> isFresh(read) && read.computeProofMs() >= proofMs)
         .mapToLong(Read::endMs)
         .findFirst()
         .orElse(history.endMs());
@@ -130,23 +134,21 @@ final class FreshnessCheck {
     }
   }
 
-  /** A lost feed stops making a view stale once its meters are silent. */
-  private void checkFlag(Copy copy, Fault fault, boolean cutsFeed) {
+  private void checkFlag(Copy copy, Fault fault) {
     cutCopyCount++;
-    for (Read read : listReadsFrom(copy, fault.activeMs())) {
+    for (Read read : copy.listReadsFrom(fault.activeMs())) {
       Value value = read.value();
       if (read.endMs() >= fault.undoMs()) {
         return;
       }
-      if (value == null
-          || read.status() == ViewStatus.STALE
-          || (cutsFeed && (value.silentMeterCount() > 0 || read.status() != ViewStatus.FRESH))) {
+      if (value == null || read.status() == ViewStatus.STALE) {
         continue;
       }
       long elapsedMs = read.startMs() - fault.activeMs();
-      flagMaxMs = Math.max(flagMaxMs, elapsedMs + STALE_AFTER_MS - read.ageMs());
+      flagMaxMs = Math.max(flagMaxMs, elapsedMs + FaultModel.STALE_AFTER_MS - read.ageMs());
       if (elapsedMs > FaultModel.FLAG_TIMEOUT_MS) {
-        addViolation(Check.UNFLAGGED_CUT, copy, read, "is not stale in " + fault.formatSummary());
+        findings.addViolation(
+            Check.UNFLAGGED_CUT, copy, read, "is not stale in " + fault.formatSummary());
         return;
       }
     }
@@ -163,21 +165,22 @@ final class FreshnessCheck {
       boolean isHealthy = model.isHealthy(faults, previousEndMs, read.endMs());
       previousEndMs = read.endMs();
       if (isHealthy) {
-        healthyTime.addInterval(durationMs, read);
+        healthyTime.addInterval(durationMs, isFresh(read));
       } else if (lightLoss.stream()
           .anyMatch(fault -> fault.activeMs() <= read.startMs() && read.endMs() < fault.undoMs())) {
-        lightLossTime.addInterval(durationMs, read);
+        lightLossTime.addInterval(durationMs, isFresh(read));
       }
-      if (!isHealthy || read.status() == ViewStatus.FRESH) {
+      if (!isHealthy || isFresh(read)) {
         staleSinceMs = History.NEVER;
         lastGoodMs = read.endMs();
         continue;
       }
       // Reads can be far apart, but the age tells when the copy turned stale between them.
-      int turnedStaleMs = read.startMs() - Math.max(0, read.ageMs() - STALE_AFTER_MS);
+      int turnedStaleMs = read.startMs() - Math.max(0, read.ageMs() - FaultModel.STALE_AFTER_MS);
       staleSinceMs = Math.max(lastGoodMs, Math.min(staleSinceMs, turnedStaleMs));
       if (read.endMs() - staleSinceMs > FaultModel.FLAG_TIMEOUT_MS) {
-        addViolation(Check.FALSE_STALE, copy, read, "is not fresh since " + staleSinceMs + " ms");
+        findings.addViolation(
+            Check.FALSE_STALE, copy, read, "is not fresh since " + staleSinceMs + " ms");
         lastGoodMs = read.endMs();
       }
     }
@@ -198,19 +201,5 @@ final class FreshnessCheck {
     if (healedMs > deadlineMs) {
       addDelay(Check.SLOW_HEAL, copy, fault, deadlineMs, healedMs);
     }
-  }
-
-  private static List<Read> listReadsFrom(Copy copy, long timeMs) {
-    List<Read> reads = copy.reads();
-    int index =
-        Collections.binarySearch(
-            reads,
-            Read.createUnavailable((int) timeMs, (int) timeMs),
-            (read, key) -> read.startMs() < key.startMs() ? -1 : 1);
-    return reads.subList(-index - 1, reads.size());
-  }
-
-  private void addViolation(Check check, Copy copy, Read read, String problem) {
-    findings.addViolation(check, read.startMs(), copy.formatName() + ": " + read + " " + problem);
   }
 }

@@ -2,7 +2,9 @@ package io.tieline.testkit.verification.check;
 
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.History;
+import io.tieline.testkit.verification.history.History.Command;
 import io.tieline.testkit.verification.history.History.Copy;
+import io.tieline.testkit.verification.history.ScenarioRegion;
 import io.tieline.testkit.verification.history.Value;
 import io.tieline.testkit.verification.history.Violation;
 import io.tieline.testkit.verification.history.Workload;
@@ -25,6 +27,8 @@ public record Verdict(
     long postCount,
     long refusedPostCount,
     long commandCount,
+    long scenarioCount,
+    long requiredActionCount,
     long cutCopyCount,
     long staleFlagMaxMs,
     long failoverMaxMs,
@@ -49,20 +53,36 @@ public record Verdict(
     history.posts().forEach(writes::checkPost);
     FreshnessCheck freshness = new FreshnessCheck(history, model, findings);
     CommandCheck commands = new CommandCheck(history, model, findings);
+    FeedCheck feeds = new FeedCheck(model, findings);
+    long requiredActionCount = 0;
     for (WatchedView view : workload.getViews()) {
       List<Copy> copies =
           history.copies().stream().filter(copy -> copy.view().equals(view.address())).toList();
-      Map<Long, Value> values = new ContentCheck(history, view, findings).checkCopies(copies);
+      Map<Long, Value> values =
+          new ContentCheck(history, model, view, findings).checkCopies(copies);
       copies.forEach(copy -> freshness.checkCopy(view, copy));
+      copies.forEach(copy -> feeds.checkCopy(view, copy));
+      if (view.isScripted()) {
+        copies.forEach(new MeasurementCheck(history, model, view, findings)::checkCopy);
+      }
+      List<Command> decisions = commands.checkDecisions(view, values);
       if (workload.listRuleViews().contains(view)) {
-        commands.checkCommands(view, values);
+        commands.checkVoltageCommands(view, decisions);
+      }
+      for (ScenarioRegion region : workload.getScenarioRegions()) {
+        if (region.view().equals(view)) {
+          requiredActionCount +=
+              new HoldCheck(history, model, region, findings).checkCommands(decisions);
+        }
       }
     }
     freshness.checkStaleFraction();
     long readCount = history.copies().stream().mapToLong(copy -> copy.reads().size()).sum();
     return new Verdict(
         findings.getCounts().values().stream().mapToLong(Long::longValue).sum(),
-        history.faults().stream().filter(fault -> !fault.kind().equals(Fault.LIGHT_LOSS)).count(),
+        history.faults().stream()
+            .filter(fault -> !List.of(Fault.LIGHT_LOSS, Fault.SCENARIO).contains(fault.kind()))
+            .count(),
         writes.readingCount + readCount + history.posts().size() + history.commands().size(),
         (history.loadEndMs() - history.readyMs()) / 1_000,
         writes.readingCount,
@@ -70,8 +90,10 @@ public record Verdict(
         history.posts().size(),
         writes.refusedPostCount,
         history.commands().size(),
-        freshness.cutCopyCount,
-        freshness.flagMaxMs,
+        history.scenarios().size(),
+        requiredActionCount,
+        freshness.cutCopyCount + feeds.cutCopyCount,
+        Math.max(freshness.flagMaxMs, feeds.flagMaxMs),
         freshness.failoverMaxMs,
         writes.replyMaxMs,
         commands.latenciesMs.getValueAtPercentile(99),

@@ -3,8 +3,11 @@ package io.tieline.testkit.verification.check;
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.History;
 import io.tieline.testkit.verification.history.History.Post;
+import io.tieline.testkit.verification.history.Measurement;
+import io.tieline.testkit.verification.history.Measurement.Flag;
 import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload.Meter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -31,11 +34,14 @@ final class WriteCheck {
   }
 
   void checkMeter(Meter meter) {
-    List<Fault> faults = model.listAffectingFaults(Set.of(meter.site()));
+    List<Fault> faults = new ArrayList<>(model.listAffectingFaults(Set.of(meter.site())));
+    faults.addAll(model.listFeedFaults(List.of(meter)));
+    List<Measurement> measurements = history.measurements().get(meter.index());
     int[] sentMs = history.sentMs().get(meter.index());
     int[] acknowledgedMs = history.acknowledgedMs().get(meter.index());
     for (int sequence = 1; sequence < sentMs.length; sequence++) {
-      if (sentMs[sequence] == History.NEVER) {
+      if (sentMs[sequence] == History.NEVER
+          || (measurements != null && measurements.get(sequence - 1).hasFlag(Flag.REJECTED))) {
         continue;
       }
       readingCount++;

@@ -10,22 +10,31 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.testkit.verification.history.History.CommandBody;
 import io.tieline.testkit.verification.history.History.Reader;
 import io.tieline.testkit.verification.history.Recorder;
+import io.tieline.testkit.verification.history.ScenarioRegion;
 import io.tieline.testkit.verification.history.Violation.Check;
 import io.tieline.testkit.verification.history.Workload;
 import io.tieline.testkit.verification.history.Workload.GatewayKind;
+import io.tieline.testkit.verification.history.Workload.Meter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * All clients of a run. Each site has four gateways, a Java reader and a WebSocket reader, and each
- * node has an HTTP reader. One more WebSocket reader is slow, and one reader lists all meters.
+ * node has an HTTP reader. One more WebSocket reader is slow, and one reader lists all meters. Each
+ * scenario region has three more gateways.
  */
 public final class Clients implements AutoCloseable {
 
@@ -42,8 +51,11 @@ public final class Clients implements AutoCloseable {
   private final NodeAccess nodes;
   private final HttpServer webhook;
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final List<TielineClient> javaClients = new ArrayList<>();
+  private final Map<String, TielineClient> javaClients = new HashMap<>();
   private final List<Gateway> gateways = new ArrayList<>();
+  private final ExecutorService scenarioThreads = Executors.newCachedThreadPool();
+  private final List<ScenarioRunner> scenarioRunners = new ArrayList<>();
+  private volatile boolean producing = true;
   private int deliveryCount;
 
   /** Creates the clients' shared parts. The webhook listens on {@code webhookAddress}. */
@@ -78,13 +90,7 @@ public final class Clients implements AutoCloseable {
     List<String> sites = nodes.nodes().stream().map(NodeInfo::site).distinct().toList();
     for (String site : sites) {
       TielineClient client = access.connect(site);
-      javaClients.add(client);
-      for (GatewayKind kind : GatewayKind.values()) {
-        gateways.add(
-            kind == GatewayKind.JAVA || kind == GatewayKind.JAVA_FEED
-                ? new JavaGateway(recorder, site, kind, client, random.split())
-                : new HttpGateway(recorder, site, kind, nodes, random.split()));
-      }
+      javaClients.put(site, client);
       repeatTask(Workload.TICK_MS, new JavaReader(recorder, site, client)::readViews);
       startSocketReader(new Reader("websocket@" + site, site, "", false), random.split());
     }
@@ -96,11 +102,53 @@ public final class Clients implements AutoCloseable {
     }
     MeterPageReader pageReader = new MeterPageReader(recorder, nodes, random.split());
     repeatTask(Workload.TICK_MS, () -> pageReader.readPage(PAGE_SIZE, -1));
-    gateways.removeIf(gateway -> gateway.meters.isEmpty());
-    for (Gateway gateway : gateways) {
-      Thread.sleep(random.nextInt(20));
-      repeatTask(Workload.TICK_MS, gateway::runTick);
+    Map<String, List<Meter>> metersByGateway =
+        recorder.getWorkload().getMeters().stream()
+            .filter(meter -> !meter.isScripted())
+            .collect(
+                Collectors.groupingBy(Meter::gatewayName, LinkedHashMap::new, Collectors.toList()));
+    for (List<Meter> meters : metersByGateway.values()) {
+      Gateway gateway = addGateway(meters, random.split());
+      startGateway(gateway, gateway::listScheduledReadings, random);
     }
+    for (ScenarioRegion region : recorder.getWorkload().getScenarioRegions()) {
+      List<ScenarioRunner.Group> groups = new ArrayList<>();
+      for (List<Meter> meters : region.groups()) {
+        Gateway gateway = addGateway(meters, random.split());
+        ScriptedMeters scripted = new ScriptedMeters(recorder, meters, random.split());
+        groups.add(new ScenarioRunner.Group(gateway, scripted));
+        startGateway(gateway, scripted::measureReadings, random);
+      }
+      scenarioRunners.add(new ScenarioRunner(recorder, nodes, region, groups, random.split()));
+    }
+  }
+
+  private Gateway addGateway(List<Meter> meters, SplittableRandom random)
+      throws InterruptedException {
+    Meter first = meters.getFirst();
+    Gateway gateway =
+        first.gateway() == GatewayKind.JAVA || first.gateway() == GatewayKind.JAVA_FEED
+            ? new JavaGateway(
+                recorder, meters, Objects.requireNonNull(javaClients.get(first.site())), random)
+            : new HttpGateway(recorder, meters, nodes, random);
+    gateways.add(gateway);
+    return gateway;
+  }
+
+  private void startGateway(
+      Gateway gateway, Supplier<List<Gateway.Reading>> source, SplittableRandom random)
+      throws InterruptedException {
+    Thread.sleep(random.nextInt(20));
+    repeatTask(Workload.TICK_MS, () -> gateway.runTick(producing ? source.get() : List.of()));
+  }
+
+  public void startScenarios() {
+    scenarioRunners.forEach(runner -> repeatTask(scenarioThreads, 0, runner::runScenario));
+  }
+
+  /** Ends the running scenarios early. */
+  public void stopScenarios() {
+    stopThreads(scenarioThreads);
   }
 
   private void startSocketReader(Reader reader, SplittableRandom random) {
@@ -110,9 +158,13 @@ public final class Clients implements AutoCloseable {
   }
 
   private void repeatTask(int intervalMs, Task task) {
-    threads.execute(() -> {
+    repeatTask(threads, intervalMs, task);
+  }
+
+  private void repeatTask(ExecutorService executor, int intervalMs, Task task) {
+    executor.execute(() -> {
       try {
-        while (!threads.isShutdown()) {
+        while (!executor.isShutdown()) {
           int nextMs = recorder.readClockMs() + intervalMs;
           task.run();
           Thread.sleep(Math.max(0, nextMs - recorder.readClockMs()));
@@ -125,9 +177,10 @@ public final class Clients implements AutoCloseable {
     });
   }
 
+  /** Returns the feeds that no scenario controls. */
   public List<String> listFeeds() {
     return gateways.stream()
-        .filter(gateway -> gateway.isFeed)
+        .filter(gateway -> gateway.isFeed && !gateway.meters.getFirst().isScripted())
         .map(gateway -> gateway.name)
         .toList();
   }
@@ -135,12 +188,17 @@ public final class Clients implements AutoCloseable {
   public void setOffline(String feed, boolean offline) {
     gateways.stream()
         .filter(gateway -> gateway.name.equals(feed))
-        .forEach(gateway -> gateway.setOffline(offline));
+        .forEach(offline ? Gateway::stopSending : gateway -> gateway.resumeSending(true));
+  }
+
+  /** Sends each meter's {@code sequences} again, as backfill. */
+  public void resendReadings(Map<Meter, List<Integer>> sequences) {
+    gateways.forEach(gateway -> gateway.queueBackfill(sequences));
   }
 
   /** Stops new readings. Retries, feed confirmations and reads continue. */
   public void stopProducing() {
-    gateways.forEach(gateway -> gateway.producing = false);
+    producing = false;
   }
 
   /** Checks every meter's row, with a proof from after the last acknowledgement. */
@@ -157,15 +215,20 @@ public final class Clients implements AutoCloseable {
     } while (!reader.isAtFirstPage());
   }
 
-  @Override
-  public void close() {
-    threads.shutdownNow();
+  private static void stopThreads(ExecutorService executor) {
+    executor.shutdownNow();
     try {
-      threads.awaitTermination(10, TimeUnit.SECONDS);
+      executor.awaitTermination(10, TimeUnit.SECONDS);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
-    javaClients.forEach(TielineClient::close);
+  }
+
+  @Override
+  public void close() {
+    stopScenarios();
+    stopThreads(threads);
+    javaClients.values().forEach(TielineClient::close);
     nodes.http().shutdownNow();
     webhook.stop(0);
   }

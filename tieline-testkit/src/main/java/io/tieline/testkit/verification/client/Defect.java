@@ -7,7 +7,9 @@ enum Defect {
   /** An acknowledged sequence, with a timestamp above that of every saved reading. */
   SEQUENCE_CONFLICT(EventResult.SEQUENCE_CONFLICT, "sequence_conflict"),
   NEGATIVE_VOLTAGE(EventResult.INVALID_FIELD, "invalid_field"),
-  UNKNOWN_METER(EventResult.UNKNOWN_SOURCE, "unknown_meter");
+  UNKNOWN_METER(EventResult.UNKNOWN_SOURCE, "unknown_meter"),
+  /** The power is the code with which a device reports that it has no value. */
+  NO_DATA(EventResult.IMPLAUSIBLE_VALUE, "implausible_value");
 
   final EventResult javaResult;
   final String httpReason;

@@ -5,7 +5,7 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.testkit.verification.history.History.Post;
 import io.tieline.testkit.verification.history.Recorder;
 import io.tieline.testkit.verification.history.Violation.Check;
-import io.tieline.testkit.verification.history.Workload.GatewayKind;
+import io.tieline.testkit.verification.history.Workload.Meter;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -26,20 +26,26 @@ final class HttpGateway extends Gateway {
   private static final int MAX_READINGS_PER_REQUEST = 20_000;
 
   private final NodeAccess nodes;
-  private final SplittableRandom random;
+
   private final List<Reading> pendingCurrent = new ArrayList<>();
   private final List<Reading> pendingBackfill = new ArrayList<>();
   private volatile String feedToken = "";
+  private volatile boolean keepsOldToken;
 
-  HttpGateway(
-      Recorder recorder, String site, GatewayKind kind, NodeAccess nodes, SplittableRandom random) {
-    super(recorder, site, kind);
+  HttpGateway(Recorder recorder, List<Meter> meters, NodeAccess nodes, SplittableRandom random) {
+    super(recorder, meters, random);
     this.nodes = nodes;
-    this.random = random;
+  }
+
+  @Override
+  void setBehind(boolean isBehind) {
+    keepsOldToken = isBehind;
   }
 
   @Override
   void sendReadings(int tick, List<Reading> current, List<Reading> backfill) {
+    removeFinished(pendingCurrent);
+    removeFinished(pendingBackfill);
     pendingCurrent.addAll(current);
     pendingBackfill.addAll(backfill);
     boolean usesOwnSite = tick % 2 == 0;
@@ -50,24 +56,28 @@ final class HttpGateway extends Gateway {
     NodeInfo node = candidates.get(random.nextInt(candidates.size()));
     String feed = isFeed ? "feed=" + URLEncoder.encode(name, StandardCharsets.UTF_8) : "";
     String token = feedToken;
-    removeAcknowledged(pendingCurrent);
-    removeAcknowledged(pendingBackfill);
+
     boolean confirms = !token.isEmpty() && pendingCurrent.size() <= MAX_READINGS_PER_REQUEST;
-    postReadings(node, confirms ? feed + "&feed_token=" + token : feed, pendingCurrent);
+    postReadings(node, confirms ? feed + "&feed_token=" + token : feed, pendingCurrent, false);
     if (!pendingBackfill.isEmpty()) {
-      postReadings(node, feed + "&backfill=true", pendingBackfill);
+      postReadings(node, feed + "&backfill=true", pendingBackfill, true);
     }
+    // An invalid reading gets one attempt.
+    pendingCurrent.removeIf(reading -> reading.defect() != null);
   }
 
-  private void removeAcknowledged(List<Reading> readings) {
-    readings.removeIf(reading -> recorder.isAcknowledged(reading.meter(), reading.sequence()));
+  private void removeFinished(List<Reading> readings) {
+    readings.removeIf(reading -> recorder.hasResult(reading.meter(), reading.sequence()));
   }
 
-  private void postReadings(NodeInfo node, String query, List<Reading> pending) {
+  private void postReadings(
+      NodeInfo node, String query, List<Reading> pending, boolean isBackfill) {
     List<Reading> readings =
-        addInvalidReading(pending.stream().limit(MAX_READINGS_PER_REQUEST).toList(), random);
+        addInvalidReading(pending.stream().limit(MAX_READINGS_PER_REQUEST).toList());
     BodyFormat format = BodyFormat.values()[random.nextInt(BodyFormat.values().length)];
-    String body = format.formatBody(readings.stream().map(this::prepareReading).toList());
+    String body =
+        format.formatBody(
+            readings.stream().map(reading -> prepareReading(reading, isBackfill)).toList());
     HttpRequest request =
         nodes
             .createRequest(node, query.isEmpty() ? "/v1/readings" : "/v1/readings?" + query)
@@ -95,6 +105,13 @@ final class HttpGateway extends Gateway {
     recorder.recordPost(new Post(node.name(), site, startMs, endMs, status, acknowledgedCount));
   }
 
+  private boolean acceptRejection(Reading reading, String reason) {
+    Defect defect = reading.defect();
+    return defect == null
+        ? recorder.recordRejected(reading.meter(), reading.sequence(), reason)
+        : defect.httpReason.equals(reason);
+  }
+
   /** Returns the number of acknowledged readings; throws if the reply breaks docs/http-api.md. */
   private int applyReply(List<Reading> readings, HttpResponse<String> response) {
     JsonNode reply = JsonFiles.MAPPER.readTree(response.body());
@@ -107,10 +124,10 @@ final class HttpGateway extends Gateway {
     boolean hasRetry = false;
     for (JsonNode error : reply.path("errors")) {
       int index = error.path("index").asInt();
-      Defect defect = readings.get(index).defect();
+
       if (error.path("result").asString().equals("retry")) {
         hasRetry = true;
-      } else if (defect == null || !defect.httpReason.equals(error.path("reason").asString())) {
+      } else if (!acceptRejection(readings.get(index), error.path("reason").asString())) {
         throw new IllegalStateException(readings.get(index) + " got " + error);
       }
       failed.set(index);
@@ -132,7 +149,7 @@ final class HttpGateway extends Gateway {
       }
       recorder.recordAcknowledged(reading.meter(), reading.sequence());
     }
-    if (reply.hasNonNull("feed_token")) {
+    if (reply.hasNonNull("feed_token") && !keepsOldToken) {
       feedToken = reply.path("feed_token").asString();
     }
     return count;

@@ -2,6 +2,8 @@ package io.tieline.testkit.verification.client;
 
 import io.tieline.devtools.process.JsonFiles;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.link.DegradedReason;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.history.History.Copy;
 import io.tieline.testkit.verification.history.History.Reader;
@@ -108,8 +110,10 @@ final class HttpReader {
             startMs,
             recorder.readClockMs(),
             ViewStatus.valueOf(reply.required("status").asString().toUpperCase(Locale.ROOT)),
-            NodeAccess.parseAgeMs(reply),
+            NodeAccess.parseAgeMs(reply, "age_ms"),
             value,
-            reply.path("reason").asString("").equals("topology_changing")));
+            NodeAccess.parseAgeMs(reply, "feed_age_ms"),
+            NodeAccess.parseEnum(StaleReason.class, reply.required("reason")),
+            NodeAccess.parseEnum(DegradedReason.class, reply.required("degraded_reason"))));
   }
 }

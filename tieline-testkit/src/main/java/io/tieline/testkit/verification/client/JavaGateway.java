@@ -6,9 +6,9 @@ import io.tieline.client.WriterOptions;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.testkit.verification.history.Recorder;
 import io.tieline.testkit.verification.history.Violation.Check;
-import io.tieline.testkit.verification.history.Workload.GatewayKind;
 import io.tieline.testkit.verification.history.Workload.Meter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,17 +24,10 @@ final class JavaGateway extends Gateway {
   private final EventWriter writer;
   private final EventWriter backfillWriter;
   private final Queue<Reading> returnedReadings = new ConcurrentLinkedQueue<>();
-  private final SplittableRandom random;
 
-  JavaGateway(
-      Recorder recorder,
-      String site,
-      GatewayKind kind,
-      TielineClient client,
-      SplittableRandom random)
+  JavaGateway(Recorder recorder, List<Meter> meters, TielineClient client, SplittableRandom random)
       throws InterruptedException {
-    super(recorder, site, kind);
-    this.random = random;
+    super(recorder, meters, random);
     WriterOptions options =
         WriterOptions.forType("meter").withFeed(isFeed ? name : "").withListener(this::onResult);
     writer = client.openWriter(options);
@@ -42,15 +35,14 @@ final class JavaGateway extends Gateway {
   }
 
   @Override
-  void setOffline(boolean newOffline) {
-    super.setOffline(newOffline);
-    writer.setBehind(newOffline);
+  void setBehind(boolean isBehind) {
+    writer.setBehind(isBehind);
   }
 
   @Override
   void sendReadings(int tick, List<Reading> current, List<Reading> backfill)
       throws InterruptedException {
-    for (Reading reading : addInvalidReading(current, random)) {
+    for (Reading reading : addInvalidReading(current)) {
       writeReading(writer, reading, 0);
     }
     for (Reading reading : backfill) {
@@ -62,7 +54,7 @@ final class JavaGateway extends Gateway {
     if (!current.isEmpty()) {
       Reading latest = current.get(random.nextInt(current.size()));
       int sequence = 1 + random.nextInt(latest.sequence());
-      if (recorder.isAcknowledged(latest.meter(), sequence)) {
+      if (recorder.isDurable(latest.meter(), sequence)) {
         writeReading(backfillWriter, new Reading(latest.meter(), sequence), REPEAT_FLAG);
       }
     }
@@ -70,7 +62,7 @@ final class JavaGateway extends Gateway {
 
   private void writeReading(EventWriter target, Reading reading, long flags)
       throws InterruptedException {
-    ReadingFields sent = prepareReading(reading);
+    ReadingFields sent = prepareReading(reading, target.equals(backfillWriter));
     List<String> names = target.getFieldNames();
     long[] fields = new long[names.size()];
     fields[names.indexOf("power_w")] = sent.powerW();
@@ -103,7 +95,7 @@ final class JavaGateway extends Gateway {
       recorder.recordAcknowledged(meter, sequence);
     } else if (result.isRetryable()) {
       returnedReadings.add(new Reading(meter, sequence));
-    } else {
+    } else if (!recorder.recordRejected(meter, sequence, result.name().toLowerCase(Locale.ROOT))) {
       recorder.recordViolation(
           Check.WRONG_REPLY, name + ": " + meter.id() + " sequence " + sequence + " got " + result);
     }

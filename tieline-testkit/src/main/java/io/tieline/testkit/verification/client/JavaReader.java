@@ -5,7 +5,6 @@ import io.tieline.client.Subscription;
 import io.tieline.client.TielineClient;
 import io.tieline.client.View;
 import io.tieline.protocol.link.Freshness;
-import io.tieline.protocol.link.StaleReason;
 import io.tieline.testkit.verification.history.History.Copy;
 import io.tieline.testkit.verification.history.History.Reader;
 import io.tieline.testkit.verification.history.Read;
@@ -52,8 +51,14 @@ final class JavaReader {
             startMs,
             recorder.readClockMs(),
             freshness.status(),
-            freshness.ageMs() == Freshness.UNKNOWN ? Read.NO_PROOF : (int) freshness.ageMs(),
+            convertAgeMs(freshness.ageMs()),
             value,
-            freshness.reason() == StaleReason.TOPOLOGY_CHANGING));
+            convertAgeMs(freshness.feedAgeMs()),
+            freshness.reason(),
+            freshness.degradedReason()));
+  }
+
+  private static int convertAgeMs(long ageMs) {
+    return ageMs == Freshness.UNKNOWN ? Read.NO_PROOF : (int) ageMs;
   }
 }

@@ -89,7 +89,7 @@ final class MeterPageReader {
     boolean hasProofs = true;
     for (int index = 0; index < rows.size(); index++) {
       JsonNode row = rows.get(index);
-      int proofMs = Read.computeProofMs(startMs, NodeAccess.parseAgeMs(row));
+      int proofMs = Read.computeProofMs(startMs, NodeAccess.parseAgeMs(row, "age_ms"));
       hasProofs &= proofMs >= minProofMs;
       if (row.hasNonNull("value")) {
         checkRow(node, expected.get(index), row, proofMs);
@@ -107,9 +107,13 @@ final class MeterPageReader {
     Progress lowest = recorder.findAcknowledgedProgress(meter, proofMs);
     Progress highest = recorder.findSentProgress(meter);
     long readingCount = value.required("reading_count").asLong();
-    int sequence = (int) (value.path("power_w").asLong(0) / meter.computePowerW(1));
+    int sequence =
+        meter.isScripted()
+            ? value.path("energy_wh").asInt(0)
+            : (int) (value.path("power_w").asLong(0) / meter.computePowerW(1));
     Map<String, Long> fields =
         ReadingFields.create(recorder, new Reading(meter, sequence)).createRowFields();
+    fields.replace("sequence", ActorSchema.NULL, fields.get("timestamp_ms"));
     if (sequence == 0) {
       fields.replaceAll((name, field) -> ActorSchema.NULL);
     }

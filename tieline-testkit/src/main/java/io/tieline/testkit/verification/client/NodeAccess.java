@@ -11,6 +11,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** HTTP access to the nodes of the cluster under test. */
@@ -35,7 +37,11 @@ record NodeAccess(List<NodeInfo> nodes, Credentials credentials, HttpClient http
     return fields.required(name).isNull() ? ActorSchema.NULL : fields.required(name).asLong();
   }
 
-  static int parseAgeMs(JsonNode reply) {
-    return reply.required("age_ms").isNull() ? Read.NO_PROOF : reply.required("age_ms").asInt();
+  static int parseAgeMs(JsonNode reply, String name) {
+    return reply.required(name).isNull() ? Read.NO_PROOF : reply.required(name).asInt();
+  }
+
+  static <E extends Enum<E>> @Nullable E parseEnum(Class<E> type, JsonNode name) {
+    return name.isString() ? Enum.valueOf(type, name.asString().toUpperCase(Locale.ROOT)) : null;
   }
 }

@@ -2,6 +2,7 @@ package io.tieline.testkit.verification.client;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.testkit.verification.client.Gateway.Reading;
+import io.tieline.testkit.verification.history.Measurement;
 import io.tieline.testkit.verification.history.Recorder;
 import io.tieline.testkit.verification.history.Workload.Meter;
 import java.util.LinkedHashMap;
@@ -22,11 +23,23 @@ record ReadingFields(
     Meter meter = reading.meter();
     int sequence = reading.sequence();
     Defect defect = reading.defect();
+    Measurement measurement = meter.isScripted() ? recorder.findMeasurement(meter, sequence) : null;
+    if (measurement != null) {
+      return new ReadingFields(
+          meter.id(),
+          measurement.generation(),
+          measurement.deviceSequence(),
+          measurement.timestampMs(),
+          defect == Defect.NO_DATA ? Integer.MAX_VALUE : measurement.powerW(),
+          measurement.voltageMv(),
+          sequence);
+    }
     return new ReadingFields(
         defect == Defect.UNKNOWN_METER ? "unknown " + meter.index() : meter.id(),
         meter.computeGeneration(sequence),
         meter.computeDeviceSequence(sequence),
-        recorder.computeTimestampMs(meter, sequence)
+        recorder.getStartUnixMs()
+            + meter.computeClockMs(sequence)
             + (defect == Defect.SEQUENCE_CONFLICT ? CONFLICT_OFFSET_MS : 0),
         meter.computePowerW(sequence),
         defect == Defect.NEGATIVE_VOLTAGE ? -1 : meter.computeVoltageMv(sequence),

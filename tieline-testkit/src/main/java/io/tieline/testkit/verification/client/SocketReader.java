@@ -2,6 +2,8 @@ package io.tieline.testkit.verification.client;
 
 import io.tieline.devtools.process.JsonFiles;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.link.DegradedReason;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.history.History.Copy;
 import io.tieline.testkit.verification.history.History.Reader;
@@ -33,14 +35,32 @@ final class SocketReader {
   private static final int STALE_AFTER_MS = 1_000;
   private static final double DRIFT_FACTOR = 1.002;
 
-  /** A group's proof, which its subscriptions share. */
-  private static final class Proof {
-    double timeMs = Double.NaN;
+  /** A {@code proof} message. A time is NaN if it is absent or null. */
+  private record Proof(
+      double timeMs, boolean hasFeeds, double feedTimeMs, @Nullable StaleReason reason) {
+    static Proof parse(JsonNode message) {
+      return new Proof(
+          parseTimeMs(message.path("time_ms")),
+          message.has("feed_time_ms"),
+          parseTimeMs(message.path("feed_time_ms")),
+          NodeAccess.parseEnum(StaleReason.class, message.path("reason")));
+    }
+
+    private static double parseTimeMs(JsonNode time) {
+      return time.isNumber() ? time.asDouble() : Double.NaN;
+    }
+  }
+
+  /** The subscriptions of a group share its proof. */
+  private static final class Group {
+    Proof proof = new Proof(Double.NaN, false, Double.NaN, StaleReason.OWNER_UNREACHABLE);
   }
 
   private static final class Link {
-    Proof proof = new Proof();
+    Group group = new Group();
     @Nullable Value value;
+    @Nullable JsonNode historyId;
+    @Nullable ViewStatus feedStatus;
     boolean degraded;
     boolean topologyChanging;
   }
@@ -113,9 +133,11 @@ final class SocketReader {
     for (int id = 0; id < links.size(); id++) {
       Map<String, Object> message =
           new HashMap<>(Map.of("type", "subscribe", "id", id, "view", copies.get(id).view()));
-      Value held = links.get(id).value;
+      Link link = links.get(id);
+      Value held = link.value;
       if (held != null) {
         message.put("version", held.version());
+        message.computeIfAbsent("history_id", key -> link.historyId);
       }
       messages.add(message);
     }
@@ -124,7 +146,7 @@ final class SocketReader {
 
   private void receiveFrames(WebSocket socket, Inbox inbox)
       throws ExecutionException, InterruptedException, TimeoutException {
-    Map<String, Proof> groups = new HashMap<>();
+    Map<String, Group> groups = new HashMap<>();
     int moveAtMs = recorder.readClockMs() + random.nextInt(3_000, 20_000);
     while (recorder.readClockMs() < moveAtMs) {
       String frame = inbox.frames.poll(1, TimeUnit.SECONDS);
@@ -151,18 +173,19 @@ final class SocketReader {
     socket.sendText(JsonFiles.MAPPER.writeValueAsString(message), true).get(3, TimeUnit.SECONDS);
   }
 
-  private synchronized void applyFrame(JsonNode messages, Map<String, Proof> groups) {
+  private synchronized void applyFrame(JsonNode messages, Map<String, Group> groups) {
     List<Integer> changedIds = new ArrayList<>();
     for (JsonNode message : messages) {
       switch (message.path("type").asString()) {
-        case "proof" ->
-            findProof(message, groups).timeMs =
-                message.hasNonNull("time_ms") ? message.path("time_ms").asDouble() : Double.NaN;
+        case "proof" -> findGroup(message, groups).proof = Proof.parse(message);
         case "link" -> {
           Link link = links.get(message.path("id").asInt());
-          Proof kept = new Proof();
-          kept.timeMs = link.proof.timeMs;
-          link.proof = message.hasNonNull("group") ? findProof(message, groups) : kept;
+          Group kept = new Group();
+          kept.proof = link.group.proof;
+          link.group = message.hasNonNull("group") ? findGroup(message, groups) : kept;
+          if (message.hasNonNull("history_id")) {
+            link.historyId = message.get("history_id");
+          }
         }
         case "row" -> changedIds.add(applyRow(message));
         case "gone", "error" ->
@@ -173,8 +196,8 @@ final class SocketReader {
     changedIds.forEach(this::readView);
   }
 
-  private static Proof findProof(JsonNode message, Map<String, Proof> groups) {
-    return groups.computeIfAbsent(message.path("group").asString(), group -> new Proof());
+  private static Group findGroup(JsonNode message, Map<String, Group> groups) {
+    return groups.computeIfAbsent(message.path("group").asString(), group -> new Group());
   }
 
   private int applyRow(JsonNode message) {
@@ -187,6 +210,7 @@ final class SocketReader {
           copies.get(id).formatName() + " got " + value + " while it held " + link.value);
     }
     link.value = value;
+    link.feedStatus = NodeAccess.parseEnum(ViewStatus.class, message.path("feed_status"));
     link.degraded = message.path("degraded").asBoolean();
     link.topologyChanging = message.path("topology_changing").asBoolean();
     return id;
@@ -201,17 +225,49 @@ final class SocketReader {
   private void readView(int id) {
     Link link = links.get(id);
     double nowMs = recorder.readPreciseClockMs();
-    boolean hasProof = link.value != null && !Double.isNaN(link.proof.timeMs);
-    int ageMs =
-        hasProof
-            ? Math.max(0, (int) Math.ceil((nowMs - link.proof.timeMs) * DRIFT_FACTOR))
-            : Read.NO_PROOF;
-    ViewStatus status = link.degraded ? ViewStatus.DEGRADED : ViewStatus.FRESH;
-    if (!hasProof || ageMs > STALE_AFTER_MS || link.topologyChanging) {
-      status = ViewStatus.STALE;
+    Proof proof = link.group.proof;
+    int ageMs = link.value == null ? Read.NO_PROOF : computeAgeMs(proof.timeMs(), nowMs);
+    int feedAgeMs = computeAgeMs(proof.feedTimeMs(), nowMs);
+    StaleReason reason = null;
+    DegradedReason degradedReason = null;
+    ViewStatus status = ViewStatus.STALE;
+    if (link.topologyChanging) {
+      reason = StaleReason.TOPOLOGY_CHANGING;
+    } else if (link.feedStatus == ViewStatus.STALE) {
+      reason = StaleReason.FEED_BEHIND;
+    } else if (isExpired(ageMs)) {
+      reason = proof.reason();
+    } else {
+      if (link.feedStatus == ViewStatus.DEGRADED || (proof.hasFeeds() && isExpired(feedAgeMs))) {
+        degradedReason = DegradedReason.FEED_BEHIND;
+      } else if (link.degraded) {
+        degradedReason = DegradedReason.SOURCES_SILENT;
+      }
+      status = degradedReason == null ? ViewStatus.FRESH : ViewStatus.DEGRADED;
+    }
+    if (reason == StaleReason.FEED_BEHIND && proof.hasFeeds()) {
+      ageMs = feedAgeMs;
     }
     recorder.recordRead(
         copies.get(id),
-        new Read((int) nowMs, (int) nowMs, status, ageMs, link.value, link.topologyChanging));
+        new Read(
+            (int) nowMs,
+            (int) nowMs,
+            status,
+            ageMs,
+            link.value,
+            feedAgeMs,
+            reason,
+            degradedReason));
+  }
+
+  private static int computeAgeMs(double timeMs, double nowMs) {
+    return Double.isNaN(timeMs)
+        ? Read.NO_PROOF
+        : Math.max(0, (int) Math.ceil((nowMs - timeMs) * DRIFT_FACTOR));
+  }
+
+  private static boolean isExpired(int ageMs) {
+    return ageMs == Read.NO_PROOF || ageMs > STALE_AFTER_MS;
   }
 }

@@ -14,12 +14,16 @@ import io.tieline.testkit.verification.fault.FaultScope.Step;
 import io.tieline.testkit.verification.fault.FaultScope.Target;
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.Recorder;
+import io.tieline.testkit.verification.history.Violation.Check;
+import io.tieline.testkit.verification.history.Workload.Meter;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -91,8 +95,7 @@ public final class FaultInjector implements AutoCloseable {
       } else {
         injectInSite(kind, wait);
       }
-      int healMs = recorder.readClockMs();
-      Polling.waitUntil(() -> recorder.isFreshSince(healMs), HEAL_TIMEOUT);
+      waitUntilFresh();
       nodes.restartCrashedNodes();
       nodes.waitUntilHealthy();
       Thread.sleep(random.nextInt(1_000));
@@ -161,6 +164,7 @@ public final class FaultInjector implements AutoCloseable {
               () -> nodes.flipBit(node, random),
               () -> nodes.replaceDiskIfRefused(node));
       case OLD_DISK_WITH_LAGGING_PEER -> injectOldDiskWithLaggingPeer(siteNodes);
+      case SITE_ROLLBACK -> injectRollback(site, siteNodes, wait);
       case ISOLATE_NODE -> network.runPartition(name, createIsolation(node), wait);
       case ONE_WAY_NODE ->
           network.runPartition(name, createOneWayBlocks(single, listOtherNodes(node)), wait);
@@ -260,6 +264,29 @@ public final class FaultInjector implements AutoCloseable {
           complete.sendSignal("CONT");
           nodes.waitUntilReady(regressed);
         });
+  }
+
+  /** All disks of a site go back. The gateways then resend what it lost, as documented. */
+  private void injectRollback(String site, List<String> siteNodes, Step wait)
+      throws IOException, InterruptedException {
+    Map<Meter, List<Integer>> lostSequences = new HashMap<>();
+    recorder.startRollback(site);
+    nodes.runRollback(siteNodes, wait, () -> lostSequences.putAll(recorder.finishRollback(site)));
+    clients.resendReadings(lostSequences);
+    // Only a node that kept running can reveal the loss.
+    if (cluster.getOptions().sites().size() > 1
+        && !Polling.waitUntil(nodes::reportsLoss, HEAL_TIMEOUT)) {
+      recorder.recordViolation(
+          Check.UNREPORTED_LOSS,
+          "the cluster's status has no data_lost after the rollback of " + site);
+    }
+    waitUntilFresh();
+    nodes.acknowledgeLosses();
+  }
+
+  private void waitUntilFresh() throws InterruptedException {
+    int healMs = recorder.readClockMs();
+    Polling.waitUntil(() -> recorder.isFreshSince(healMs), HEAL_TIMEOUT);
   }
 
   private List<Block> createIsolation(String node) throws IOException {

@@ -20,6 +20,7 @@ public enum FaultKind {
   ROLLING_RESTART,
   DRAIN_NODE,
   REPLACE_NODE,
+  SITE_ROLLBACK,
   MOVE_METERS,
   KILL_DURING_MOVE,
   CUT_DURING_MOVE,
@@ -39,7 +40,7 @@ public enum FaultKind {
     return compareTo(SPLIT_SITES) >= 0;
   }
 
-  /** Returns whether it is an operator's command, which needs to reach its sites. */
+  /** Returns whether it includes an operator's command, which needs to reach its sites. */
   boolean isOperation() {
     return compareTo(DRAIN_NODE) >= 0 && !isBetweenSites();
   }

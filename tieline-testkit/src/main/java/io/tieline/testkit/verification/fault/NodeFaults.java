@@ -7,11 +7,13 @@ import io.tieline.devtools.process.FileTrees;
 import io.tieline.devtools.process.JavaProcess;
 import io.tieline.devtools.process.Polling;
 import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.engine.topology.LossAcknowledgement;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.testkit.verification.fault.FaultScope.Step;
 import io.tieline.testkit.verification.fault.FaultScope.Target;
+import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.Violation.Check;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -33,13 +35,13 @@ import java.util.stream.Stream;
 record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, HttpClient http) {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
+  /** A gateway gives up on a request after this time, so no acknowledgement arrives later. */
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
+
   /** Sends {@code signal}, runs {@code whileDown}, starts the nodes and runs {@code afterStart}. */
   void runRestart(String kind, List<String> names, String signal, Step whileDown, Step afterStart)
       throws IOException, InterruptedException {
-    List<JavaProcess> processes = new ArrayList<>();
-    for (String name : names) {
-      processes.add(cluster.getNode(name).toProcess());
-    }
+    List<JavaProcess> processes = listProcesses(names);
     scope.runFault(
         kind,
         Target.forNodes(names),
@@ -53,15 +55,82 @@ record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, Ht
           JavaProcess.killAll(processes);
         },
         whileDown,
+        () -> startNodes(names, afterStart));
+  }
+
+  private List<JavaProcess> listProcesses(List<String> names) throws IOException {
+    List<JavaProcess> processes = new ArrayList<>();
+    for (String name : names) {
+      processes.add(cluster.getNode(name).toProcess());
+    }
+    return processes;
+  }
+
+  private void startNodes(List<String> names, Step afterStart)
+      throws IOException, InterruptedException {
+    for (String name : names) {
+      cluster.startNode(name);
+    }
+    afterStart.run();
+    for (String name : names) {
+      waitUntilReady(name);
+    }
+  }
+
+  /**
+   * Copies the nodes' disks, runs {@code afterCopy}, kills the nodes and starts them on the copies.
+   */
+  void runRollback(List<String> names, Step afterCopy, Step whileDown)
+      throws IOException, InterruptedException {
+    List<JavaProcess> processes = listProcesses(names);
+    scope.runFault(
+        Fault.SITE_ROLLBACK,
+        Target.forNodes(names),
+        () -> {
+          for (JavaProcess process : processes) {
+            pauseProcess(process);
+          }
+          for (String name : names) {
+            saveData(name);
+          }
+          for (JavaProcess process : processes) {
+            process.sendSignal("CONT");
+          }
+          int copiedMs = scope.recorder().readClockMs();
+          afterCopy.run();
+          // Other sites must have seen rows that the copies lack.
+          Polling.waitUntil(
+              () -> scope.recorder().isFreshSince(copiedMs + 1_000), RECOVERY_TIMEOUT);
+          JavaProcess.killAll(processes);
+        },
         () -> {
           for (String name : names) {
-            cluster.startNode(name);
+            restoreData(name);
           }
-          afterStart.run();
-          for (String name : names) {
-            waitUntilReady(name);
-          }
-        });
+          Thread.sleep(REPLY_TIMEOUT);
+          whileDown.run();
+        },
+        () -> startNodes(names, () -> {}));
+  }
+
+  boolean reportsLoss() throws IOException, InterruptedException {
+    return !collectStatus().listPartitionsWithLoss().isEmpty();
+  }
+
+  void acknowledgeLosses() throws IOException, InterruptedException {
+    ClusterMap map = admin.fetchMap(listUrls());
+    admin.runOperation(client -> LossAcknowledgement.acknowledgeLosses(client, map));
+  }
+
+  private ClusterStatus collectStatus() throws IOException, InterruptedException {
+    ClusterMap map = admin.fetchMap(listUrls());
+    return admin.runOperation(client -> ClusterStatus.collect(client, map));
+  }
+
+  private static void pauseProcess(JavaProcess process) throws IOException, InterruptedException {
+    process.sendSignal("STOP");
+    // Threads stop one by one after the signal.
+    Thread.sleep(20);
   }
 
   void runPause(String name, Step during) throws IOException, InterruptedException {
@@ -69,11 +138,7 @@ record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, Ht
     scope.runFault(
         FaultKind.PAUSE.formatName(),
         Target.forNodes(List.of(name)),
-        () -> {
-          process.sendSignal("STOP");
-          // Threads stop one by one after the signal.
-          Thread.sleep(20);
-        },
+        () -> pauseProcess(process),
         during,
         () -> process.sendSignal("CONT"));
   }
@@ -127,14 +192,9 @@ record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, Ht
 
   /** Waits until every replica has joined, which ends a disk regression. */
   void waitUntilHealthy() throws IOException, InterruptedException {
-    List<String> urls = listUrls();
-    Polling.Condition<IOException> isHealthy =
-        () -> {
-          ClusterMap map = admin.fetchMap(urls);
-          return admin.runOperation(client -> ClusterStatus.collect(client, map)).healthy();
-        };
-    if (!Polling.waitUntil(isHealthy, RECOVERY_TIMEOUT)) {
-      throw new IOException("the cluster is not healthy 60 s after the last fault");
+    if (!Polling.waitUntil(() -> collectStatus().healthy(), RECOVERY_TIMEOUT)) {
+      throw new IOException(
+          "the cluster is not healthy 60 s after the last fault: " + collectStatus());
     }
   }
 

@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
  * Topology changes that leave the meters of every watched view the same. The checks therefore stay
  * as they are, and find a moved meter that a view counts twice or not at all.
  */
-final class TopologyFaults {
+public final class TopologyFaults {
   private final AdminSession admin;
   private final List<String> urls;
   private final List<Transformer> transformers;
@@ -71,18 +71,31 @@ final class TopologyFaults {
         transformers.set(otherIndex, replaceMeters(transformers.get(otherIndex), transformer));
       }
     }
+    moveCompletion = commitTopology(admin, urls, new Topology(transformers));
+  }
+
+  /** Changes the cluster's topology to {@code topology}, and waits until that is finished. */
+  public static void applyTopology(AdminSession admin, List<String> urls, Topology topology)
+      throws IOException, InterruptedException {
+    commitTopology(admin, urls, topology).run();
+  }
+
+  /** Returns a step that waits until the committed change is finished. */
+  private static FaultScope.Step commitTopology(
+      AdminSession admin, List<String> urls, Topology topology)
+      throws IOException, InterruptedException {
     ClusterMap map = admin.fetchMap(urls);
     TopologyEditor editor =
         admin.runOperation(
             client -> CompletableFuture.completedFuture(new TopologyEditor(client, map)));
     TopologyPlan plan =
         TopologyPlanner.planChange(
-            admin.runOperation(client -> editor.readTopology()),
-            GridGraph.build(new Topology(transformers)));
-    if (!plan.isEmpty()) {
-      var change = admin.runOperation(client -> editor.commitPlan(plan));
-      moveCompletion = () -> admin.runOperation(client -> editor.waitUntilFinished(plan, change));
+            admin.runOperation(client -> editor.readTopology()), GridGraph.build(topology));
+    if (plan.isEmpty()) {
+      return () -> {};
     }
+    var change = admin.runOperation(client -> editor.commitPlan(plan));
+    return () -> admin.runOperation(client -> editor.waitUntilFinished(plan, change));
   }
 
   /** Waits until the last change of {@link #commitMove} is finished. */

@@ -1,6 +1,7 @@
 package io.tieline.testkit.verification.history;
 
 import io.tieline.devtools.emulator.NetworkState.Block;
+import io.tieline.testkit.verification.history.Workload.Meter;
 import java.util.List;
 import java.util.Objects;
 
@@ -27,6 +28,12 @@ public record Fault(
     Boolean topologyChange) {
   /** The kind of the period with 1% loss between sites, whose stale fraction is reported. */
   public static final String LIGHT_LOSS = "light_loss";
+
+  /** The kind of a scenario's feed outage, which is not counted among the cluster's faults. */
+  public static final String SCENARIO = "scenario";
+
+  /** The kind in which all disks of a site return as copies from {@code startMs}. */
+  public static final String SITE_ROLLBACK = "site_rollback";
 
   public Fault {
     slowNetwork = Objects.requireNonNullElse(slowNetwork, false);
@@ -57,6 +64,10 @@ public record Fault(
 
   public boolean overlaps(long fromMs, long toMs) {
     return startMs <= toMs && fromMs <= endMs;
+  }
+
+  public boolean stopsFeed(Meter meter) {
+    return gateways.contains(meter.gatewayName());
   }
 
   public String formatSummary() {

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
@@ -21,6 +22,7 @@ import java.util.zip.GZIPOutputStream;
  * @param loadEndMs when the gateways stopped producing readings
  * @param sentMs by meter and sequence, the time before the first attempt, or {@link #NEVER}
  * @param acknowledgedMs by meter and sequence, the time after the first acknowledgement
+ * @param measurements by the index of a scripted meter, in the order of their sequences from 1
  * @param violations those that a client saw in a single reply
  */
 public record History(
@@ -33,12 +35,14 @@ public record History(
     int endMs,
     List<int[]> sentMs,
     List<int[]> acknowledgedMs,
+    Map<Integer, List<Measurement>> measurements,
+    List<Scenario> scenarios,
     List<Copy> copies,
     List<Post> posts,
     List<Command> commands,
     List<Fault> faults,
     List<Violation> violations) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
   public static final int NEVER = Integer.MAX_VALUE;
 
   /**
@@ -57,7 +61,20 @@ public record History(
     public String formatName() {
       return view + " at " + reader.name();
     }
+
+    /** Returns the reads that started at {@code timeMs} or later. */
+    public List<Read> listReadsFrom(long timeMs) {
+      int index =
+          Collections.binarySearch(
+              reads,
+              Read.createUnavailable((int) timeMs, (int) timeMs),
+              (read, key) -> read.startMs() < key.startMs() ? -1 : 1);
+      return reads.subList(-index - 1, reads.size());
+    }
   }
+
+  /** The start of a scenario. It only explains violations; no check depends on it. */
+  public record Scenario(String view, int startMs, String description) {}
 
   /** An HTTP request to {@code node} with readings of {@code site}. Status 0 means no reply. */
   public record Post(
@@ -79,6 +96,15 @@ public record History(
       long value,
       long decidedUnixMs,
       long expiresUnixMs) {}
+
+  /** Returns a suffix for a message, with the last scenario of {@code view} by {@code timeMs}. */
+  public String describeScenario(String view, int timeMs) {
+    return scenarios.reversed().stream()
+        .filter(scenario -> scenario.view().equals(view) && scenario.startMs() <= timeMs)
+        .findFirst()
+        .map(scenario -> "; scenario from " + scenario.startMs() + " ms: " + scenario.description())
+        .orElse("");
+  }
 
   public static History read(Path file) throws IOException {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
@@ -115,6 +141,8 @@ public record History(
         endMs,
         sentMs,
         acknowledgedMs,
+        measurements,
+        scenarios,
         copies,
         posts,
         commands,

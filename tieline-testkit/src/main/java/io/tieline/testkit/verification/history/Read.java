@@ -1,5 +1,7 @@
 package io.tieline.testkit.verification.history;
 
+import io.tieline.protocol.link.DegradedReason;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ageMs {@link #NO_PROOF} without a proof
  * @param value null if no copy could be had
- * @param topologyChanging whether the copy has the reason {@code topology_changing}, so that its
- *     sums may be partial
+ * @param feedAgeMs {@link #NO_PROOF} if the read has none
  */
 public record Read(
     int startMs,
@@ -17,11 +18,26 @@ public record Read(
     ViewStatus status,
     int ageMs,
     @Nullable Value value,
-    boolean topologyChanging) {
+    int feedAgeMs,
+    @Nullable StaleReason reason,
+    @Nullable DegradedReason degradedReason) {
   public static final int NO_PROOF = -1;
 
   public static Read createUnavailable(int startMs, int endMs) {
-    return new Read(startMs, endMs, ViewStatus.STALE, NO_PROOF, null, false);
+    return new Read(
+        startMs,
+        endMs,
+        ViewStatus.STALE,
+        NO_PROOF,
+        null,
+        NO_PROOF,
+        StaleReason.OWNER_UNREACHABLE,
+        null);
+  }
+
+  /** Returns whether the copy says that its sums may be partial. */
+  public boolean hasMixedTopology() {
+    return reason == StaleReason.TOPOLOGY_CHANGING;
   }
 
   /** Returns the latest time whose acknowledgements the copy claims to include; -1 for none. */

@@ -1,5 +1,6 @@
 package io.tieline.testkit.verification.history;
 
+import io.tieline.api.ActorSchema;
 import io.tieline.grid.topology.Topology;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.history.History.Command;
@@ -7,16 +8,25 @@ import io.tieline.testkit.verification.history.History.CommandBody;
 import io.tieline.testkit.verification.history.History.Copy;
 import io.tieline.testkit.verification.history.History.Post;
 import io.tieline.testkit.verification.history.History.Reader;
+import io.tieline.testkit.verification.history.History.Scenario;
+import io.tieline.testkit.verification.history.Measurement.Flag;
 import io.tieline.testkit.verification.history.Workload.Meter;
+import io.tieline.testkit.verification.history.Workload.WatchedView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a {@link History} of a bounded duration. Thread-safe. */
 public final class Recorder {
   private static final int MAX_VIOLATION_COUNT = 10_000;
+  private static final int KEPT_TIMESTAMP_COUNT = 17;
 
   /** A number of one meter's readings, and their highest sequence. */
   public record Progress(int readingCount, int sequence) {}
@@ -28,6 +38,9 @@ public final class Recorder {
   private final int maxTickCount;
   private final List<int[]> sentMs = new ArrayList<>();
   private final List<int[]> acknowledgedMs = new ArrayList<>();
+  private final Map<Integer, List<Measurement>> measurements = new HashMap<>();
+  private final List<Scenario> scenarios = new ArrayList<>();
+  private final Map<String, Integer> rollbackMsBySite = new HashMap<>();
   private final List<Copy> copies = new ArrayList<>();
   private final List<Post> posts = new ArrayList<>();
   private final List<Command> commands = new ArrayList<>();
@@ -68,12 +81,34 @@ public final class Recorder {
     return (System.nanoTime() - startNs) / 1e6;
   }
 
-  public long computeTimestampMs(Meter meter, int sequence) {
-    return startUnixMs + meter.computeClockMs(sequence);
+  public long getStartUnixMs() {
+    return startUnixMs;
+  }
+
+  /** Returns the sequence of the new reading. */
+  public synchronized int recordMeasurement(Meter meter, Measurement measurement) {
+    List<Measurement> list =
+        measurements.computeIfAbsent(meter.index(), index -> new ArrayList<>());
+    list.add(measurement);
+    return list.size();
+  }
+
+  /** Returns null unless {@code meter} is scripted and has measured {@code sequence}. */
+  public synchronized @Nullable Measurement findMeasurement(Meter meter, int sequence) {
+    List<Measurement> list = measurements.getOrDefault(meter.index(), List.of());
+    return sequence >= 1 && sequence <= list.size() ? list.get(sequence - 1) : null;
+  }
+
+  public synchronized void recordScenario(Scenario scenario) {
+    scenarios.add(scenario);
   }
 
   /** Must be called before each attempt to send the reading. */
-  public synchronized void recordSent(Meter meter, int sequence) {
+  public synchronized void recordSent(Meter meter, int sequence, boolean backfill) {
+    Measurement measurement = findMeasurement(meter, sequence);
+    if (measurement != null && !isAcknowledged(meter, sequence)) {
+      measurement.flags().add(backfill ? Flag.SENT_AS_BACKFILL : Flag.SENT_AS_CURRENT);
+    }
     int[] times = sentMs.get(meter.index());
     if (times[sequence] == History.NEVER) {
       times[sequence] = readClockMs();
@@ -83,13 +118,74 @@ public final class Recorder {
 
   public synchronized void recordAcknowledged(Meter meter, int sequence) {
     if (!isAcknowledged(meter, sequence)) {
+      pendingCount -= hasResult(meter, sequence) ? 0 : 1;
       lastAcknowledgedMs = readClockMs();
       acknowledgedMs.get(meter.index())[sequence] = lastAcknowledgedMs;
-      pendingCount--;
     }
   }
 
-  public synchronized boolean isAcknowledged(Meter meter, int sequence) {
+  /**
+   * Records the rejection of a valid reading, and returns whether docs/event-identity.md allows
+   * {@code reason}. Only a repeated timestamp may expire, so the views must then count it.
+   */
+  public synchronized boolean recordRejected(Meter meter, int sequence, String reason) {
+    Measurement measurement = findMeasurement(meter, sequence);
+    if (measurement == null) {
+      return false;
+    }
+    if (reason.equals("sequence_conflict") && measurement.hasFlag(Flag.AFTER_RESET)) {
+      pendingCount -= hasResult(meter, sequence) ? 0 : 1;
+      measurement.flags().add(Flag.REJECTED);
+      return true;
+    }
+    if (reason.equals("expired")
+        && measurement.deviceSequence() == ActorSchema.NULL
+        && findSentProgress(meter).sequence() >= sequence + KEPT_TIMESTAMP_COUNT) {
+      recordAcknowledged(meter, sequence);
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns whether the reading needs no further attempt. */
+  public synchronized boolean hasResult(Meter meter, int sequence) {
+    Measurement measurement = findMeasurement(meter, sequence);
+    return isAcknowledged(meter, sequence)
+        || (measurement != null && measurement.hasFlag(Flag.REJECTED));
+  }
+
+  /** Returns whether the reading is acknowledged, and no rollback in progress will lose it. */
+  public synchronized boolean isDurable(Meter meter, int sequence) {
+    return acknowledgedMs.get(meter.index())[sequence]
+        < rollbackMsBySite.getOrDefault(meter.site(), History.NEVER);
+  }
+
+  /** Must be called before the disks to which {@code site} will return are copied. */
+  public synchronized void startRollback(String site) {
+    rollbackMsBySite.put(site, readClockMs());
+  }
+
+  /**
+   * Withdraws the acknowledgements since {@link #startRollback}, which no promise covers, and
+   * returns their sequences. Must be called while the site is down, and no reply is in flight.
+   */
+  public synchronized Map<Meter, List<Integer>> finishRollback(String site) {
+    int rollbackMs = Objects.requireNonNull(rollbackMsBySite.remove(site));
+    Map<Meter, List<Integer>> lostSequences = new HashMap<>();
+    for (Meter meter : workload.getMeters()) {
+      int[] times = acknowledgedMs.get(meter.index());
+      for (int sequence = 1; meter.site().equals(site) && sequence < times.length; sequence++) {
+        if (times[sequence] != History.NEVER && times[sequence] >= rollbackMs) {
+          times[sequence] = History.NEVER;
+          pendingCount += hasResult(meter, sequence) ? 0 : 1;
+          lostSequences.computeIfAbsent(meter, key -> new ArrayList<>()).add(sequence);
+        }
+      }
+    }
+    return lostSequences;
+  }
+
+  private boolean isAcknowledged(Meter meter, int sequence) {
     return acknowledgedMs.get(meter.index())[sequence] != History.NEVER;
   }
 
@@ -127,10 +223,17 @@ public final class Recorder {
 
   /**
    * Returns whether each copy's latest read is fresh, with a proof from {@code timeMs} or later.
+   * Views of scripted meters count only until the scenarios begin.
    */
-  public boolean isFreshSince(int timeMs) {
+  public synchronized boolean isFreshSince(int timeMs) {
+    Set<String> ignoredViews =
+        workload.getViews().stream()
+            .filter(view -> view.isScripted() && !scenarios.isEmpty())
+            .map(WatchedView::address)
+            .collect(Collectors.toSet());
     return matchLatestReads((copy, read) ->
         copy.reader().slow()
+            || ignoredViews.contains(copy.view())
             || (read.status() == ViewStatus.FRESH && read.computeProofMs() >= timeMs));
   }
 
@@ -166,7 +269,7 @@ public final class Recorder {
     int minProofMs = lastAcknowledgedMs + Workload.SILENCE_TIMEOUT_MS;
     return pendingCount == 0
         && matchLatestReads(
-            (copy, read) -> !read.topologyChanging() && read.computeProofMs() >= minProofMs);
+            (copy, read) -> !read.hasMixedTopology() && read.computeProofMs() >= minProofMs);
   }
 
   private synchronized boolean matchLatestReads(BiPredicate<Copy, Read> condition) {
@@ -187,6 +290,8 @@ public final class Recorder {
         readClockMs(),
         sentMs,
         acknowledgedMs,
+        measurements,
+        List.copyOf(scenarios),
         copies.stream()
             .map(copy -> new Copy(copy.reader(), copy.view(), List.copyOf(copy.reads())))
             .toList(),

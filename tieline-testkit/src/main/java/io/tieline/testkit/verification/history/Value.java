@@ -17,7 +17,24 @@ public record Value(
     long maxVoltageMv,
     long meterCount,
     long silentMeterCount,
+    Held held,
     long hash) {
+  /** The fields about held values. A meter's row has none. */
+  public record Held(
+      long meterCount, long unreachableCount, long positivePowerW, long negativePowerW) {
+    public static final Held NONE = new Held(0, 0, 0, 0);
+
+    private static Held read(ToLongFunction<String> fields) {
+      Held held =
+          new Held(
+              fields.applyAsLong("held_meter_count"),
+              fields.applyAsLong("unreachable_meter_count"),
+              fields.applyAsLong("held_positive_power_w"),
+              fields.applyAsLong("held_negative_power_w"));
+      return held.equals(NONE) ? NONE : held;
+    }
+  }
+
   private static final List<String> METER_FIELDS =
       List.of("sequence", "timestamp_ms", "power_w", "voltage_mv", "energy_wh", "reading_count");
   private static final List<String> VIEW_FIELDS =
@@ -35,7 +52,11 @@ public record Value(
           "overloaded_transformer_count",
           "overload_count",
           "stale_input_count",
-          "stale_power_w");
+          "stale_power_w",
+          "held_meter_count",
+          "held_power_w",
+          "held_positive_power_w",
+          "held_negative_power_w");
 
   /** Reads a value from {@code fields}, which gives {@link ActorSchema#NULL} for null. */
   public static Value read(Workload.WatchedView view, long version, ToLongFunction<String> fields) {
@@ -52,6 +73,7 @@ public record Value(
         fields.applyAsLong(isMeter ? "voltage_mv" : "max_voltage_mv"),
         isMeter ? 1 : fields.applyAsLong("meter_count"),
         isMeter ? 0 : fields.applyAsLong("silent_meter_count"),
+        isMeter ? Held.NONE : Held.read(fields),
         hash);
   }
 

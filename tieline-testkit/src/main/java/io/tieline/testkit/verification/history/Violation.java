@@ -6,15 +6,19 @@ public record Violation(Check check, long timeMs, String message) {
   public enum Check {
     MISSING_READING(false),
     EXTRA_READING(false),
+    HIDDEN_READING(false),
+    OLD_VALUE(false),
     WRONG_REPLY(false),
     WRONG_ROW(false),
     WRONG_PAGE(false),
     TWO_VALUES(false),
     VERSION_REGRESSION(false),
     WRONG_STATUS(false),
+    WRONG_FEED_AGE(false),
     UNFLAGGED_CUT(false),
     ACKNOWLEDGED_ACROSS_CUT(false),
     STALE_COMMAND(false),
+    UNJUSTIFIED_COMMAND(false),
     DUPLICATE_COMMAND(false),
     NO_RECOVERY(false),
     SLOW_REPLY(true),
@@ -23,7 +27,12 @@ public record Violation(Check check, long timeMs, String message) {
     SLOW_FAILOVER(true),
     LOST_COPY(true),
     UNFLAGGED_SILENCE(true),
+    UNFLAGGED_HELD(true),
+    FALSE_HELD(true),
+    STALE_BY_SMALL_FEED(true),
     MISSING_COMMAND(true),
+    BLOCKED_COMMAND(true),
+    UNREPORTED_LOSS(true),
     FALSE_STALE(true);
 
     private final boolean dependsOnSpeed;

@@ -3,6 +3,7 @@ package io.tieline.testkit.verification.history;
 import io.tieline.api.ActorSchema;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.testkit.verification.history.ScenarioRegion.DeviceKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The readings to send and the views to watch, derived from a topology.
@@ -67,15 +69,23 @@ public final class Workload {
    * {@link #computeGeneration} and {@link #computeDeviceSequence} give what is sent.
    *
    * @param digit a marker's position in {@code energy_wh}; -1 for other meters
+   * @param device null unless the meter is scripted, in which case its readings are recorded as
+   *     {@link Measurement}s instead of being computed
    */
   public record Meter(
       int index,
       String id,
       String site,
       GatewayKind gateway,
+      String gatewayName,
       int digit,
       boolean triggersRule,
-      boolean irregular) {
+      boolean irregular,
+      @Nullable DeviceKind device) {
+    public boolean isScripted() {
+      return device != null;
+    }
+
     public boolean changesGeneration() {
       return irregular && index % 2 == 0;
     }
@@ -131,6 +141,10 @@ public final class Workload {
   /** A view that every reader watches. {@code sites} are those of its meters. */
   public record WatchedView(
       String address, List<Meter> meters, Set<String> sites, String ownerSite) {
+    public boolean isScripted() {
+      return meters.getFirst().isScripted();
+    }
+
     public boolean hasType(String type) {
       return address.startsWith(type + "/");
     }
@@ -138,14 +152,26 @@ public final class Workload {
 
   private final List<Meter> meters = new ArrayList<>();
   private final List<WatchedView> views = new ArrayList<>();
+  private final List<ScenarioRegion> scenarioRegions = new ArrayList<>();
 
   public Workload(Topology topology) {
     List<String> sites = topology.listSites();
-    List<String> regionIds = topology.listRegionIds().stream().limit(WATCHED_REGION_COUNT).toList();
+    List<String> regionIds =
+        topology.listRegionIds().stream()
+            .filter(id -> !ScenarioRegion.isScenarioId(id))
+            .limit(WATCHED_REGION_COUNT)
+            .toList();
     Map<String, List<Meter>> members = new LinkedHashMap<>();
     Map<String, List<Meter>> substations = new TreeMap<>();
     Map<String, Integer> transformerCounts = new HashMap<>();
+    Map<String, List<Transformer>> scenarioTransformers = new LinkedHashMap<>();
     for (Transformer transformer : topology.transformers()) {
+      if (ScenarioRegion.isScenarioId(transformer.regionId())) {
+        scenarioTransformers
+            .computeIfAbsent(transformer.regionId(), id -> new ArrayList<>())
+            .add(transformer);
+        continue;
+      }
       String site = transformer.site();
       int position = transformerCounts.merge(site, 1, Integer::sum) - 1;
       GatewayKind gateway = GatewayKind.values()[position % GatewayKind.values().length];
@@ -159,7 +185,17 @@ public final class Workload {
         boolean triggersRule = isMarker && !members.containsKey(region);
         boolean irregular = !isMarker && (siteIndex + gateway.ordinal()) % 2 == 0;
         int digit = isMarker ? siteIndex : -1;
-        Meter meter = new Meter(meters.size(), id, site, gateway, digit, triggersRule, irregular);
+        Meter meter =
+            new Meter(
+                meters.size(),
+                id,
+                site,
+                gateway,
+                gateway.formatName(site),
+                digit,
+                triggersRule,
+                irregular,
+                null);
         meters.add(meter);
         addMember(members, region, meter);
         addMember(substations, "substation/" + transformer.substationId(), meter);
@@ -180,13 +216,26 @@ public final class Workload {
         .sorted(Comparator.comparingInt(view -> -view.sites().size()))
         .limit(WATCHED_SUBSTATION_COUNT)
         .forEach(views::add);
+    scenarioTransformers.values().forEach(this::addScenarioRegion);
+  }
+
+  private void addScenarioRegion(List<Transformer> transformers) {
+    ScenarioRegion region =
+        ScenarioRegion.create(scenarioRegions.size(), transformers, meters.size());
+    scenarioRegions.add(region);
+    meters.addAll(region.view().meters());
+    views.add(region.view());
+    if (region.index() < GatewayKind.values().length) {
+      views.add(
+          createView("transformer/" + transformers.getFirst().id(), region.groups().getFirst()));
+    }
   }
 
   private static void addMember(Map<String, List<Meter>> members, String address, Meter meter) {
     members.computeIfAbsent(address, key -> new ArrayList<>()).add(meter);
   }
 
-  private static WatchedView createView(String address, List<Meter> members) {
+  static WatchedView createView(String address, List<Meter> members) {
     Map<String, Long> counts =
         members.stream()
             .collect(Collectors.groupingBy(Meter::site, TreeMap::new, Collectors.counting()));
@@ -202,7 +251,11 @@ public final class Workload {
     return views;
   }
 
-  /** Returns the regions that have a rule. */
+  public List<ScenarioRegion> getScenarioRegions() {
+    return scenarioRegions;
+  }
+
+  /** Returns the regions that have a rule on their voltage. */
   public List<WatchedView> listRuleViews() {
     return views.stream()
         .filter(
