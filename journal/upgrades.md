@@ -24,8 +24,9 @@ The first rule was to activate a version once all voters have it. A rolling rest
 down, and one dead voter blocks the recovery from an exception. So a version activates when no running voter has the active one
 and a majority has the new one. Versions need no order under this rule, and going back is the same operation.
 
-A replay by new code applies that code to recent events, `isPlausible` included. Logging each event's result would avoid it, but
-the owner would have to decide before it proposes.
+A replay by new code applies that code to recent events. At first that included `isPlausible`, so a stricter check dropped saved
+events. Saving every event on such a replay would have counted rejected no-data codes after any upgrade. The owner now decides before
+it proposes, and logs the rejections. It decodes each batch a second time for that, and followers skip the check; neither was timed.
 
 ## Exceptions
 

@@ -10,9 +10,10 @@ public non-sealed interface SourceType extends ActorType {
 
   /**
    * Returns false for an event that is within the ranges of its schema but cannot be a measurement,
-   * such as a device's code for "no data". It is rejected as {@code implausible_value}.
+   * such as a device's code for "no data". It is rejected as {@code implausible_value}. Only the
+   * owner calls this, before it logs the event.
    *
-   * @param row the source's row, which may lack the preceding events of the same batch
+   * @param row the source's row, which may lack the preceding events that are not yet committed
    * @param viewParameters {@link ViewDefinition#parameters} of the source's view
    */
   default boolean isPlausible(Event event, Row row, Row viewParameters) {

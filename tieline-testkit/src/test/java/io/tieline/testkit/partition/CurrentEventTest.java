@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.partition.ScriptedCluster.Reading;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -199,6 +200,19 @@ class CurrentEventTest {
     assertThat(saveValues("M", powerW, 230_000, 5)).isEqualTo(SAVED);
     assertThat(cluster.read(VIEW).status()).isEqualTo(FRESH);
     assertThat(cluster.read(VIEW).value()).containsEntry("overloaded_transformer_count", 1L);
+  }
+
+  @Test
+  void sortedBatchRejectsExactlyItsNoDataValues() {
+    List<Reading> readings = new ArrayList<>();
+    List<EventResult> expected = new ArrayList<>();
+    for (int index = 1; index <= 600; index++) {
+      readings.add(
+          ScriptedCluster.createReading(
+              index % 2 == 0 ? "M" : "U", index, index % 7 == 0 ? Integer.MAX_VALUE : 100));
+      expected.add(index % 7 == 0 ? EventResult.IMPLAUSIBLE_VALUE : EventResult.SAVED);
+    }
+    assertThat(cluster.save("", readings)).isEqualTo(expected);
   }
 
   @Test

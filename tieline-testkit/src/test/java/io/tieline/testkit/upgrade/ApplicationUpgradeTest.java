@@ -76,6 +76,17 @@ final class ApplicationUpgradeTest {
   }
 
   @Test
+  void replayByOtherCodeKeepsEachResult() {
+    assertThat(client.writeEvent("b", 0, ++sequence, client.getWallClockMs(), 100))
+        .isEqualTo(EventResult.IMPLAUSIBLE_VALUE);
+    saveAmount("b", 200);
+
+    restartNodes(cluster.listNodes(), DOUBLING);
+
+    assertThat(client.readView("sensor/b").getField("amount")).isEqualTo(400);
+  }
+
+  @Test
   void versionActivatesWithTheLastVoterAndOlderNodesCannotOwn() {
     List<SimulatedNode> nodes = cluster.listNodes("b");
     long amount = 0;
@@ -163,7 +174,7 @@ final class ApplicationUpgradeTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"APPLY_EVENT", "STACK_OVERFLOW", "ADD_INPUT", "IS_DEGRADED"})
+  @EnumSource(names = {"APPLY_EVENT", "STACK_OVERFLOW", "ADD_INPUT", "IS_DEGRADED", "IS_PLAUSIBLE"})
   void exceptionStopsOnlyItsPartition(Defect defect) {
     SensorApplication defective = new SensorApplication(1, false, defect);
     restartNodes(cluster.listNodes(), defective);

@@ -42,7 +42,8 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
     STACK_OVERFLOW,
     ADD_INPUT,
     IS_DEGRADED,
-    INITIALIZE_ROW
+    INITIALIZE_ROW,
+    IS_PLAUSIBLE
   }
 
   @Override
@@ -141,6 +142,13 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
       if (extended) {
         row.set(1, NULL);
       }
+    }
+
+    /** Each {@code factor} rejects another amount. */
+    @Override
+    public boolean isPlausible(Event event, Row row, Row viewParameters) {
+      checkValue(Defect.IS_PLAUSIBLE, event.get(0));
+      return event.get(0) != 100L * factor;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.protocol.ingest.EventBatchReader;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,18 @@ final class BatchSorter {
       order[keyOffsets[keys[index]]++] = index;
     }
     return order;
+  }
+
+  /** Returns the indexes that {@code events} have in the sorted batch. */
+  static BitSet sortEventSet(BitSet events, int @Nullable [] order) {
+    if (order == null || events.isEmpty()) {
+      return events;
+    }
+    BitSet sorted = new BitSet();
+    for (int index = 0; index < order.length; index++) {
+      sorted.set(index, events.get(order[index]));
+    }
+    return sorted;
   }
 
   /** Returns {@code sortedResults} in the order of the batch that {@code order} sorts. */

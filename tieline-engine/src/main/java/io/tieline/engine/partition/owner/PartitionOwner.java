@@ -22,6 +22,7 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ public final class PartitionOwner implements IngestTarget {
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private final EventBatchReader reader = new EventBatchReader();
   private final BatchSorter sorter;
+  private final BitSet implausibleEvents = new BitSet();
   private final BackfillWindow backfillWindow = new BackfillWindow();
   private final WireWriter tickRecords = new WireWriter();
 
@@ -205,8 +207,17 @@ public final class PartitionOwner implements IngestTarget {
       callback.onRefused(EventResult.OVERLOADED);
       return;
     }
-    log.startEntry(EntryType.EVENTS).writeString(feed).writeBoolean(backfill);
+    implausibleEvents.clear();
+    if (!graph.runGuarded(
+        () -> graph.getEventApplier().findImplausibleEvents(reader, implausibleEvents))) {
+      callback.onRefused(EventResult.OWNER_UNREACHABLE);
+      return;
+    }
     int[] order = sorter.sortEvents(reader);
+    log.startEntry(EntryType.EVENTS)
+        .writeString(feed)
+        .writeBoolean(backfill)
+        .writeBytes(BatchSorter.sortEventSet(implausibleEvents, order).toByteArray());
     long index =
         log.proposeEntry(
             length, (command, bodyOffset) -> reader.copyBatch(order, command, bodyOffset));

@@ -7,7 +7,7 @@ import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
 
 /**
- * Rejects the events that fail {@link SourceType#isPlausible}. A source's row is read only if the
+ * Finds the events that fail {@link SourceType#isPlausible}. A source's row is read only if the
  * type asks for a value, so an ordinary event costs no cache miss.
  */
 final class PlausibilityFilter {
@@ -43,11 +43,15 @@ final class PlausibilityFilter {
     return allPlausible;
   }
 
-  /** Returns false for an event that {@link SourceUpdater} will refuse as moved. */
+  /**
+   * Returns false for an event without a source. A frozen source may accept it by the time it is
+   * applied.
+   */
   private boolean moveToSource() {
     long handle = handles[event.index];
     return graph.getSources().hasHandle(handle)
-        && SourceTable.acceptsEvents(source.moveTo((int) handle).getMetadata(), typeIndex);
+        && !graph.getSources().isRemoved((int) handle)
+        && SourceTable.extractTypeIndex(source.moveTo((int) handle).getMetadata()) == typeIndex;
   }
 
   private long getField(int field) {
