@@ -8,6 +8,7 @@ import io.tieline.grid.topology.GridShape;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.ShardResult;
+import io.tieline.testkit.bench.scenario.FaultScenario;
 import io.tieline.testkit.bench.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,9 +79,15 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--nodes-per-site",
       paramLabel = "N",
-      defaultValue = "3",
-      description = "For a local cluster (default: ${DEFAULT-VALUE}).")
-  private int nodesPerSite;
+      description = "For a local cluster (default: 3; 6 for faults).")
+  private @Nullable Integer nodesPerSite;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT[@NODE]",
+      description = "For faults: run only these (default: all, on the regions' owners).")
+  private List<String> faults = List.of();
 
   @Option(
       names = "--directory",
@@ -115,6 +123,11 @@ public final class BenchCommand implements Callable<Integer> {
               + scenarioName
               + "'");
     }
+    if (scenario instanceof FaultScenario) {
+      scenario = new FaultScenario(faults);
+    } else if (!faults.isEmpty()) {
+      throw new IllegalArgumentException("--faults needs the scenario faults, got " + scenarioName);
+    }
     GridShape shape = grid.createShape();
     long startNs = System.nanoTime();
     BenchOptions options =
@@ -129,7 +142,7 @@ public final class BenchCommand implements Callable<Integer> {
             traffic.getGatewaysPerSite(),
             subscriberCount,
             traffic.getSequenceMode(),
-            createTarget(),
+            createTarget(scenario),
             line ->
                 command
                     .commandLine()
@@ -139,7 +152,7 @@ public final class BenchCommand implements Callable<Integer> {
     return printReport(scenario.run(options).putValue("scenario", scenarioName), output);
   }
 
-  private BenchOptions.Target createTarget() throws IOException {
+  private BenchOptions.Target createTarget(Scenario scenario) throws IOException {
     if (traffic.getShard().count() > 1 && (!connection.hasUrl() || coordinator.isEmpty())) {
       throw new IllegalArgumentException("--shard needs --url and --coordinator");
     }
@@ -148,7 +161,13 @@ public final class BenchCommand implements Callable<Integer> {
             new ClusterAccess(connection.getUrls(), connection.getCredentials()),
             traffic.getShard(),
             coordinator)
-        : new BenchOptions.Local(nodesPerSite, directory, settings, tls, List.of());
+        : new BenchOptions.Local(
+            Objects.requireNonNullElse(nodesPerSite, scenario.getDefaultNodesPerSite()),
+            directory,
+            settings,
+            tls,
+            List.of(),
+            false);
   }
 
   @Command(

@@ -44,7 +44,10 @@ public final class LocalCommand {
       String name, String site, String httpUrl, long pid, String dataDirectory, boolean running) {}
 
   record ClusterStatus(
-      List<NodeStatus> nodes, List<NetworkState.SitePair> sitePairs, List<Block> blocks) {}
+      List<NodeStatus> nodes,
+      List<NetworkState.SitePair> sitePairs,
+      List<Block> blocks,
+      List<NetworkState.NodeConditions> nodeConditions) {}
 
   abstract static class Subcommand implements Callable<Integer> {
     @Option(
@@ -93,13 +96,26 @@ public final class LocalCommand {
                 pair.secondSite(),
                 conditions.roundTripMs(),
                 conditions.lossPercent(),
-                conditions.mbitS() == 0 ? "no cap" : conditions.mbitS() + " Mbit/s"));
+                describeCap(conditions.mbitS())));
+      }
+      for (NetworkState.NodeConditions conditions : network.nodeConditions()) {
+        lines.add(
+            String.format(
+                "%s: delay %.0f ms, loss %s%%, %s",
+                conditions.node(),
+                conditions.delayMs(),
+                conditions.lossPercent(),
+                describeCap(conditions.mbitS())));
       }
       network.blocks().forEach(block -> lines.add("blocked " + block.from() + ":" + block.to()));
       output.printResult(
-          new ClusterStatus(nodes, network.sitePairs(), network.blocks()),
+          new ClusterStatus(nodes, network.sitePairs(), network.blocks(), network.nodeConditions()),
           String.join("\n", lines));
       return 0;
+    }
+
+    private static String describeCap(double mbitS) {
+      return mbitS == 0 ? "no cap" : mbitS + " Mbit/s";
     }
   }
 
@@ -173,7 +189,8 @@ public final class LocalCommand {
 
   @Command(
       name = "network",
-      description = "Set the conditions between sites. Omitted conditions are removed.")
+      description =
+          "Set the conditions between sites, or of one node. Omitted conditions are removed.")
   static final class Network extends Subcommand {
     @Option(
         names = "--between",
@@ -181,6 +198,15 @@ public final class LocalCommand {
         paramLabel = "SITE",
         description = "Two sites. Default: all pairs.")
     List<String> sites = new ArrayList<>();
+
+    @Option(
+        names = "--node",
+        paramLabel = "NAME",
+        description = "Set the conditions of what this node sends to other nodes.")
+    @Nullable String nodeName;
+
+    @Option(names = "--delay-ms", paramLabel = "N", description = "With --node: the added delay.")
+    double delayMs;
 
     @Option(names = "--round-trip-ms", paramLabel = "N", description = "The round-trip time.")
     double roundTripMs;
@@ -196,6 +222,24 @@ public final class LocalCommand {
 
     @Override
     void execute() throws IOException, InterruptedException {
+      if (nodeName == null) {
+        setSiteConditions();
+      } else if (sites.isEmpty() && roundTripMs == 0) {
+        LocalCluster.open(directory)
+            .getNetwork()
+            .setNodeConditions(
+                new NetworkState.NodeConditions(nodeName, delayMs, lossPercent, mbitS));
+      } else {
+        throw new IllegalArgumentException(
+            "--node takes --delay-ms, and neither --between nor --round-trip-ms");
+      }
+    }
+
+    private void setSiteConditions() throws IOException, InterruptedException {
+      if (delayMs != 0) {
+        throw new IllegalArgumentException(
+            "--delay-ms needs --node; between sites, use --round-trip-ms");
+      }
       Conditions conditions = new Conditions(roundTripMs, lossPercent, mbitS);
       if (sites.isEmpty()) {
         LocalCluster.open(directory).getNetwork().changeConditions(previous -> conditions);

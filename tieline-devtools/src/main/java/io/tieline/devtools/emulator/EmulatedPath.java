@@ -16,14 +16,16 @@ final class EmulatedPath {
   private final String toNode;
   private final String toSite;
   private final AtomicLong idleTimeNs;
+  private final AtomicLong nodeIdleTimeNs;
   private final EmulatorCounters counters;
   private volatile Conditions conditions = Conditions.NONE;
+  private volatile NetworkState.NodeConditions nodeConditions;
   private volatile boolean blocked;
   private volatile boolean wasBlocked;
 
   /**
    * All paths from one site to another share {@code idleTimeNs}, the time at which a capped link
-   * has sent its backlog.
+   * has sent its backlog. All paths from one node share {@code nodeIdleTimeNs}.
    */
   EmulatedPath(
       String fromNode,
@@ -31,19 +33,22 @@ final class EmulatedPath {
       String toNode,
       String toSite,
       AtomicLong idleTimeNs,
+      AtomicLong nodeIdleTimeNs,
       EmulatorCounters counters) {
     this.fromNode = fromNode;
     this.fromSite = fromSite;
     this.toNode = toNode;
     this.toSite = toSite;
     this.idleTimeNs = idleTimeNs;
+    this.nodeIdleTimeNs = nodeIdleTimeNs;
     this.counters = counters;
+    nodeConditions = NetworkState.NodeConditions.createEmpty(fromNode);
   }
 
   void update(NetworkState state) {
     conditions = state.findConditions(fromSite, toSite);
-    blocked =
-        conditions.lossPercent() >= 100 || state.isBlocked(fromNode, fromSite, toNode, toSite);
+    nodeConditions = state.findNodeConditions(fromNode);
+    blocked = getLossProbability() >= 1 || state.isBlocked(fromNode, fromSite, toNode, toSite);
     if (blocked) {
       wasBlocked = true;
     }
@@ -54,18 +59,26 @@ final class EmulatedPath {
   }
 
   long getDelayNs() {
-    return (long) (conditions.roundTripMs() * 500_000);
+    return (long) (conditions.roundTripMs() * 500_000 + nodeConditions.delayMs() * 1_000_000);
   }
 
   /** Returns how much one connection may send before the others get a turn. */
   int getSliceBytes() {
-    double mbitS = conditions.mbitS();
+    return Math.min(getSliceBytes(conditions.mbitS()), getSliceBytes(nodeConditions.mbitS()));
+  }
+
+  private static int getSliceBytes(double mbitS) {
     return mbitS == 0 ? Integer.MAX_VALUE : (int) Math.max(PACKET_PAYLOAD_BYTES, mbitS * 500);
   }
 
   /** Reserves bandwidth and returns when the last byte leaves. */
   long reserveBandwidth(int byteCount, long nowNs) {
-    double mbitS = conditions.mbitS();
+    return Math.max(
+        reserveLink(nodeIdleTimeNs, nodeConditions.mbitS(), byteCount, nowNs),
+        reserveLink(idleTimeNs, conditions.mbitS(), byteCount, nowNs));
+  }
+
+  private static long reserveLink(AtomicLong idleTimeNs, double mbitS, int byteCount, long nowNs) {
     if (mbitS == 0) {
       return nowNs;
     }
@@ -79,7 +92,7 @@ final class EmulatedPath {
    * double.
    */
   long drawLossDelayNs(int byteCount) {
-    double lossProbability = conditions.lossPercent() / 100;
+    double lossProbability = getLossProbability();
     ThreadLocalRandom random = ThreadLocalRandom.current();
     if (lossProbability == 0
         || random.nextDouble() < Math.pow(1 - lossProbability, countPackets(byteCount))) {
@@ -98,6 +111,10 @@ final class EmulatedPath {
     if (!fromSite.equals(toSite)) {
       counters.addCrossSiteBytes(byteCount, wasBlocked);
     }
+  }
+
+  private double getLossProbability() {
+    return 1 - (1 - conditions.lossPercent() / 100) * (1 - nodeConditions.lossPercent() / 100);
   }
 
   private static int countPackets(int byteCount) {

@@ -96,7 +96,10 @@ public final class NetworkEmulator {
       String fromNode, String fromSite, String toNode, String toSite, NetworkState state) {
     AtomicLong idleTimeNs =
         idleTimesNs.computeIfAbsent(List.of(fromSite, toSite), pair -> new AtomicLong());
-    EmulatedPath path = new EmulatedPath(fromNode, fromSite, toNode, toSite, idleTimeNs, counters);
+    AtomicLong nodeIdleTimeNs =
+        idleTimesNs.computeIfAbsent(List.of(fromNode), node -> new AtomicLong());
+    EmulatedPath path =
+        new EmulatedPath(fromNode, fromSite, toNode, toSite, idleTimeNs, nodeIdleTimeNs, counters);
     path.update(state);
     paths.add(path);
     return path;

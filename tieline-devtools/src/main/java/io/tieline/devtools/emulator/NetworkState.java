@@ -2,6 +2,7 @@ package io.tieline.devtools.emulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What the emulator does, as stored in {@code network.json}.
@@ -9,7 +10,16 @@ import java.util.List;
  * @param revision increases with each change
  */
 public record NetworkState(
-    long revision, List<Route> routes, List<SitePair> sitePairs, List<Block> blocks) {
+    long revision,
+    List<Route> routes,
+    List<SitePair> sitePairs,
+    List<Block> blocks,
+    List<NodeConditions> nodeConditions) {
+  public NetworkState {
+    // The files of release 0.1.0 lack this member.
+    nodeConditions = Objects.requireNonNullElse(nodeConditions, List.of());
+  }
+
   /**
    * A proxy port for one ordered pair of nodes. {@code fromNode} is empty if all nodes of {@code
    * fromSite} share the port.
@@ -27,20 +37,18 @@ public record NetworkState(
     public static final Conditions NONE = new Conditions(0, 0, 0);
 
     public Conditions {
-      if (!(roundTripMs >= 0
-          && roundTripMs <= 10_000
-          && lossPercent >= 0
-          && lossPercent <= 100
-          && (mbitS == 0 || mbitS >= 0.01))) {
-        throw new IllegalArgumentException(
-            "round trip must be 0 to 10000 ms, loss 0 to 100 percent and bandwidth at least 0.01 Mbit/s; got "
-                + roundTripMs
-                + " ms, "
-                + lossPercent
-                + " percent and "
-                + mbitS
-                + " Mbit/s");
-      }
+      checkRanges("round trip", roundTripMs, lossPercent, mbitS);
+    }
+  }
+
+  /** The conditions of what one node sends, on top of those between sites; 0 means none. */
+  public record NodeConditions(String node, double delayMs, double lossPercent, double mbitS) {
+    public NodeConditions {
+      checkRanges("delay", delayMs, lossPercent, mbitS);
+    }
+
+    public static NodeConditions createEmpty(String node) {
+      return new NodeConditions(node, 0, 0, 0);
     }
   }
 
@@ -70,11 +78,47 @@ public record NetworkState(
   }
 
   public NetworkState withSitePairs(List<SitePair> newSitePairs) {
-    return new NetworkState(revision + 1, routes, newSitePairs, blocks);
+    return new NetworkState(revision + 1, routes, newSitePairs, blocks, nodeConditions);
   }
 
   public NetworkState withBlocks(List<Block> newBlocks) {
-    return new NetworkState(revision + 1, routes, sitePairs, newBlocks);
+    return new NetworkState(revision + 1, routes, sitePairs, newBlocks, nodeConditions);
+  }
+
+  /** Returns a copy in which {@code conditions} replace those of their node. */
+  public NetworkState withNodeConditions(NodeConditions conditions) {
+    List<NodeConditions> updated = new ArrayList<>(nodeConditions);
+    updated.removeIf(other -> other.node().equals(conditions.node()));
+    if (!conditions.equals(NodeConditions.createEmpty(conditions.node()))) {
+      updated.add(conditions);
+    }
+    return new NetworkState(revision + 1, routes, sitePairs, blocks, updated);
+  }
+
+  NodeConditions findNodeConditions(String node) {
+    return nodeConditions.stream()
+        .filter(conditions -> conditions.node().equals(node))
+        .findFirst()
+        .orElse(NodeConditions.createEmpty(node));
+  }
+
+  private static void checkRanges(
+      String timeName, double timeMs, double lossPercent, double mbitS) {
+    if (!(timeMs >= 0
+        && timeMs <= 10_000
+        && lossPercent >= 0
+        && lossPercent <= 100
+        && (mbitS == 0 || mbitS >= 0.01))) {
+      throw new IllegalArgumentException(
+          timeName
+              + " must be 0 to 10000 ms, loss 0 to 100 percent and bandwidth at least 0.01 Mbit/s; got "
+              + timeMs
+              + " ms, "
+              + lossPercent
+              + " percent and "
+              + mbitS
+              + " Mbit/s");
+    }
   }
 
   Conditions findConditions(String site, String otherSite) {

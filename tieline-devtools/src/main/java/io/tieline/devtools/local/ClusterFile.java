@@ -34,6 +34,18 @@ record ClusterFile(
     return content;
   }
 
+  LocalNode getNode(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "unknown node '"
+                    + name
+                    + "'; the nodes are "
+                    + nodes.stream().map(LocalNode::name).toList()));
+  }
+
   ClusterFile withNodes(List<LocalNode> newNodes) {
     return new ClusterFile(formatVersion, newNodes, emulatorPid, initialized, options);
   }

@@ -84,6 +84,7 @@ final class ClusterLayout {
             1,
             List.copyOf(routes.values()),
             NetworkState.createDefaultPairs(options.sites()),
+            List.of(),
             List.of()));
     JsonFiles.write(
         directory.resolve(ClusterFile.NAME),

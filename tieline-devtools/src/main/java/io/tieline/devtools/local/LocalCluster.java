@@ -15,6 +15,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +116,7 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     network.heal();
-    waitForNodes("/healthz");
+    waitForNodes(getNodes(), "/healthz");
   }
 
   /** Runs {@code cluster init} with {@code graph}. */
@@ -139,7 +140,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every node reports that it is ready. */
   public void waitUntilReady() throws IOException, InterruptedException {
-    waitForNodes("/readyz");
+    waitForNodes(getNodes(), "/readyz");
+  }
+
+  /** Waits until {@code node} reports that it is ready. */
+  public void waitUntilReady(LocalNode node) throws IOException, InterruptedException {
+    waitForNodes(List.of(node), "/readyz");
   }
 
   public boolean isInitialized() throws IOException {
@@ -171,16 +177,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public LocalNode getNode(String name) throws IOException {
-    List<LocalNode> nodes = getNodes();
-    return nodes.stream()
-        .filter(node -> node.name().equals(name))
-        .findFirst()
-        .orElseThrow(() ->
-            new IllegalArgumentException(
-                "unknown node '"
-                    + name
-                    + "'; the nodes are "
-                    + nodes.stream().map(LocalNode::name).toList()));
+    return ClusterFile.read(directory).getNode(name);
   }
 
   /** Starts a node on whatever its data directory holds, and returns once the process runs. */
@@ -192,10 +189,13 @@ public final class LocalCluster implements AutoCloseable {
         throw new IOException("node " + name + " is already running with pid " + node.pid());
       }
       node.toProcess().waitForExit();
+      List<String> jvmOptions = new ArrayList<>(cluster.options().listProcessOptions());
+      jvmOptions.add("-Dtieline.sync_delay_file=" + node.resolveSyncDelayFile());
+      setSyncDelay(name, Duration.ZERO);
       JavaProcess process =
           JavaProcess.start(
               Path.of(node.logFile()),
-              cluster.options().listProcessOptions(),
+              jvmOptions,
               "io.tieline.server.ServerMain",
               List.of("--config", node.resolveConfigurationFile().toString()));
       List<LocalNode> nodes = new ArrayList<>(cluster.nodes());
@@ -203,6 +203,16 @@ public final class LocalCluster implements AutoCloseable {
       return cluster.withNodes(nodes);
     });
     return getNode(name);
+  }
+
+  /** Emulates a slow disk: each sync of the node takes {@code delay} longer, until it restarts. */
+  public void setSyncDelay(String name, Duration delay) throws IOException {
+    // The node has mapped the file, so it must not be truncated.
+    Files.write(
+        getNode(name).resolveSyncDelayFile(),
+        ByteBuffer.allocate(Long.BYTES).putLong(delay.toNanos()).array(),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.WRITE);
   }
 
   /** Kills every process and keeps the data. What was acknowledged is already on disk. */
@@ -250,9 +260,10 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void waitForNodes(String path) throws IOException, InterruptedException {
+  private void waitForNodes(List<LocalNode> nodes, String path)
+      throws IOException, InterruptedException {
     try (HttpClient http = getCredentials().createHttpClient()) {
-      for (LocalNode node : getNodes()) {
+      for (LocalNode node : nodes) {
         HttpRequest request =
             HttpRequest.newBuilder(URI.create(node.httpUrl() + path))
                 .timeout(Duration.ofSeconds(5))

@@ -77,13 +77,31 @@ public final class LocalNetwork {
                 .toList()));
   }
 
+  /** Replaces the conditions of what one node sends to other nodes. */
+  public void setNodeConditions(NetworkState.NodeConditions conditions)
+      throws IOException, InterruptedException {
+    NetworkState state = getState();
+    ClusterFile cluster = ClusterFile.read(directory);
+    LocalNode node = cluster.getNode(conditions.node());
+    if (!hasNodeRoutes(state, cluster)) {
+      throw new IllegalArgumentException(
+          "this cluster emulates only the traffic between sites, so it cannot set the conditions of node "
+              + node.name());
+    }
+    apply(state.withNodeConditions(conditions));
+  }
+
+  private static boolean hasNodeRoutes(NetworkState state, ClusterFile cluster) {
+    return state.routes().stream().anyMatch(route -> route.fromSite().equals(route.toSite()))
+        || (cluster.options().nodesPerSite() == 1
+            && state.routes().stream().noneMatch(route -> route.fromNode().isEmpty()));
+  }
+
   /** Replaces the partition. */
   public void setBlocks(List<Block> blocks) throws IOException, InterruptedException {
     NetworkState state = getState();
     ClusterFile cluster = ClusterFile.read(directory);
-    boolean hasNodeRoutes =
-        state.routes().stream().anyMatch(route -> route.fromSite().equals(route.toSite()))
-            || cluster.options().nodesPerSite() == 1;
+
     for (Block block : blocks) {
       for (String name : List.of(block.from(), block.to())) {
         boolean isSite = cluster.options().sites().contains(name);
@@ -91,7 +109,7 @@ public final class LocalNetwork {
           throw new IllegalArgumentException(
               "'" + name + "' is neither a node nor one of the sites " + cluster.options().sites());
         }
-        if (!hasNodeRoutes && (!isSite || block.from().equals(block.to()))) {
+        if (!hasNodeRoutes(state, cluster) && (!isSite || block.from().equals(block.to()))) {
           throw new IllegalArgumentException(
               "this cluster emulates only the traffic between sites, so it cannot block "
                   + block.from()

@@ -26,6 +26,10 @@ public record LocalNode(
     return new LocalNode(name, site, httpUrl, newPid, dataDirectory, address, logFile);
   }
 
+  Path resolveSyncDelayFile() {
+    return Path.of(logFile).resolveSibling("sync-delay");
+  }
+
   Path resolveConfigurationFile() {
     return Path.of(logFile).resolveSibling("node.yaml");
   }

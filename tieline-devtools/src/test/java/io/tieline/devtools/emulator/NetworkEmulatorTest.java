@@ -33,6 +33,7 @@ class NetworkEmulatorTest {
               1,
               List.of(new Route("a-1", "a", "b-1", "b", proxyPort, server.getLocalPort())),
               List.of(new SitePair("a", "b", new Conditions(100, 0, 1))),
+              List.of(),
               List.of());
       JsonFiles.write(directory.resolve(NetworkEmulator.STATE_FILE), state);
       JavaProcess emulator =
@@ -64,6 +65,16 @@ class NetworkEmulatorTest {
           applyState(state.withBlocks(List.of()));
           accepted.setSoTimeout(30_000);
           assertThat(accepted.getInputStream().read()).isEqualTo(7);
+
+          // The node's delay adds 400 ms, and its cap of 0.5 Mbit/s doubles the transfer time.
+          applyState(
+              state
+                  .withBlocks(List.of())
+                  .withNodeConditions(new NetworkState.NodeConditions("b-1", 400, 0, 0.5)));
+          startNs = System.nanoTime();
+          accepted.getOutputStream().write(new byte[25_000]);
+          assertThat(client.getInputStream().readNBytes(25_000)).hasSize(25_000);
+          assertThat(System.nanoTime() - startNs).isGreaterThan(850_000_000);
         }
       } finally {
         emulator.kill();

@@ -86,6 +86,7 @@ final class DirectoryOperations implements FileOperations {
   @Override
   public void syncFile(String name) {
     try {
+      SyncDelay.waitForDelay();
       openFile(name).force(false);
       unsyncedBytes = 0;
     } catch (IOException exception) {

@@ -37,14 +37,24 @@ public record BenchOptions(
    * A new local cluster.
    *
    * @param directory kept afterwards; null for a temporary one
+   * @param emulatedInSite whether traffic inside a site also passes the emulator
    */
   public record Local(
       int nodesPerSite,
       @Nullable Path directory,
       Map<String, String> settings,
       boolean tls,
-      List<String> jvmOptions)
-      implements Target {}
+      List<String> jvmOptions,
+      boolean emulatedInSite)
+      implements Target {
+    public Local withJvmOptions(List<String> options) {
+      return new Local(nodesPerSite, directory, settings, tls, options, emulatedInSite);
+    }
+
+    public Local withInSiteEmulation() {
+      return new Local(nodesPerSite, directory, settings, tls, jvmOptions, true);
+    }
+  }
 
   /**
    * A running cluster that has the generated grid.

@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class Harness implements AutoCloseable {
   private final List<NodeInfo> nodes;
   private final ServerProbe probe;
   private final LoadCheck check;
+  private final MarkerPlan markers;
   private final LoadDriver driver;
   private final RegionObservers observers;
   private final ShardClock clock;
@@ -95,20 +97,15 @@ public final class Harness implements AutoCloseable {
       probe = ServerProbe.forProcesses(testbed.getCluster());
     }
     options.progress().accept("sending the first reading of each meter");
-    MarkerPlan markers = MarkerPlan.create(topology, burst ? load.getCycleNs() : 0);
+    markers = MarkerPlan.create(topology, burst ? load.getCycleNs() : 0);
     driver = LoadDriver.connect(access, load, markers);
     closeActions.push(driver::close);
     start = clock.waitForShards(ShardClock.Barrier.LOAD_START);
     driver.start(start.timeNs());
-    observers =
-        new RegionObservers(topology.listRegionIds(), markers, start.timeNs(), options.progress());
-    closeActions.push(observers::close);
     int groupCount = sites.size() * load.shard().count();
-    for (String site : sites) {
-      observers.addSubscribers(
-          createSubscriberGroup(site),
-          Math.max(1, Math.ceilDiv(options.subscriberCount(), groupCount)));
-    }
+    observers =
+        createObservers(
+            Math.max(1, Math.ceilDiv(options.subscriberCount(), groupCount)), options.progress());
     options.progress().accept("warming up for " + options.warmUp().toSeconds() + " s");
     TimeUnit.NANOSECONDS.sleep(start.timeNs() + options.warmUp().toNanos() - System.nanoTime());
   }
@@ -134,6 +131,17 @@ public final class Harness implements AutoCloseable {
       closeActions.forEach(Runnable::run);
       throw exception;
     }
+  }
+
+  /** Subscribes to every region in each site of this shard, until the harness closes. */
+  public RegionObservers createObservers(int subscribersPerSite, Consumer<String> progress) {
+    RegionObservers created =
+        new RegionObservers(topology.listRegionIds(), markers, start.timeNs(), progress);
+    closeActions.push(created::close);
+    for (String site : options.getShard().selectSites(topology)) {
+      created.addSubscribers(createSubscriberGroup(site), subscribersPerSite);
+    }
+    return created;
   }
 
   /** Creates an empty group of subscribers, which closes with the harness. */

@@ -51,7 +51,7 @@ final class LocalTestbed implements AutoCloseable {
             .withApplicationSettings(target.settings())
             .withJvmOptions(target.jvmOptions())
             .withTls(target.tls())
-            .withEmulatedInSite(false);
+            .withEmulatedInSite(target.emulatedInSite());
     LocalTestbed testbed =
         new LocalTestbed(
             LocalCluster.start(

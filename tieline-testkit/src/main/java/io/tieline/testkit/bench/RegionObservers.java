@@ -3,10 +3,12 @@ package io.tieline.testkit.bench;
 import io.tieline.api.ActorAddress;
 import io.tieline.devtools.load.MarkerPlan;
 import io.tieline.devtools.load.ViewChecker;
+import io.tieline.devtools.process.Polling;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSubscription;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -152,6 +154,28 @@ public final class RegionObservers implements AutoCloseable {
     return recorders.values().stream().allMatch(recorder -> recorder.hasSeenMarkers(timeNs));
   }
 
+  /** Returns each subscriber's link to each region. */
+  public List<ViewSubscription> listRegionSubscriptions() {
+    return List.copyOf(regions.keySet());
+  }
+
+  /**
+   * Returns the worst p99 lag of the markers that are due in the next {@code duration}. These
+   * observers must have no open {@link Window}.
+   */
+  public double measureLagP99Ms(Duration duration, Duration markerTimeout)
+      throws InterruptedException {
+    openWindow(System.nanoTime());
+    Thread.sleep(duration);
+    long endNs = System.nanoTime();
+    closeWindow(endNs);
+    Polling.waitUntil(() -> hasSeenMarkers(endNs), markerTimeout);
+    return takeLags().values().stream()
+        .mapToDouble(lags -> Measurement.getPercentileMs(lags, 99))
+        .max()
+        .orElse(Double.NaN);
+  }
+
   void openWindow(long windowStartNs) {
     windowOpen = true;
     maxUnflaggedLagNs.set(0);
@@ -174,11 +198,11 @@ public final class RegionObservers implements AutoCloseable {
     return maxUnflaggedLagNs.get() / 1e6;
   }
 
-  long getReadCount() {
+  public long getReadCount() {
     return readCount.get();
   }
 
-  long getStaleReadCount() {
+  public long getStaleReadCount() {
     return staleReadCount.get();
   }
 

@@ -57,19 +57,24 @@ public final class Report {
 
   /** Adds a figure, rounded to four digits or to an integer. Infinity is written as a string. */
   public Report putNumber(String key, double value) {
-    Object figure;
-    if (Double.isNaN(value)) {
-      figure = null;
-    } else if (Double.isInfinite(value)) {
-      figure = value;
-    } else if (Math.abs(value) >= 1_000 || value == Math.rint(value)) {
-      figure = Math.round(value);
-    } else {
-      figure =
-          BigDecimal.valueOf(value).round(new MathContext(4, RoundingMode.HALF_EVEN)).doubleValue();
-    }
-    figures.put(key, figure);
+    figures.put(key, roundFigure(value));
     return this;
+  }
+
+  /** Returns {@code value} as {@link #putNumber} reports it. */
+  public static @Nullable Object roundFigure(double value) {
+    if (Double.isNaN(value)) {
+      return null;
+    }
+    if (Double.isInfinite(value)) {
+      return value;
+    }
+    if (Math.abs(value) >= 1_000 || value == Math.rint(value)) {
+      return Math.round(value);
+    }
+    return BigDecimal.valueOf(value)
+        .round(new MathContext(4, RoundingMode.HALF_EVEN))
+        .doubleValue();
   }
 
   public Report putValue(String key, Object value) {

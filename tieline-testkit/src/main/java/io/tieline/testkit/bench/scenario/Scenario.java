@@ -4,12 +4,17 @@ import io.tieline.formats.EventFormat;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Report;
 import java.io.IOException;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** One benchmark, from starting its cluster to checking its views. */
 public interface Scenario {
   Report run(BenchOptions options) throws IOException, InterruptedException;
+
+  default int getDefaultNodesPerSite() {
+    return 3;
+  }
 
   /** Returns every scenario by its name on the command line. */
   static SortedMap<String, Scenario> listScenarios() {
@@ -18,6 +23,7 @@ public interface Scenario {
     scenarios.put("burst", new SteadyScenario(true));
     scenarios.put("capacity", new CapacityScenario());
     scenarios.put("crash", new CrashScenario());
+    scenarios.put("faults", new FaultScenario(List.of()));
     scenarios.put("fan-in", new FanInScenario());
     scenarios.put("partition", new PartitionScenario());
     scenarios.put("slow-subscriber", new SlowSubscriberScenario());

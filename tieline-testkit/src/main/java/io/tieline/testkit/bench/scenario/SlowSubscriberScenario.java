@@ -38,13 +38,7 @@ final class SlowSubscriberScenario implements Scenario {
   @Override
   public Report run(BenchOptions options) throws IOException, InterruptedException {
     BenchOptions.Local local = options.requireLocal("slow-subscriber");
-    BenchOptions.Local tracked =
-        new BenchOptions.Local(
-            local.nodesPerSite(),
-            local.directory(),
-            local.settings(),
-            local.tls(),
-            List.of(LiveMemory.JVM_OPTION));
+    BenchOptions.Local tracked = local.withJvmOptions(List.of(LiveMemory.JVM_OPTION));
     int subscriberCount =
         options.subscriberCount() > 0 ? options.subscriberCount() : DEFAULT_SUBSCRIBER_COUNT;
     try (Harness harness =
