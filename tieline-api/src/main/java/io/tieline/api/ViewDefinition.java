@@ -22,4 +22,10 @@ public record ViewDefinition(
     String sourceType,
     List<String> sourceIds,
     List<ActorAddress> inputs,
-    Map<String, List<String>> attributes) {}
+    Map<String, List<String>> attributes) {
+  /**
+   * The attribute that lists pinned views, each within one site, which together have exactly this
+   * view's sources. A {@link Query} on this view asks their owners instead of its own.
+   */
+  public static final String LOCAL_VIEWS = "local_views";
+}

@@ -54,6 +54,21 @@ public non-sealed interface ViewType extends ActorType {
    */
   default void deriveFields(MutableRow row, Row parameters) {}
 
+  /**
+   * The form that the engine calls. Override it to record when something began.
+   *
+   * @param unixMs the logged wall-clock time of the change, which is the same on every replica; 0
+   *     before the partition's first owner has logged one
+   */
+  default void deriveFields(MutableRow row, Row parameters, long unixMs) {
+    deriveFields(row, parameters);
+  }
+
+  /** Returns the queries on the views of this type that link sources, and on those sources. */
+  default List<Query> getQueries() {
+    return List.of();
+  }
+
   /** Returns whether a copy of {@code row} that is not stale has the status {@code degraded}. */
   default boolean isDegraded(Row row) {
     return false;

@@ -15,6 +15,7 @@ import io.tieline.cli.topology.TopologyCommand;
 import io.tieline.cli.verify.VerifyCommand;
 import io.tieline.cli.view.ExplainCommand;
 import io.tieline.cli.view.GetCommand;
+import io.tieline.cli.view.QueryCommand;
 import io.tieline.cli.view.WatchCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -45,6 +46,7 @@ public final class Main {
           GetCommand.class,
           WatchCommand.class,
           ExplainCommand.class,
+          QueryCommand.class,
           FeedsCommand.class,
           SourceCommand.class,
           RulesCommand.class,

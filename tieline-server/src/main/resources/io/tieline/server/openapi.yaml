@@ -94,6 +94,27 @@ paths:
                   path: {type: array, items: {type: string}, description: The nodes up to the owner; empty if it is unreachable.}
                   owner: {$ref: "#/components/schemas/Finding"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{id}:
+    get:
+      operationId: runQuery
+      summary: List the actors that match one of the application's queries, worst first. Needs the role viewer.
+      parameters:
+        - name: id
+          in: path
+          required: true
+          schema: {type: string}
+          description: The grid has outages, overloads, unreachable_transformers, missing_meters, transformers and meters.
+        - {name: view, in: query, schema: {type: string}, description: "Only this type/id and the actors below it."}
+        - {name: search, in: query, schema: {type: string, maxLength: 128}, description: "Only ids that contain this text, ignoring case."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: A page has at most 1000 matches.}
+        - {name: cursor, in: query, schema: {type: string}, description: The next_cursor of the previous page.}
+      responses:
+        "200":
+          description: One page, from the partitions that answered.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/QueryPage"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/feeds:
     get:
       operationId: listFeeds
@@ -329,10 +350,36 @@ components:
         value:
           type: [object, "null"]
           additionalProperties: {type: [integer, "null"], format: int64}
+        parents:
+          description: The views that link this one. Only in a single read; null while its site has not answered.
+          type: [array, "null"]
+          items: {type: string}
       additionalProperties:
         description: The application's attributes, such as a region's local_views.
         type: array
         items: {type: string}
+    QueryPage:
+      type: object
+      required: [matches, total_count, next_cursor, topology_changing, unreachable_sites]
+      properties:
+        matches:
+          type: array
+          items:
+            type: object
+            required: [view, site, parent, lost_feed, since_unix_ms, value]
+            properties:
+              view: {type: string}
+              site: {type: string}
+              parent: {type: [string, "null"], description: The view of a source.}
+              lost_feed: {type: [string, "null"]}
+              since_unix_ms: {type: [integer, "null"], format: int64}
+              value:
+                type: object
+                additionalProperties: {type: [integer, "null"], format: int64}
+        total_count: {type: integer, format: int64}
+        next_cursor: {type: [string, "null"]}
+        topology_changing: {type: boolean}
+        unreachable_sites: {type: array, items: {type: string}}
     FeedReport:
       type: object
       required: [feeds, unreachable_sites]

@@ -7,6 +7,9 @@ import io.tieline.engine.ingest.IngestService;
 import io.tieline.engine.partition.FeedTokenExchange;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.VoterVersions;
+import io.tieline.engine.partition.explain.PartitionQueries;
+import io.tieline.engine.query.ParentService;
+import io.tieline.engine.query.QueryService;
 import io.tieline.engine.relay.FallbackService;
 import io.tieline.engine.relay.LinkService;
 import io.tieline.engine.rule.ScanService;
@@ -47,6 +50,8 @@ public final class Node {
   private final IngestRouter ingestRouter;
   private final LogStore logStore;
   private final IngestService ingestService;
+  private final QueryService queryService;
+  private final ParentService parentService;
   private boolean replicating;
 
   public Node(EventLoop loop, Disk disk, NodeInfo self, Application application) {
@@ -67,6 +72,10 @@ public final class Node {
             () -> Objects.requireNonNull(directory.getMap()));
     partitionHost.setScanService(
         new ScanService(loop, controlServer, partitionClient, partitionHost::findOwner));
+    PartitionQueries partitionQueries = new PartitionQueries(directory, controlClient);
+    queryService = new QueryService(loop, controlServer, partitionQueries, partitionHost);
+    parentService =
+        new ParentService(controlServer, partitionQueries, partitionClient, partitionHost);
     voterVersions =
         new VoterVersions(partitionHost, controlServer, controlClient, directory::findEndpoint);
     partitionHost.setVoterVersions(voterVersions);
@@ -158,6 +167,14 @@ public final class Node {
 
   public LinkService getLinkService() {
     return linkService;
+  }
+
+  public QueryService getQueryService() {
+    return queryService;
+  }
+
+  public ParentService getParentService() {
+    return parentService;
   }
 
   public LogStore getLogStore() {

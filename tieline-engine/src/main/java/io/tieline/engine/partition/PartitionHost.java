@@ -159,6 +159,12 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     changeListener.run();
   }
 
+  /** Returns whether actors may be moving to or from a partition that this node owns. */
+  public boolean isChanging(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition != null && partition.isChanging();
+  }
+
   /** Returns the state of a partition that this node owns; otherwise null. */
   public @Nullable PartitionState findOwnedState(int partitionId) {
     Partition partition = partitions.get(partitionId);

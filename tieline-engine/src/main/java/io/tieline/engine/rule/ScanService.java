@@ -1,6 +1,7 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.owner.GraphWalk;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.topology.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link SourceScan} at the owner of each partition that has sources of a rule's view. */
 public final class ScanService {
   private static final String SCAN_METHOD = "rule.scan";
-  private static final int MAX_REQUEST_ACTOR_COUNT = 4_096;
 
   private final EventLoop loop;
   private final PartitionClient partitions;
@@ -63,59 +63,32 @@ public final class ScanService {
   CompletableFuture<FrozenValues> scanActors(
       int partitionId, Condition condition, List<Integer> path, List<ActorAddress> actors) {
     PartitionOwner owner = owners.apply(partitionId);
-    SourceScan scan = owner == null ? null : new SourceScan(owner, condition);
-    if (owner == null
-        || scan == null
-        || !actors.stream().allMatch(actor -> scan.addActor(actor, path))) {
-      return CompletableFuture.failedFuture(
-          new AdminException(
-              "this node does not own the scanned actors in partition " + partitionId));
+    if (owner != null) {
+      SourceScan scan = new SourceScan(owner, condition);
+      GraphWalk walk = new GraphWalk(owner.getGraph(), scan);
+      if (actors.stream().allMatch(actor -> walk.addActor(actor, path))) {
+        return walk.runSlices(loop, () -> owners.apply(partitionId) == owner)
+            .thenCompose(complete -> scanRemoteInputs(walk, condition, scan.values))
+            .thenApply(replies -> scan.values);
+      }
     }
-    CompletableFuture<Boolean> localResult = new CompletableFuture<>();
-    scheduleSlice(partitionId, owner, scan, localResult);
-    return localResult
-        .thenCompose(complete -> scanRemoteInputs(scan, condition))
-        .thenApply(replies -> scan.values);
-  }
-
-  private void scheduleSlice(
-      int partitionId, PartitionOwner owner, SourceScan scan, CompletableFuture<Boolean> result) {
-    Runnable task =
-        () -> {
-          try {
-            if (owners.apply(partitionId) != owner) {
-              throw new AdminException("the owner of partition " + partitionId + " has changed");
-            } else if (scan.scanSlice()) {
-              result.complete(true);
-            } else {
-              scheduleSlice(partitionId, owner, scan, result);
-            }
-          } catch (Throwable exception) {
-            // A scan changes no state, so an exception from application code only fails the scan.
-            result.completeExceptionally(exception);
-          }
-        };
-    // A deadline in the future lets the event loop read its sockets between slices.
-    loop.createTimer(task).scheduleBy(loop.getNowNs() + 1);
+    return CompletableFuture.failedFuture(
+        new AdminException(
+            "this node does not own the scanned actors in partition " + partitionId));
   }
 
   private CompletableFuture<List<FrozenValues>> scanRemoteInputs(
-      SourceScan scan, Condition condition) {
+      GraphWalk walk, Condition condition, FrozenValues values) {
     List<CompletableFuture<FrozenValues>> replies = new ArrayList<>();
-    scan.remoteInputs.forEach((destination, actors) -> {
-      for (int start = 0; start < actors.size(); start += MAX_REQUEST_ACTOR_COUNT) {
-        WireWriter request =
-            condition
-                .write(new WireWriter())
-                .writeList(
-                    destination.path(), (writer, typeIndex) -> writer.writeVarLong(typeIndex))
-                .writeList(
-                    actors.subList(start, Math.min(actors.size(), start + MAX_REQUEST_ACTOR_COUNT)),
-                    MapCodec::writeAddress);
-        replies.add(
-            partitions.callOwnerOnce(
-                destination.partitionId(), SCAN_METHOD, request, scan.values::addReply));
-      }
+    walk.forEachRemoteBatch((destination, actors) -> {
+      WireWriter request =
+          condition
+              .write(new WireWriter())
+              .writeList(destination.path(), (writer, typeIndex) -> writer.writeVarLong(typeIndex))
+              .writeList(actors, MapCodec::writeAddress);
+      replies.add(
+          partitions.callOwnerOnce(
+              destination.partitionId(), SCAN_METHOD, request, values::addReply));
     });
     return AdminClient.runForEach(replies, reply -> reply);
   }

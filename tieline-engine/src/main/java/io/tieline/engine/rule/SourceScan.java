@@ -1,59 +1,43 @@
 package io.tieline.engine.rule;
 
-import io.tieline.api.ActorAddress;
 import io.tieline.api.Row;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
+import io.tieline.engine.partition.owner.GraphWalk;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.SourceTable;
-import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.RowLayout;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.collections.IntArrayList;
 
 /**
- * Finds when each source below some actors of one partition was last confirmed, in bounded slices.
- * It reads only what an event stores anyway, so rules add no work to the path of a reading.
+ * Finds when each source that a walk visits was last confirmed. It reads only what an event stores
+ * anyway, so rules add no work to the path of a reading.
  *
  * <p>A source is confirmed up to its last current event and its feed's proof, whichever is earlier.
  * One that need not report, because its type is not held while silent or it is a known zero, is
  * confirmed by its feed alone.
  */
-final class SourceScan {
+final class SourceScan implements GraphWalk.Visitor {
   /** How long a scan may be overdue before a hold's samples are too old for it. */
   static final long MAX_DELAY_MS = 5_000;
-
-  private static final int SLICE_SOURCE_COUNT = 8_192;
 
   /** Ages are rounded up to the silence timeout divided by this, which bounds a reply's size. */
   private static final int AGE_STEP_COUNT = 300;
 
-  /** Inputs in another partition. {@code path} has the type indexes of the views above them. */
-  record Destination(int partitionId, List<Integer> path) {}
-
-  private record PendingView(int view, List<Integer> parentPath) {}
-
   final FrozenValues values = new FrozenValues();
-  final Map<Destination, List<ActorAddress>> remoteInputs = new LinkedHashMap<>();
   private final PartitionOwner owner;
   private final ActorGraph graph;
   private final Condition condition;
-  private final ArrayDeque<PendingView> pendingViews = new ArrayDeque<>();
   private final Map<List<Integer>, SourceWeigher> weighers = new HashMap<>();
   private final long[] row = new long[RowLayout.MAX_LENGTH];
   private final Row fields = field -> row[RowLayout.FIRST_FIELD + field];
   private final long retentionMs;
   private final long ageStepMs;
-  private IntArrayList handles = new IntArrayList();
-  private int handleIndex;
   private SourceWeigher weigher;
   private long nowMs;
   private int cachedFeedId;
@@ -73,51 +57,17 @@ final class SourceScan {
     return settings.silentAfterMs() + settings.staleAfterMs() + MAX_DELAY_MS;
   }
 
-  /** Adds an actor to the scan. Returns false if the partition does not own it. */
-  boolean addActor(ActorAddress address, List<Integer> parentPath) {
-    int typeIndex = graph.getSettings().findTypeIndex(address.type());
-    int handle = graph.findHandle(typeIndex, address.id());
-    if (handle >= 0 && graph.isSourceType(typeIndex)) {
-      handles.addInt(handle);
-    } else if (handle >= 0) {
-      pendingViews.add(new PendingView(handle, parentPath));
-    }
-    return handle >= 0;
-  }
-
-  /** Scans the next slice, and returns whether the scan is complete. The owner must be open. */
-  boolean scanSlice() {
+  @Override
+  public void startSlice() {
     nowMs = owner.getTimeMs();
     cachedFeedId = FeedTable.NO_FEED;
     cachedFeedAgeMs = 0;
-    for (int remaining = SLICE_SOURCE_COUNT; remaining > 0; remaining--) {
-      if (handleIndex < handles.size()) {
-        scanSource(handles.getInt(handleIndex++));
-      } else if (pendingViews.isEmpty()) {
-        return true;
-      } else {
-        visitView(pendingViews.remove());
-      }
-    }
-    return false;
   }
 
-  private void visitView(PendingView pending) {
-    ViewNode node = graph.getViews().getNode(pending.view());
-    if (node.isRemote()) {
-      remoteInputs
-          .computeIfAbsent(
-              new Destination(node.remotePartitionId(), pending.parentPath()),
-              destination -> new ArrayList<>())
-          .add(node.address());
-      return;
-    }
-    List<Integer> path = new ArrayList<>(pending.parentPath());
-    path.add(node.typeIndex());
-    node.inputs().forEachInt(input -> pendingViews.add(new PendingView(input, path)));
-    handles = node.sources();
-    handleIndex = 0;
+  @Override
+  public boolean enterView(int view, List<Integer> path) {
     weigher = weighers.computeIfAbsent(path, this::createWeigher);
+    return true;
   }
 
   private SourceWeigher createWeigher(List<Integer> path) {
@@ -125,7 +75,8 @@ final class SourceScan {
         condition, path.stream().map(typeIndex -> (ViewType) graph.getType(typeIndex)).toList());
   }
 
-  private void scanSource(int handle) {
+  @Override
+  public void visitSource(int handle) {
     SourceTable sources = graph.getSources();
     SourceType type = (SourceType) graph.getType(sources.getTypeIndex(handle));
     graph.readSourceRow(handle, row);

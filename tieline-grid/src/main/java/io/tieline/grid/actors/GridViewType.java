@@ -9,6 +9,7 @@ import io.tieline.api.ViewType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The row that all of the grid's views share. The fields that each reading changes come first. */
 abstract class GridViewType implements ViewType {
@@ -30,11 +31,12 @@ abstract class GridViewType implements ViewType {
   static final int HELD_POWER_W = 15;
   static final int HELD_POSITIVE_POWER_W = 16;
   static final int HELD_NEGATIVE_POWER_W = 17;
+  static final int DARK_METER_COUNT = 18;
 
   static final HeldSums HELD_POWER_SUMS =
       new HeldSums(POWER_W, HELD_POSITIVE_POWER_W, HELD_NEGATIVE_POWER_W);
 
-  private static final List<String> FIELDS =
+  static final List<String> FIELDS =
       List.of(
           "meter_count",
           "reading_count",
@@ -53,21 +55,29 @@ abstract class GridViewType implements ViewType {
           "held_meter_count",
           "held_power_w",
           "held_positive_power_w",
-          "held_negative_power_w");
+          "held_negative_power_w",
+          "dark_meter_count");
 
   private final ActorSchema schema;
   private final List<Aggregation> aggregations;
   private final double degradedPercent;
 
+  /** {@code derivedFields} follow the shared fields. */
   GridViewType(
-      String name, LinkPriority priority, Aggregation overloadAggregation, double degradedPercent) {
-    schema = new ActorSchema(name, FIELDS, priority, priority == LinkPriority.HIGH, null);
+      String name,
+      LinkPriority priority,
+      Aggregation overloadAggregation,
+      List<String> derivedFields,
+      double degradedPercent) {
+    List<String> fields = Stream.concat(FIELDS.stream(), derivedFields.stream()).toList();
+    schema = new ActorSchema(name, fields, priority, priority == LinkPriority.HIGH, null);
     List<Aggregation> byField =
         new ArrayList<>(Collections.nCopies(FIELDS.size(), Aggregation.SUM));
     byField.set(MIN_VOLTAGE_MV, Aggregation.MINIMUM);
     byField.set(MAX_VOLTAGE_MV, Aggregation.MAXIMUM);
     byField.set(OVERLOADED_TRANSFORMER_COUNT, overloadAggregation);
     byField.set(OVERLOAD_COUNT, overloadAggregation);
+    byField.addAll(Collections.nCopies(derivedFields.size(), Aggregation.DERIVED));
     aggregations = List.copyOf(byField);
     this.degradedPercent = degradedPercent;
   }

@@ -5,15 +5,28 @@ import io.tieline.api.Aggregation;
 import io.tieline.api.Input;
 import io.tieline.api.LinkPriority;
 import io.tieline.api.MutableRow;
+import io.tieline.api.Query;
 import io.tieline.api.Row;
+import java.util.List;
 
 /** Aggregates meters, and compares their power, imported or exported, with the rating. */
 final class TransformerType extends GridViewType {
   /** The index of the parameter that holds the rating in volt-amperes; 0 means no rating. */
   static final int RATING_VA = 0;
 
+  /** When the present overload began; 0 without one. */
+  static final int OVERLOAD_START_UNIX_MS = 19;
+
+  /** When the last meter became dark; 0 unless all are. */
+  static final int OUTAGE_DETECTION_UNIX_MS = 20;
+
   TransformerType(double degradedPercent) {
-    super(GridTypes.TRANSFORMER, LinkPriority.NORMAL, Aggregation.DERIVED, degradedPercent);
+    super(
+        GridTypes.TRANSFORMER,
+        LinkPriority.NORMAL,
+        Aggregation.DERIVED,
+        List.of("overload_start_unix_ms", "outage_detection_unix_ms"),
+        degradedPercent);
   }
 
   @Override
@@ -26,6 +39,7 @@ final class TransformerType extends GridViewType {
     accumulator.addToSum(ENERGY_WH, meter.get(MeterType.ENERGY_WH));
     if (voltageMv == MeterType.LAST_GASP_VOLTAGE_MV) {
       accumulator.addToSum(DEENERGIZED_METER_COUNT, 1);
+      accumulator.addToSum(DARK_METER_COUNT, 1);
     } else if (!meter.isHeld()) {
       accumulator.addToMinimum(MIN_VOLTAGE_MV, voltageMv);
       accumulator.addToMaximum(MAX_VOLTAGE_MV, voltageMv);
@@ -48,16 +62,35 @@ final class TransformerType extends GridViewType {
       accumulator.addToSum(UNREACHABLE_METER_COUNT, 1);
       accumulator.addToSum(STALE_INPUT_COUNT, 1);
       accumulator.addToSum(STALE_POWER_W, powerW);
+    } else if (meter.isSilent()
+        && meter.get(MeterType.VOLTAGE_MV) != MeterType.LAST_GASP_VOLTAGE_MV) {
+      accumulator.addToSum(DARK_METER_COUNT, 1);
     }
   }
 
   @Override
-  public void deriveFields(MutableRow row, Row parameters) {
+  public void deriveFields(MutableRow row, Row parameters, long unixMs) {
     long ratingVa = parameters.get(RATING_VA);
     long overloaded = ratingVa > 0 && Math.abs(row.get(POWER_W)) > ratingVa ? 1 : 0;
     if (overloaded != row.get(OVERLOADED_TRANSFORMER_COUNT)) {
       row.set(OVERLOADED_TRANSFORMER_COUNT, overloaded);
       row.set(OVERLOAD_COUNT, row.get(OVERLOAD_COUNT) + overloaded);
+      row.set(OVERLOAD_START_UNIX_MS, overloaded * unixMs);
     }
+    // A call of isOut might stay in the loop over events.
+    boolean out = row.get(DARK_METER_COUNT) == row.get(METER_COUNT);
+    if (out != (row.get(OUTAGE_DETECTION_UNIX_MS) != 0)) {
+      row.set(OUTAGE_DETECTION_UNIX_MS, out ? unixMs : 0);
+    }
+  }
+
+  /** A meter is dark if it has reported 0 V, or is silent while its feed is not lost. */
+  static boolean isOut(Row transformer) {
+    return transformer.get(DARK_METER_COUNT) == transformer.get(METER_COUNT);
+  }
+
+  @Override
+  public List<Query> getQueries() {
+    return GridQueries.QUERIES;
   }
 }

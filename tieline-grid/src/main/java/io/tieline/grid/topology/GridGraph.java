@@ -84,7 +84,7 @@ public final class GridGraph {
         findHomeSite(transformers),
         path,
         inputs,
-        Map.of("local_views", List.copyOf(localViews)));
+        Map.of(ViewDefinition.LOCAL_VIEWS, List.copyOf(localViews)));
   }
 
   private ViewDefinition addSubstation(

@@ -71,6 +71,13 @@ final class ExplainHandler {
     json.writeEndArray().writeEndObject();
   }
 
+  /** Returns the 404 or 503 problem for a request about {@code address} that has failed. */
+  static HttpProblem createProblem(ActorAddress address, Explanation failure) {
+    return failure.kind() == Explanation.Kind.NOT_FOUND
+        ? ViewHandler.createNotFound(address)
+        : new HttpProblem(503, "owner_unreachable", failure.message());
+  }
+
   Future<?> listInputs(RoutingContext request) {
     ActorAddress address = ViewHandler.parseAddress(request, node.getMap());
     Parameters.checkNames(request, "limit");
@@ -85,13 +92,7 @@ final class ExplainHandler {
                     address,
                     limit,
                     inputs -> reply.accept(Future.succeededFuture(inputs)),
-                    failure ->
-                        reply.accept(
-                            Future.failedFuture(
-                                failure.kind() == Explanation.Kind.NOT_FOUND
-                                    ? ViewHandler.createNotFound(address)
-                                    : new HttpProblem(
-                                        503, "owner_unreachable", failure.message())))))
+                    failure -> reply.accept(Future.failedFuture(createProblem(address, failure)))))
         .compose(outcome -> outcome)
         .compose(list ->
             Responses.sendObject(

@@ -38,7 +38,14 @@ final class Routes {
 
   /** Returns the routes; the first whose path matches a request gets it. */
   List<Route> createRoutes(RequestGuard guard) {
-    ViewHandler views = new ViewHandler(bridge, node.getDirectory(), node.getLinkService());
+    ViewHandler views =
+        new ViewHandler(
+            bridge,
+            node.getDirectory(),
+            node.getLinkService(),
+            new ParentCache(bridge, node.getParentService()));
+    QueryHandler queries =
+        new QueryHandler(bridge, node.getQueryService(), node.getPartitionHost().getApplication());
     IngestHandler ingest = new IngestHandler(bridge, node.getIngestRouter(), metrics);
     LinkUpgrade links =
         new LinkUpgrade(
@@ -65,6 +72,7 @@ final class Routes {
         createGet("/v1/views/{type}", Access.VIEWER, views::listViews),
         createGet("/v1/explain/{type}/{id}", Access.VIEWER, explain::explainView),
         createGet("/v1/inputs/{type}/{id}", Access.VIEWER, explain::listInputs),
+        createGet("/v1/queries/{id}", Access.VIEWER, queries::runQuery),
         createGet("/v1/rules", Access.VIEWER, rules::listRules),
         createGet("/v1/decisions", Access.VIEWER, rules::listDecisions),
         createGet("/v1/feeds", Access.VIEWER, feeds::listFeeds),

@@ -5,15 +5,12 @@ import io.tieline.api.ActorSchema;
 import io.tieline.csv.CsvException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
-import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource;
 import io.tieline.protocol.link.ViewSource.ReadResult;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
-import java.nio.charset.StandardCharsets;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,11 +30,13 @@ final class ViewHandler {
   private final NodeBridge node;
   private final Directory directory;
   private final ViewSource views;
+  private final ParentCache parents;
 
-  ViewHandler(NodeBridge node, Directory directory, ViewSource views) {
+  ViewHandler(NodeBridge node, Directory directory, ViewSource views, ParentCache parents) {
     this.node = node;
     this.directory = directory;
     this.views = views;
+    this.parents = parents;
   }
 
   /**
@@ -45,7 +44,12 @@ final class ViewHandler {
    * problem.
    */
   static ActorAddress parseAddress(RoutingContext request, ClusterMap map) {
-    String[] parts = Parameters.getPathSuffix(request, 2).split("/", 2);
+    return parseAddress(Parameters.getPathSuffix(request, 2), map);
+  }
+
+  /** Parses {@code type/id}, or throws a 404 problem. */
+  static ActorAddress parseAddress(String text, ClusterMap map) {
+    String[] parts = text.split("/", 2);
     getTypeIndex(map, parts[0]);
     ActorAddress address = new ActorAddress(parts[0], parts.length == 2 ? parts[1] : "");
     // An application may derive an id from two of the user's, such as a region's and a site's.
@@ -81,9 +85,25 @@ final class ViewHandler {
     ActorAddress address = parseAddress(request, node.getMap());
     Parameters.checkNames(request, "min_version");
     long minVersion = Parameters.getInteger(request, "min_version", 0, 0);
-    return readView(address, minVersion)
-        .compose(snapshot ->
-            Responses.sendObject(request.response(), json -> writeView(json, address, snapshot)));
+    return readView(address, minVersion).compose(snapshot -> sendView(request, address, snapshot));
+  }
+
+  private Future<Void> sendView(RoutingContext request, ActorAddress address, ViewSnapshot copy) {
+    Future<Optional<List<ActorAddress>>> lookup = parents.findParents(address);
+    boolean waits = !lookup.isComplete();
+    return lookup.compose(addresses ->
+        Responses.sendObject(
+            request.response(),
+            json -> {
+              // The proof of the copy has aged during a wait.
+              ViewSnapshot newest = waits ? views.findCached(address) : null;
+              writeView(json, address, newest == null ? copy : newest);
+              addresses.ifPresentOrElse(
+                  known ->
+                      ViewJson.writeStrings(
+                          json, "parents", known.stream().map(ActorAddress::toString).toList()),
+                  () -> json.writeNullProperty("parents"));
+            }));
   }
 
   /** Completes with a copy, or with a 404 or 503 problem. */
@@ -129,12 +149,13 @@ final class ViewHandler {
     return listIds(
             map,
             getTypeIndex(map, type),
-            decodeCursor(Parameters.getText(request, "cursor")),
+            Cursors.decodePosition(Parameters.getText(request, "cursor")),
             limit + 1)
         .compose(ids -> {
           List<ActorAddress> addresses =
               ids.stream().limit(limit).map(id -> new ActorAddress(type, id)).toList();
-          String nextCursor = ids.size() > limit ? encodeCursor(addresses.getLast().id()) : null;
+          String nextCursor =
+              ids.size() > limit ? Cursors.encodePosition(addresses.getLast().id()) : null;
           return node.<ReadResult[]>callNode(NODE_TIMEOUT_MS, reply -> readAll(addresses, reply))
               .compose(results ->
                   Responses.sendObject(
@@ -221,28 +242,5 @@ final class ViewHandler {
         snapshot,
         ViewJson.computeFreshness(snapshot),
         pinned == null ? Map.of() : pinned.attributes());
-  }
-
-  private static String encodeCursor(String id) {
-    return Base64.getUrlEncoder()
-        .withoutPadding()
-        .encodeToString(("1" + id).getBytes(StandardCharsets.UTF_8));
-  }
-
-  private static String decodeCursor(String cursor) {
-    try {
-      String text =
-          cursor.isEmpty()
-              ? "1"
-              : new String(Base64.getUrlDecoder().decode(cursor), StandardCharsets.UTF_8);
-      if (text.startsWith("1")
-          && text.getBytes(StandardCharsets.UTF_8).length <= LookupCodec.MAX_ID_BYTES + 1) {
-        return text.substring(1);
-      }
-    } catch (IllegalArgumentException exception) {
-      // Reported below.
-    }
-    throw HttpProblem.createInvalidParameter(
-        "cursor " + CsvException.quoteText(cursor) + " is not the next_cursor of a page");
   }
 }

@@ -64,14 +64,18 @@ public final class ViewJson {
     json.writeStartObject();
     for (int field = 0; field < schema.fields().size(); field++) {
       int index = RowLayout.FIRST_FIELD + field;
-      json.writeName(schema.fields().get(field));
-      if (index >= row.length || row[index] == ActorSchema.NULL) {
-        json.writeNull();
-      } else {
-        json.writeNumber(row[index]);
-      }
+      writeField(
+          json, schema.fields().get(field), index < row.length ? row[index] : ActorSchema.NULL);
     }
     json.writeEndObject();
+  }
+
+  static void writeField(JsonGenerator json, String name, long value) {
+    if (value == ActorSchema.NULL) {
+      json.writeNullProperty(name);
+    } else {
+      json.writeNumberProperty(name, value);
+    }
   }
 
   /** Returns the JSON name of a constant. */

@@ -96,6 +96,11 @@ final class NaiveGrid {
     value.put("silent_power_w", sum(all, meter -> silent.test(meter) ? meter.powerW : 0));
     value.put("unreachable_meter_count", all.stream().filter(feedLost).count());
     value.put("deenergized_meter_count", sum(all, meter -> meter.voltageMv == 0 ? 1 : 0));
+    value.put(
+        "dark_meter_count",
+        all.stream()
+            .filter(silent.and(feedLost.negate()).or(meter -> meter.voltageMv == 0))
+            .count());
     value.put("min_voltage_mv", voltages.isEmpty() ? NULL : voltages.getFirst());
     value.put("max_voltage_mv", voltages.isEmpty() ? NULL : voltages.getLast());
     value.put(

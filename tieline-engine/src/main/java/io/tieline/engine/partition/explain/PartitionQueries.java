@@ -22,19 +22,20 @@ import java.util.function.IntConsumer;
  * Sends a query to a partition. Every replica is asked at once and the first answer counts, so an
  * unreachable partition costs one timeout.
  */
-final class PartitionQueries {
+public final class PartitionQueries {
   private static final long REQUEST_TIMEOUT_NS = 1_200_000_000L;
 
   private final Directory directory;
   private final ControlClient client;
 
-  PartitionQueries(Directory directory, ControlClient client) {
+  public PartitionQueries(Directory directory, ControlClient client) {
     this.directory = directory;
     this.client = client;
   }
 
   /** Passes the actor's partition id to {@code onFound}, or the reason to {@code onFailure}. */
-  void findPartition(ActorAddress address, IntConsumer onFound, Consumer<Explanation> onFailure) {
+  public void findPartition(
+      ActorAddress address, IntConsumer onFound, Consumer<Explanation> onFailure) {
     ClusterMap map = directory.getMap();
     String subject = address.toString();
     if (map == null) {
@@ -98,6 +99,17 @@ final class PartitionQueries {
       WireWriter request,
       Consumer<WireReader> onReply,
       Consumer<String> onFailure) {
+    sendRequest(method, partitionId, request, REQUEST_TIMEOUT_NS, onReply, onFailure);
+  }
+
+  /** Sends {@code request} to every replica; one consumer runs within {@code timeoutNs}. */
+  public void sendRequest(
+      String method,
+      int partitionId,
+      WireWriter request,
+      long timeoutNs,
+      Consumer<WireReader> onReply,
+      Consumer<String> onFailure) {
     List<NodeInfo> replicas = listReplicas(partitionId);
     if (replicas.isEmpty()) {
       onFailure.accept("this node's map has no replica of partition " + partitionId);
@@ -125,7 +137,7 @@ final class PartitionQueries {
                           + ")");
                 }
               });
-      client.call(node.endpoint(), method, request, REQUEST_TIMEOUT_NS, callback);
+      client.call(node.endpoint(), method, request, timeoutNs, callback);
     }
   }
 

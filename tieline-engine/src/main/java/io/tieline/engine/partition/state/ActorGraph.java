@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
 import io.tieline.api.Application;
+import io.tieline.api.Input;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.ingest.EventColumns;
@@ -10,6 +11,7 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +74,7 @@ public final class ActorGraph {
     this.views = views;
     this.scratch = scratch;
     DerivedChanges derivedChanges = new DerivedChanges(views);
-    evaluator = new ViewEvaluator(types, sources, views, derivedChanges);
+    evaluator = new ViewEvaluator(this, derivedChanges);
     entries = new EntryQueue(this, derivedChanges, index);
     publishedSource = new SourceCursor(sources, types);
     inputCodec = new InputCodec(views);
@@ -236,6 +238,23 @@ public final class ActorGraph {
   public ActorAddress getSourceAddress(int handle) {
     return new ActorAddress(
         types.getSchema(sources.getTypeIndex(handle)).name(), sources.getId(handle));
+  }
+
+  /** Returns the views of this partition that link an actor, which any partition may own. */
+  public List<ActorAddress> listParents(ActorAddress address) {
+    int view = views.findView(address);
+    if (view >= 0) {
+      return views.getNode(view).parents().stream()
+          .map(parent -> views.getNode(parent).address())
+          .toList();
+    }
+    int handle = findHandle(address);
+    return handle < 0 ? List.of() : List.of(views.getNode(sources.getView(handle)).address());
+  }
+
+  /** Returns a source's row and status, which are valid until another source is read. */
+  public Input readSource(int handle) {
+    return publishedSource.moveTo(handle);
   }
 
   /** Copies a source's row in {@link RowLayout} and returns its length. */

@@ -42,7 +42,7 @@ public final class ChangeState {
 
   ChangeState() {}
 
-  List<SiteLink> getSiteLinks() {
+  public List<SiteLink> getSiteLinks() {
     return siteLinks;
   }
 

@@ -84,6 +84,11 @@ public final class SourceTable {
     return extractTypeIndex(getMetadata(handle));
   }
 
+  /** Returns the index of the view that links the source. */
+  public int getView(int handle) {
+    return extractView(getMetadata(handle));
+  }
+
   public boolean isRemoved(int handle) {
     return (getMetadata(handle) & REMOVED) != 0;
   }
@@ -113,7 +118,7 @@ public final class SourceTable {
     return rows[handle * stride + VERSION];
   }
 
-  /** Returns the owner time of the last current event. */
+  /** Returns the owner time of the last current event; 0 before the first. */
   public long getActivityMs(int handle) {
     return rows[handle * stride + ACTIVITY] >> LAG_BITS;
   }

@@ -23,6 +23,7 @@ import org.agrona.collections.IntArrayList;
 final class ViewEvaluator {
   private static final int MAX_CACHED_SOURCE_COUNT = 1024;
 
+  private final ActorGraph graph;
   private final SourceTable sources;
   private final ViewTable views;
   private final DerivedChanges derivedChanges;
@@ -43,11 +44,12 @@ final class ViewEvaluator {
   private boolean publishesEachEntry;
   private boolean suspended;
 
-  ViewEvaluator(
-      ActorTypes types, SourceTable sources, ViewTable views, DerivedChanges derivedChanges) {
-    this.sources = sources;
+  ViewEvaluator(ActorGraph graph, DerivedChanges derivedChanges) {
+    this.graph = graph;
     this.derivedChanges = derivedChanges;
-    this.views = views;
+    ActorTypes types = graph.types;
+    sources = graph.getSources();
+    views = graph.getViews();
     links = new LinkIndex(views);
     cursor = new ViewCursor(views);
     scannedSource = new SourceCursor(sources, types);
@@ -138,7 +140,7 @@ final class ViewEvaluator {
   void addSource(SourceCursor source) {
     cursor.getType().addInput(source, cursor.startSource(ADD, source));
     if (cursor.getLayout().derivedMask() != 0) {
-      cursor.getType().deriveFields(derivedRow, parameters);
+      cursor.getType().deriveFields(derivedRow, parameters, graph.getWallClockMs());
     }
   }
 
@@ -320,7 +322,7 @@ final class ViewEvaluator {
   /** Derives the fields of the selected view, whose inputs are views or absent. */
   private void deriveFields() {
     if (!suspended && cursor.getLayout().derivedMask() != 0) {
-      cursor.getType().deriveFields(derivedRow, parameters);
+      cursor.getType().deriveFields(derivedRow, parameters, graph.getWallClockMs());
     }
   }
 

@@ -194,7 +194,7 @@ public final class ViewTable {
     return changedMask;
   }
 
-  long getParameter(int view, int parameter) {
+  public long getParameter(int view, int parameter) {
     return parameter < parameters.length ? parameters[parameter][view] : NULL;
   }
 

@@ -1,0 +1,99 @@
+package io.tieline.engine.query;
+
+import io.tieline.engine.query.Match.Rank;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the first matches after a cursor, from any number of partitions. */
+public final class QueryPage {
+  long totalCount;
+  boolean topologyChanging;
+
+  private final int limit;
+
+  /** Holds one match beyond {@link #limit}, which shows that there is another page. */
+  private final TreeMap<Rank, Match> matches = new TreeMap<>();
+
+  private final Set<Integer> unreachableSiteIndexes = new TreeSet<>();
+
+  /** The last rank in {@link #matches} once that is full. */
+  private @Nullable Rank lastRank;
+
+  QueryPage(int limit) {
+    this.limit = limit;
+  }
+
+  public List<Match> listMatches() {
+    return matches.values().stream().limit(limit).toList();
+  }
+
+  /** Returns the number of matches on all pages. */
+  public long getTotalCount() {
+    return totalCount;
+  }
+
+  /** Returns whether an actor that is moving between partitions may count twice or not at all. */
+  public boolean isTopologyChanging() {
+    return topologyChanging;
+  }
+
+  /** Returns {@link QueryRequest#after} for the next page, or null if this is the last. */
+  public @Nullable Rank findNextCursor() {
+    return lastRank == null ? null : matches.lowerKey(lastRank);
+  }
+
+  /** Returns the sites with a partition that was asked and did not answer. */
+  public List<String> listUnreachableSites(ClusterMap map) {
+    return map.getSites().stream()
+        .filter(site -> unreachableSiteIndexes.contains(site.getIndex()))
+        .map(SiteMap::name)
+        .toList();
+  }
+
+  boolean canContain(long severity) {
+    return lastRank == null || severity >= lastRank.severity();
+  }
+
+  boolean canContain(Rank rank) {
+    return lastRank == null || rank.compareTo(lastRank) < 0;
+  }
+
+  void addMatch(Match match) {
+    matches.put(match.rank(), match);
+    if (matches.size() > limit + 1) {
+      matches.pollLastEntry();
+    }
+    lastRank = matches.size() > limit ? matches.lastKey() : null;
+  }
+
+  void addUnreachablePartition(int partitionId) {
+    unreachableSiteIndexes.add(PartitionInfo.getSiteIndex(partitionId));
+  }
+
+  WireWriter write(WireWriter output) {
+    output.writeVarLong(totalCount).writeBoolean(topologyChanging);
+    output.writeList(List.copyOf(matches.values()), (writer, match) -> match.write(writer));
+    return output.writeList(
+        List.copyOf(unreachableSiteIndexes), (writer, index) -> writer.writeVarLong(index));
+  }
+
+  /** Merges a page that {@link #write} has encoded. */
+  void addReply(WireReader input) {
+    totalCount += input.readVarLong();
+    topologyChanging |= input.readBoolean();
+    for (Match match : input.readList(Match::read)) {
+      if (canContain(match.rank())) {
+        addMatch(match);
+      }
+    }
+    unreachableSiteIndexes.addAll(input.readList(WireReader::readVarInt));
+  }
+}

@@ -1,0 +1,189 @@
+package io.tieline.engine.query;
+
+import static io.tieline.api.ActorSchema.NULL;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Input;
+import io.tieline.api.Query;
+import io.tieline.api.QueryRow;
+import io.tieline.api.Row;
+import io.tieline.api.ViewType;
+import io.tieline.engine.partition.owner.GraphWalk;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.partition.state.ViewTable;
+import io.tieline.engine.query.Match.Rank;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.link.RowLayout;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+
+/** Evaluates a query on the actors that a walk visits in one partition. */
+final class QueryScan implements GraphWalk.Visitor {
+  private record Declaration(int typeIndex, Query query) {}
+
+  private final int partitionId;
+  private final ActorGraph graph;
+  private final SourceTable sources;
+  private final ViewTable views;
+  private final int viewTypeIndex;
+  private final Query query;
+  private final Rank after;
+  private final String search;
+  private final QueryPage page;
+  private final long[] viewRow = new long[RowLayout.MAX_LENGTH];
+  private final Row viewFields = field -> viewRow[RowLayout.FIRST_FIELD + field];
+  private final Candidate candidate = new Candidate();
+  private long wallClockOffsetMs;
+
+  QueryScan(int partitionId, ActorGraph graph, QueryRequest request, QueryPage page) {
+    this.partitionId = partitionId;
+    this.graph = graph;
+    this.page = page;
+    sources = graph.getSources();
+    views = graph.getViews();
+    Declaration declaration = findDeclaration(graph, request);
+    viewTypeIndex = declaration.typeIndex();
+    query = declaration.query();
+    after = request.after();
+    search = request.search().toUpperCase(Locale.ROOT);
+  }
+
+  private static Declaration findDeclaration(ActorGraph graph, QueryRequest request) {
+    for (int typeIndex = 0; typeIndex < graph.getSettings().schemas().size(); typeIndex++) {
+      if (graph.getType(typeIndex) instanceof ViewType type) {
+        for (Query query : type.getQueries()) {
+          if (query.name().equals(request.name())
+              && query.listColumnNames().equals(request.columnNames())) {
+            return new Declaration(typeIndex, query);
+          }
+        }
+      }
+    }
+    throw new AdminException(
+        "the owner has no query " + request.name() + " with the columns " + request.columnNames());
+  }
+
+  @Override
+  public void startSlice() {
+    wallClockOffsetMs = graph.getWallClockMs() - graph.getTimeMs();
+  }
+
+  @Override
+  public boolean enterView(int view, List<Integer> path) {
+    if (path.getLast() != viewTypeIndex
+        || (query.sourceFilter() == null && !matchesSearch(views.getNode(view).address().id()))) {
+      return false;
+    }
+    views.readPublishedRow(view, viewRow);
+    candidate.selectActor(view, viewFields);
+    return query.viewFilter().test(viewFields);
+  }
+
+  @Override
+  public void visitSource(int handle) {
+    Predicate<Input> filter = query.sourceFilter();
+    if (filter == null) {
+      candidate.addSourceTimes(handle);
+      return;
+    }
+    Input source = graph.readSource(handle);
+    if (!filter.test(source) || !(search.isEmpty() || matchesSearch(sources.getId(handle)))) {
+      return;
+    }
+    page.totalCount++;
+    candidate.selectActor(sources.getView(handle), source);
+    long severity = query.severity().applyAsLong(candidate);
+    // Most sources are outside the page by their severity alone, and need no decoded id.
+    if (severity <= after.severity() && page.canContain(severity)) {
+      candidate.addSourceTimes(handle);
+      addCandidate(graph.getSourceAddress(handle), severity);
+    }
+  }
+
+  @Override
+  public void leaveView(int view) {
+    if (query.sourceFilter() == null) {
+      page.totalCount++;
+      addCandidate(views.getNode(view).address(), query.severity().applyAsLong(candidate));
+    }
+  }
+
+  private boolean matchesSearch(String id) {
+    return search.isEmpty() || id.toUpperCase(Locale.ROOT).contains(search);
+  }
+
+  private void addCandidate(ActorAddress address, long severity) {
+    Rank rank = new Rank(severity, address.id());
+    if (rank.compareTo(after) > 0 && page.canContain(rank)) {
+      page.addMatch(
+          new Match(
+              rank,
+              address.type(),
+              partitionId,
+              query.sinceUnixMs().applyAsLong(candidate),
+              query.sourceFilter() == null
+                  ? ""
+                  : views.getNode(candidate.view).address().toString(),
+              candidate.lostFeedName,
+              query.columns().stream()
+                  .map(column -> column.value().applyAsLong(candidate))
+                  .toList()));
+    }
+  }
+
+  /** A flyweight that shows the selected view or source to the application. */
+  private final class Candidate implements QueryRow {
+    private Row fields = viewFields;
+    private int view;
+    private long lastEventUnixMs;
+    private String lostFeedName = "";
+
+    /** 0 without a lost feed, or if the time of its proof is unknown. */
+    private long feedLossUnixMs;
+
+    void selectActor(int newView, Row newFields) {
+      view = newView;
+      fields = newFields;
+      lastEventUnixMs = NULL;
+      lostFeedName = "";
+      feedLossUnixMs = 0;
+    }
+
+    void addSourceTimes(int handle) {
+      long activityMs = sources.getActivityMs(handle);
+      if (activityMs != 0) {
+        lastEventUnixMs = Math.max(lastEventUnixMs, activityMs + wallClockOffsetMs);
+      }
+      Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
+      if (feed != null
+          && feed.isLost()
+          && (lostFeedName.isEmpty() || feed.getProofWallClockMs() < feedLossUnixMs)) {
+        lostFeedName = feed.getName();
+        feedLossUnixMs = feed.getProofWallClockMs();
+      }
+    }
+
+    @Override
+    public long get(int field) {
+      return fields.get(field);
+    }
+
+    @Override
+    public long getParameter(int index) {
+      return views.getParameter(view, index);
+    }
+
+    @Override
+    public long getLastEventUnixMs() {
+      return lastEventUnixMs;
+    }
+
+    @Override
+    public long getFeedLossUnixMs() {
+      return feedLossUnixMs == 0 ? NULL : feedLossUnixMs;
+    }
+  }
+}

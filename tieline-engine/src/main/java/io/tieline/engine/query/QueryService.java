@@ -1,0 +1,239 @@
+package io.tieline.engine.query;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.ViewDefinition;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.explain.Explanation;
+import io.tieline.engine.partition.explain.PartitionQueries;
+import io.tieline.engine.partition.owner.GraphWalk;
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Answers queries. Each owner walks its part of the scope, asks the owners of the inputs that it
+ * meets, and merges their pages into its own. A partition that does not answer only adds its site
+ * to the page's unreachable sites.
+ *
+ * <p>A node runs one walk at a time, so any number of queries delays an event by one slice.
+ * Callbacks run once, on the event loop.
+ */
+public final class QueryService {
+  private static final String QUERY_METHOD = "partition.query";
+  private static final long TIMEOUT_NS = 1_200_000_000L;
+  private static final int MAX_QUEUED_WALK_COUNT = 256;
+  private static final int NO_SITE = -1;
+
+  /** Where the walk of a partition starts. Ordinals are sent on the wire. */
+  private enum Scope {
+    PARTITION,
+    ACTORS,
+    /** The views that the request's actors, which are in another site, link in the partition. */
+    INPUTS_OF_ACTORS
+  }
+
+  private final EventLoop loop;
+  private final PartitionQueries partitions;
+  private final PartitionHost host;
+  private CompletableFuture<?> lastWalk = CompletableFuture.completedFuture(true);
+  private int queuedWalkCount;
+
+  public QueryService(
+      EventLoop loop, ControlServer server, PartitionQueries partitions, PartitionHost host) {
+    this.loop = loop;
+    this.partitions = partitions;
+    this.host = host;
+    server.register(QUERY_METHOD, Role.NODE, this::handleRequest);
+  }
+
+  /** Runs a query on every actor of the cluster. */
+  public CompletableFuture<QueryPage> queryCluster(ClusterMap map, QueryRequest request) {
+    return new Execution(request, TIMEOUT_NS).askSites(map, NO_SITE, Scope.PARTITION, List.of());
+  }
+
+  /**
+   * Runs a query on {@code view} and the actors below it. {@code onFailure} gets the reason why the
+   * view's partition is unknown.
+   */
+  public void queryView(
+      ClusterMap map,
+      QueryRequest request,
+      ActorAddress view,
+      Consumer<QueryPage> onPage,
+      Consumer<Explanation> onFailure) {
+    Execution execution = new Execution(request, TIMEOUT_NS);
+    List<PinnedView> localViews = listLocalViews(map, view);
+    if (localViews.isEmpty()) {
+      partitions.findPartition(
+          view, id -> execution.askViewOwner(map, id, view).thenAccept(onPage), onFailure);
+    } else {
+      execution
+          .waitForReplies(
+              localViews.stream()
+                  .map(local ->
+                      execution.askOwner(
+                          local.partitionId(), Scope.ACTORS, List.of(local.address())))
+                  .toList())
+          .thenAccept(onPage);
+    }
+  }
+
+  private static List<PinnedView> listLocalViews(ClusterMap map, ActorAddress view) {
+    PinnedView pinned = map.findPinnedView(view);
+    List<String> names =
+        pinned == null
+            ? List.of()
+            : pinned.attributes().getOrDefault(ViewDefinition.LOCAL_VIEWS, List.of());
+    List<PinnedView> localViews =
+        map.getSites().stream()
+            .flatMap(site -> site.pinnedViews().stream())
+            .filter(local -> !names.isEmpty() && names.contains(local.address().toString()))
+            .toList();
+    return localViews.size() == names.size() ? localViews : List.of();
+  }
+
+  private void handleRequest(WireReader input, ControlCallback reply) {
+    int partitionId = input.readVarInt();
+    // This node must time out before its caller does, to reply with the partitions that answered.
+    Execution execution = new Execution(QueryRequest.read(input), input.readVarInt() * 3L / 4);
+    Scope scope = input.readEnum(Scope.values());
+    List<ActorAddress> actors = input.readList(MapCodec::readAddress);
+    if (host.findOwner(partitionId) == null || queuedWalkCount >= MAX_QUEUED_WALK_COUNT) {
+      reply.onFailure("not the owner, or " + MAX_QUEUED_WALK_COUNT + " queries are queued");
+      return;
+    }
+    queuedWalkCount++;
+    CompletableFuture<GraphWalk> walk =
+        lastWalk.thenCompose(previous -> execution.walkPartition(partitionId, scope, actors));
+    lastWalk = walk.handle((completed, failure) -> queuedWalkCount--);
+    walk.thenCompose(execution::askRemoteInputs)
+        .whenComplete((page, failure) -> {
+          if (failure == null) {
+            reply.onSuccess(page.write(new WireWriter()));
+          } else {
+            reply.onFailure(AdminClient.unwrapFailure(failure).toString());
+          }
+        });
+  }
+
+  /** This node's share of one query. */
+  private final class Execution {
+    private final QueryRequest request;
+    private final QueryPage page;
+    private long deadlineNs;
+
+    Execution(QueryRequest request, long timeoutNs) {
+      this.request = request;
+      page = new QueryPage(request.limit());
+      deadlineNs = loop.getNowNs() + timeoutNs;
+    }
+
+    CompletableFuture<GraphWalk> walkPartition(
+        int partitionId, Scope scope, List<ActorAddress> actors) {
+      PartitionOwner owner = host.findOwner(partitionId);
+      if (owner == null || !owner.hasCurrentProof() || loop.getNowNs() >= deadlineNs) {
+        throw new AdminException("not a confirmed owner, or the query timed out in the queue");
+      }
+      GraphWalk walk =
+          new GraphWalk(
+              owner.getGraph(), new QueryScan(partitionId, owner.getGraph(), request, page));
+      if (scope == Scope.PARTITION) {
+        walk.addAllSourceViews();
+      }
+      for (ActorAddress actor :
+          scope == Scope.INPUTS_OF_ACTORS ? listLinkedInputs(partitionId, actors) : actors) {
+        if (!walk.addActor(actor, List.of())) {
+          throw new AdminException("partition " + partitionId + " does not own " + actor);
+        }
+      }
+      page.topologyChanging = host.isChanging(partitionId);
+      return walk.runSlices(loop, () -> host.findOwner(partitionId) == owner)
+          .thenApply(complete -> walk);
+    }
+
+    private List<ActorAddress> listLinkedInputs(int partitionId, List<ActorAddress> parents) {
+      return Objects.requireNonNull(host.findOwnedState(partitionId))
+          .getChange()
+          .getSiteLinks()
+          .stream()
+          .filter(link -> parents.contains(link.parent()))
+          .map(SiteLink::input)
+          .toList();
+    }
+
+    CompletableFuture<QueryPage> askRemoteInputs(GraphWalk walk) {
+      List<CompletableFuture<Boolean>> replies = new ArrayList<>();
+      walk.forEachRemoteBatch((destination, actors) ->
+          replies.add(askOwner(destination.partitionId(), Scope.ACTORS, actors)));
+      return waitForReplies(replies);
+    }
+
+    /** If the owner does not answer, the other sites still know which inputs of it they own. */
+    CompletableFuture<QueryPage> askViewOwner(ClusterMap map, int partitionId, ActorAddress view) {
+      return askOwner(partitionId, Scope.ACTORS, List.of(view))
+          .thenCompose(answered -> {
+            if (answered) {
+              return CompletableFuture.completedFuture(page);
+            }
+            deadlineNs = loop.getNowNs() + TIMEOUT_NS;
+            return askSites(
+                map,
+                PartitionInfo.getSiteIndex(partitionId),
+                Scope.INPUTS_OF_ACTORS,
+                List.of(view));
+          });
+    }
+
+    CompletableFuture<QueryPage> askSites(
+        ClusterMap map, int excludedSiteIndex, Scope scope, List<ActorAddress> actors) {
+      return waitForReplies(
+          map.getSites().stream()
+              .filter(site -> site.getIndex() != excludedSiteIndex)
+              .flatMap(site -> site.partitions().stream())
+              .map(partition -> askOwner(partition.id(), scope, actors))
+              .toList());
+    }
+
+    /** Merges the owner's reply into the page, and completes with whether there was one. */
+    CompletableFuture<Boolean> askOwner(int partitionId, Scope scope, List<ActorAddress> actors) {
+      long timeoutNs = Math.max(1, deadlineNs - loop.getNowNs());
+      WireWriter body = request.write(new WireWriter().writeVarLong(partitionId));
+      body.writeVarLong(timeoutNs).writeVarLong(scope.ordinal());
+      CompletableFuture<Boolean> answered = new CompletableFuture<>();
+      partitions.sendRequest(
+          QUERY_METHOD,
+          partitionId,
+          body.writeList(actors, MapCodec::writeAddress),
+          timeoutNs,
+          reply -> {
+            page.addReply(reply);
+            answered.complete(true);
+          },
+          message -> {
+            page.addUnreachablePartition(partitionId);
+            answered.complete(false);
+          });
+      return answered;
+    }
+
+    CompletableFuture<QueryPage> waitForReplies(List<CompletableFuture<Boolean>> replies) {
+      return AdminClient.runForEach(replies, reply -> reply).thenApply(answered -> page);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.tieline.testkit.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tieline.api.ActorSchema;
+import io.tieline.engine.query.Match;
+import io.tieline.engine.query.Match.Rank;
+import io.tieline.engine.query.QueryPage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The grid's queries and the parents of actors, on a simulated cluster. */
+class QueryTest {
+  private static List<String> listIds(QueryPage page) {
+    return page.listMatches().stream().map(match -> match.rank().id()).toList();
+  }
+
+  @Test
+  void overloadsAreRankedByTheirShareOfTheRating() {
+    QueryFixture fixture = new QueryFixture(Map.of());
+    fixture.powersW[10] = 199_100;
+    fixture.powersW[30] = -20_900;
+    fixture.powersW[40] = 9_101;
+    fixture.powersW[50] = 9_100;
+    QueryPage page = fixture.startGateways().runQuery("overloads", "");
+    assertThat(listIds(page)).containsExactly("T3", "T1", "T4");
+    assertThat(page.listMatches())
+        .map(match -> match.values().subList(0, 3))
+        .containsExactly(
+            List.of(-20_000L, 10_000L, 200L),
+            List.of(200_000L, 190_000L, 106L),
+            List.of(10_001L, 10_000L, 101L));
+    assertThat(listIds(fixture.runQuery("overloads", "substation/S2"))).containsExactly("T3", "T4");
+    assertThat(listIds(fixture.runQuery("overloads", "transformer/T1"))).containsExactly("T1");
+    assertThat(listIds(fixture.runQuery("overloads", "meter/M10"))).isEmpty();
+  }
+
+  @Test
+  void startTimesSurviveAMoveAndAFailover() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    long startMs = fixture.getWallClockMs();
+    // T1 becomes silent, T2 keeps reporting 0 V, and T3 sends a last gasp before its silence.
+    fixture.silentMeters.set(10, 20);
+    fixture.deenergizedMeters.set(20, 40);
+    fixture.stoppedGateways.set(4);
+    fixture.powersW[50] = 20_000;
+    fixture.runForMs(250);
+    fixture.silentMeters.set(30, 40);
+    fixture.runForMs(10_000);
+    checkStartTimes(fixture, startMs);
+
+    Arrays.fill(fixture.sites, 1, 3, "c");
+    Arrays.fill(fixture.sites, 3, 6, "b");
+    fixture.applyTopology();
+    checkStartTimes(fixture, startMs);
+
+    fixture.getOwner("transformer/T2").kill();
+    fixture.getOwner("transformer/T5").kill();
+    fixture.runForMs(4_000);
+    checkStartTimes(fixture, startMs);
+
+    fixture.silentMeters.clear();
+    fixture.deenergizedMeters.clear();
+    fixture.stoppedGateways.clear();
+    fixture.powersW[50] = 100;
+    fixture.runForMs(2_000);
+    assertThat(List.of("outages", "overloads", "unreachable_transformers", "missing_meters"))
+        .flatMap(fixture::listMatches)
+        .isEmpty();
+
+    long secondStartMs = fixture.getWallClockMs();
+    fixture.deenergizedMeters.set(20, 30);
+    fixture.powersW[50] = 20_000;
+    fixture.runForMs(3_000);
+    checkMatches(fixture.runQuery("outages", ""), secondStartMs, List.of("T2"));
+    checkMatches(fixture.runQuery("overloads", ""), secondStartMs, List.of("T5"));
+  }
+
+  private static void checkStartTimes(QueryFixture fixture, long startMs) {
+    checkMatches(fixture.runQuery("outages", ""), startMs, List.of("T1", "T2", "T3"));
+    checkMatches(fixture.runQuery("overloads", ""), startMs, List.of("T5"));
+    QueryPage unreachable = fixture.runQuery("unreachable_transformers", "");
+    checkMatches(unreachable, startMs, List.of("T4"));
+    assertThat(unreachable.listMatches().getFirst().lostFeed()).isEqualTo("gateway-4");
+    checkMatches(
+        fixture.runQuery("missing_meters", ""),
+        startMs,
+        IntStream.range(10, 50)
+            .filter(meter -> meter / 10 != 2)
+            .mapToObj(meter -> "M" + meter)
+            .toList());
+  }
+
+  private static void checkMatches(QueryPage page, long startMs, List<String> expectedIds) {
+    assertThat(listIds(page)).isEqualTo(expectedIds);
+    assertThat(page.getTotalCount()).isEqualTo(expectedIds.size());
+    assertThat(page.listMatches())
+        .allSatisfy(match -> assertThat(match.sinceUnixMs()).isCloseTo(startMs, within(600L)));
+  }
+
+  @Test
+  void pagesListEachMissingMeterOnce() {
+    QueryFixture fixture = new QueryFixture(Map.of());
+    fixture.silentMeters.set(1);
+    fixture.powersW[44] = -500;
+    fixture.startGateways().silentMeters.set(5, 55);
+    fixture.runForMs(7_000);
+    List<Match> matches = new ArrayList<>();
+    for (Rank after = Rank.START; after != null; ) {
+      QueryPage page = fixture.runQuery("missing_meters", "region/R", "", after, 3);
+      assertThat(page.getTotalCount()).isEqualTo(51);
+      assertThat(page.listMatches()).hasSize(3);
+      matches.addAll(page.listMatches());
+      after = page.findNextCursor();
+    }
+    List<String> expectedIds = new ArrayList<>(List.of("M44"));
+    IntStream.range(5, 55)
+        .filter(meter -> meter != 44)
+        .forEach(meter -> expectedIds.add("M" + meter));
+    expectedIds.add("M1");
+    assertThat(matches).map(match -> match.rank().id()).isEqualTo(expectedIds);
+    assertThat(matches.getFirst().parent()).isEqualTo("transformer/T4");
+    assertThat(matches.getLast().sinceUnixMs()).isEqualTo(ActorSchema.NULL);
+    assertThat(listIds(fixture.runQuery("missing_meters", "meter/M44"))).containsExactly("M44");
+    assertThat(listIds(fixture.runQuery("meters", "", "m5", Rank.START, 2)))
+        .containsExactly("M5", "M50");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transformers", "substations"})
+  void aViewWhoseOwnerIsCutOffIsAnsweredForTheReachableSites(String regionInputs) {
+    QueryFixture fixture = new QueryFixture(Map.of("region_inputs", regionInputs));
+    fixture.deenergizedMeters.set(0, 60);
+    fixture.startGateways();
+    assertThat(listIds(fixture.runQuery("outages", "substation/S2")))
+        .containsExactly("T2", "T3", "T4", "T5");
+    fixture.cluster.getNetwork().isolate("c");
+    checkOutages(fixture, "", List.of("T0", "T1", "T2"), "c");
+    checkOutages(fixture, "region/R", List.of("T0", "T1", "T2"), "c");
+    checkOutages(fixture, "substation/S2", List.of("T2"), "c");
+    checkOutages(fixture, "substation/S1", List.of("T1"));
+    fixture.cluster.getNetwork().heal();
+    fixture.cluster.getNetwork().isolate("b");
+    fixture.runForMs(2_000);
+    checkOutages(fixture, "substation/S2", List.of("T3", "T4", "T5"), "b");
+  }
+
+  private static void checkOutages(
+      QueryFixture fixture, String view, List<String> expectedIds, String... unreachableSites) {
+    QueryPage page = fixture.runQuery("outages", view);
+    assertThat(listIds(page)).as(view).isEqualTo(expectedIds);
+    assertThat(page.listUnreachableSites(fixture.getMap()))
+        .as(view)
+        .containsExactly(unreachableSites);
+  }
+
+  @Test
+  void parentsFollowAMoveAndAreKnownWhileTheirOwnersAreCutOff() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    assertThat(fixture.listParents("meter/M20")).containsExactly("transformer/T2");
+    assertThat(fixture.listParents("transformer/T3"))
+        .startsWith("substation/S2", "region_local/R@c", "region/R");
+    assertThat(fixture.listParents("region/R")).isEmpty();
+    fixture.sites[2] = "a";
+    fixture.applyTopology();
+    fixture.cluster.getNetwork().isolate("c");
+    assertThat(fixture.listParents("transformer/T2"))
+        .startsWith("substation/S2", "region_local/R@a", "region/R");
+  }
+}
