@@ -52,8 +52,9 @@ final class SimulationCommand implements Callable<Integer> {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "Run only this workload: ${COMPLETION-CANDIDATES}.")
-  private List<WorkloadKind> workloads = List.of(WorkloadKind.HISTORY);
+      description =
+          "Run only this workload: ${COMPLETION-CANDIDATES} (default: each seed runs all).")
+  private List<WorkloadKind> workloads = List.of(WorkloadKind.values());
 
   private long finishedRunCount;
   private long lastProgressNs = System.nanoTime();

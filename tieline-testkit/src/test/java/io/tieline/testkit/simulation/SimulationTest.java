@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
-  @Test
-  void fixedSeedsKeepEveryPromise() {
+  @ParameterizedTest
+  @EnumSource
+  void fixedSeedsKeepEveryPromise(WorkloadKind workload) {
     List<String> failures = new ArrayList<>();
     SimulationBatch.Summary summary =
         SimulationBatch.runSeeds(
-            List.of(WorkloadKind.HISTORY),
+            List.of(workload),
             1,
             40,
             2,
@@ -27,13 +29,14 @@ class SimulationTest {
     assertThat(summary.checkedOperationCount()).isGreaterThan(100_000);
   }
 
-  @Test
-  void seedDeterminesEveryFrameAndLogLine() {
+  @ParameterizedTest
+  @EnumSource
+  void seedDeterminesEveryFrameAndLogLine(WorkloadKind workload) {
     for (long seed = 1; seed <= 4; seed++) {
       List<String> firstLog = new ArrayList<>();
       List<String> secondLog = new ArrayList<>();
-      SeedResult first = WorkloadKind.HISTORY.runSeed(seed, firstLog::add);
-      assertThat(WorkloadKind.HISTORY.runSeed(seed, secondLog::add)).isEqualTo(first);
+      SeedResult first = workload.runSeed(seed, firstLog::add);
+      assertThat(workload.runSeed(seed, secondLog::add)).isEqualTo(first);
       assertThat(secondLog).isEqualTo(firstLog);
     }
   }

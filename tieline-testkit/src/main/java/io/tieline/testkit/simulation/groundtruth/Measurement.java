@@ -38,6 +38,7 @@ final class Measurement {
   boolean isSentAsCurrent;
   boolean isSentAsBackfill;
   boolean isSaved;
+  int attemptCount;
   long sentNs = NEVER;
   long acknowledgedNs = NEVER;
   long rejectedNs = NEVER;

@@ -143,7 +143,8 @@ final class MeterDevice {
         switch (fault) {
           case CLOCK_STEP -> hasContradiction || firstCounter > MAX_ORDINARY_COUNTER;
           case COUNTER_RESET, COUNTER_AND_CLOCK_RESET, FUTURE_SEQUENCE -> wasClockSetBack;
-          default -> false;
+          case OMITTED_SEQUENCE -> clockResetNumber > 0;
+          case DEVICE_SWAP, FUTURE_TIMESTAMP -> false;
         };
     if (hasCounter
         ? clockResolutionMs == 1 && !isUndecidable
@@ -265,6 +266,7 @@ final class MeterDevice {
           counter = firstCounter;
           clockErrorMs -= 9_000 * DAY_MS;
           clockResetNumber = truth.getMeasurements().size();
+          wasClockSetBack = true;
           lateReadings.clear();
         }
       }

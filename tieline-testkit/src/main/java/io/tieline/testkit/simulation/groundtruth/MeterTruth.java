@@ -83,6 +83,7 @@ final class MeterTruth implements ReadingHistory {
   @Override
   public void sendReading(int number, EventBuffer events, long tag, long nowNs) {
     Measurement reading = measurements.get(number - 1);
+    reading.attemptCount++;
     reading.sentNs = Math.min(reading.sentNs, nowNs);
     isClassified = false;
     long[] fields = {reading.powerW, reading.isLastGasp ? 0 : 230_000, number};
@@ -93,7 +94,14 @@ final class MeterTruth implements ReadingHistory {
   public void recordResult(int number, EventResult result, long nowNs) {
     Measurement reading = measurements.get(number - 1);
     isClassified = false;
-    if (result.isAcknowledged()) {
+    // A repeat may expire only if an earlier attempt saved it, so views must count it.
+    boolean isExpiredRepeat =
+        result == EventResult.EXPIRED
+            && reading.sequence == ActorSchema.NULL
+            && reading.attemptCount > 1
+            && !reading.mayConflict
+            && measurements.size() - number > KEPT_STEP_COUNT;
+    if (result.isAcknowledged() || isExpiredRepeat) {
       if (result == EventResult.SAVED && reading.isSaved && !reading.mayBeLost) {
         throw new Violation("SAVED_TWICE", id + " " + reading);
       }
@@ -110,12 +118,7 @@ final class MeterTruth implements ReadingHistory {
   private boolean mayBeRejected(Measurement reading, EventResult result) {
     return switch (result) {
       case SEQUENCE_CONFLICT -> reading.mayConflict;
-      case EXPIRED ->
-          reading.hasResult()
-              ? reading.mayConflict
-                  || (reading.sequence == ActorSchema.NULL
-                      && measurements.size() - reading.number > KEPT_STEP_COUNT)
-              : reading.mayConflict && reading.isWithheld;
+      case EXPIRED -> reading.mayConflict && (reading.isWithheld || reading.hasResult());
       case TIMESTAMP_IN_FUTURE ->
           reading.sequence == ActorSchema.NULL && reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
       default -> reading.powerW == Measurement.NO_DATA_POWER_W;

@@ -40,6 +40,7 @@ public final class MeterHistory implements ReadingHistory {
   private final BitSet sentNumbers = new BitSet();
   private final BitSet savedNumbers = new BitSet();
   private final BitSet withheldNumbers = new BitSet();
+  private final BitSet racingNumbers = new BitSet();
 
   /** In order of acknowledgement: its time, and the highest number acknowledged until then. */
   private final long[] orderedTimesNs = new long[RADIX];
@@ -123,6 +124,17 @@ public final class MeterHistory implements ReadingHistory {
   /** Declares that a reading is sent only as backfill, which no feed's proof covers. */
   public void markAsWithheld(int number) {
     withheldNumbers.set(number);
+  }
+
+  /** Declares that a current reading is also sent as backfill. */
+  public void markAsRepeated(int number) {
+    if (acknowledgementTimesNs[number] == NEVER) {
+      racingNumbers.set(number);
+    }
+  }
+
+  boolean mayBeSavedAsBackfill(int number) {
+    return withheldNumbers.get(number) || racingNumbers.get(number);
   }
 
   /** Returns the first reading after {@code number} that is not withheld. */

@@ -197,7 +197,7 @@ public final class ReadChecker {
   private boolean mayBeSilent(MeterHistory meter, int number, long nowNs) {
     // Backfill ends no silence.
     return number == 0
-        || meter.findNextCurrentNumber(number - 1) != number
+        || meter.mayBeSavedAsBackfill(number)
         || meter.getSendTimeNs(number) < nowNs - silentAfterNs + SILENCE_TOLERANCE_NS
         || disruptions.mayHaveLostOwnerTime(meter, meter.getSendTimeNs(number));
   }

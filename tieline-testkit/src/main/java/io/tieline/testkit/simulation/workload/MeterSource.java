@@ -49,7 +49,9 @@ final class MeterSource {
       if (choice > 90 && !withheldNumbers.isEmpty()) {
         sendWithheldReading();
       } else if (choice > 85) {
-        writer.addReading(new Reading(meter, random.nextInt(number) | 1, true));
+        int repeatedNumber = random.nextInt(number) | 1;
+        meter.markAsRepeated(repeatedNumber);
+        writer.addReading(new Reading(meter, repeatedNumber, true));
       }
     }
     long outageNs = random.nextInt(150) == 0 ? random.nextLong(MAX_OUTAGE_NS) : 0;
