@@ -65,3 +65,34 @@ stood in for the held ones, which 0.1.0 lacks. `FROZEN_HOLD` and `REJECTED_READI
   owner can tell them apart, so the workload does not combine the two on one meter, except for a clock that resets by decades.
 - **A constant delay** without a feed equals a clock that was set back, and a meter's first reading has no usual offset. Both may be current.
 - **A last gasp** may or may not be in `held_meter_count` and `silent_meter_count`. Behind a confirmed feed it must not block a rule.
+- **A feed's first write to a partition** has no proof until one more round, so `degraded` is allowed for a second after it.
+- **A late reading whose delay equals its clock's lead** looks like a current one of a corrected clock, and may be a conflict.
+- **A reading that is also sent as backfill** ends no silence if that copy arrives first. The history workload missed this race.
+
+## What it found in the new code
+
+| Check | Share of seeds | Cause |
+|---|---|---|
+| `FALSE_DEGRADED` | 12% | Owner time jumped after a site's restart, which raised every meter's offset and held it for over 10 s |
+| `FALSE_DEGRADED` | 1% | A coarse clock's first reading after a gap looked delayed |
+| `HIDDEN_READING` | 0.5% | After a reset of counter and clock, a sequence inside a gap was saved as a late event |
+| `UNDERSTATED_FEED_AGE` | 0.3% | A moved meter's reading on an outdated route did not hold its feed back |
+| `REJECTED_READING` | 0.3% | The retry of a backlog without sequences expired; a clock that is constantly ahead caused a conflict |
+| `WRONG_READING_COUNT` | 0.1% | After a rollback, a reader applied the lost history's proof to the new history's row |
+| `FRESH_BEHIND_FEED` | 0.1% | A meter that joined a feed without any proof retained its earlier feed time |
+
+With these fixed, 13 of the 2,500 seeds from 20000 failed on 192f88fe. One was the conflict that is now allowed, and the others:
+
+| Seeds | Cause |
+|---|---|
+| 20173, 20570, 21227 | A wrong clock, one far-future timestamp and then one far-future sequence: the next readings are saved as late events |
+| 21684 | Backfill with a far-future sequence replaces a newer reading |
+| 20699, 21521, 22421 | A reading of a meter that a move has frozen does not hold its feed back |
+| 20281, 20636, 20667, 22181 | A meter with a wrong clock stays held although its readings are timely. The first event of a steady offset may itself be late, which restarts the 10 s |
+
+## Planted bugs
+
+Each of 20 bugs was caught by its check within 270 seeds, most by a tenth of the seeds or more. The rarest need a rollback
+(`command_sequence_from_index`, 1 of 90; `versions_repeat_after_rollback`, 1 of 270) or a source that turns held in a hold
+(`hold_without_restart`, 2 of 90). One bug first counted as caught only because its seed failed without it too, so the script now
+checks that. `VERSION_REGRESSION` has no planted bug.

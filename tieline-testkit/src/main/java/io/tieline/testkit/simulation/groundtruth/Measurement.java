@@ -74,6 +74,15 @@ final class Measurement {
     return SimulatedWorld.convertToTrueTimeNs(timestampMs) - measuredNs;
   }
 
+  /**
+   * Returns whether the delay equals the clock's lead, as if that clock had just been corrected.
+   */
+  boolean resemblesCorrectedClock() {
+    return isSentAsCurrent
+        && getClockErrorNs() > 12_000_000_000L
+        && Math.abs(sentNs - measuredNs - getClockErrorNs()) < 7_000_000_000L;
+  }
+
   boolean hasResult() {
     return acknowledgedNs != NEVER || rejectedNs != NEVER;
   }

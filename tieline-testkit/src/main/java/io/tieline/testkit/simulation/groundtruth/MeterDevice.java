@@ -201,12 +201,7 @@ final class MeterDevice {
       Measurement reading = lateReadings.remove();
       reading.gateway = gateway;
       reading.mayConflict |= hasContradiction;
-      boolean backfill = random.nextBoolean();
-      // If the delay equals the clock's lead, the reading equals a current one of a corrected
-      // clock.
-      long leadMs = reading.timestampMs - SimulatedWorld.convertToWallClockMs(world.getTimeNs());
-      reading.mayConflict |= !backfill && clockErrorMs > 12_000 && Math.abs(leadMs) < 7_000;
-      gateway.sendReading(truth, reading, backfill);
+      gateway.sendReading(truth, reading, random.nextBoolean());
     }
   }
 

@@ -117,7 +117,7 @@ final class MeterTruth implements ReadingHistory {
 
   private boolean mayBeRejected(Measurement reading, EventResult result) {
     return switch (result) {
-      case SEQUENCE_CONFLICT -> reading.mayConflict;
+      case SEQUENCE_CONFLICT -> reading.mayConflict || reading.resemblesCorrectedClock();
       case EXPIRED -> reading.mayConflict && (reading.isWithheld || reading.hasResult());
       case TIMESTAMP_IN_FUTURE ->
           reading.sequence == ActorSchema.NULL && reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
