@@ -120,7 +120,9 @@ public final class Workload {
 
     public long computeEnergyWh(int sequence) {
       if (digit >= 0) {
-        return (long) (sequence % DIGIT_MODULUS) << (digit * DIGIT_BITS);
+        // The bit above all digits keeps the value from being a no-data code such as 2^31.
+        return ((long) (sequence % DIGIT_MODULUS) << (digit * DIGIT_BITS))
+            | (1L << (MAX_DIGIT_COUNT * DIGIT_BITS));
       }
       return irregular && index % 3 != 0
           ? (long) ((index + sequence) % 3) << (MAX_DIGIT_COUNT * DIGIT_BITS)
