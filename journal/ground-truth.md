@@ -92,7 +92,7 @@ With these fixed, 13 of the 2,500 seeds from 20000 failed on 192f88fe. One was t
 
 ## Planted bugs
 
-Each of 20 bugs was caught by its check within 270 seeds, most by a tenth of the seeds or more. The rarest need a rollback
+Each of 21 bugs was caught by its check within 270 seeds, most by a tenth of the seeds or more. The rarest need a rollback
 (`command_sequence_from_index`, 1 of 90; `versions_repeat_after_rollback`, 1 of 270) or a source that turns held in a hold
 (`hold_without_restart`, 2 of 90). One bug first counted as caught only because its seed failed without it too, so the script now
-checks that. `VERSION_REGRESSION` has no planted bug.
+checks that.
