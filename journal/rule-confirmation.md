@@ -49,7 +49,8 @@ command 2,144, 2,171 and 2,194 ms after the hold's end with the threshold at 80%
 policy of the second last row. A scan's own CPU time was not measured.
 
 A scan sees only present values. If backfill replaces a frozen value, the owner uses the margin that the view lost in that version
-instead. A frozen source that a topology change removes within the silence timeout is not subtracted.
+instead. No scan finds a source that a topology change has removed, so the margin that the view loses with an edit is
+subtracted from the samples of the last silence timeout.
 
 ## Pauses and moves
 

@@ -63,6 +63,9 @@ final class RuleWatch {
   private long heldValue;
   private long weightMargin;
 
+  /** The topology version of the last version in the hold; 0 if this process has seen none. */
+  private long topologyVersion;
+
   /** The changes of the held sources that no scan has covered. */
   private @Nullable HeldChange heldChange;
 
@@ -108,6 +111,8 @@ final class RuleWatch {
       phaseStartMs = predecessor.phaseStartMs;
       blockRecorded = predecessor.blockRecorded;
       heldChange = predecessor.heldChange;
+      weightMargin = predecessor.weightMargin;
+      topologyVersion = predecessor.topologyVersion;
     } else if (state.hold != null) {
       hold = state.hold.createCopy();
     }
@@ -193,6 +198,19 @@ final class RuleWatch {
     Condition condition = getCondition(action);
     long newHeldValue = condition.getValue(row) - condition.getLiveValue(row);
     long newWeightMargin = condition.computeWeightMargin(row);
+    if (hold != null
+        && topologyVersion != 0
+        && topologyVersion != row[RowLayout.TOPOLOGY_VERSION]) {
+      // No scan finds the sources that the edit removed, and they may have been frozen.
+      FrozenValues removed = new FrozenValues();
+      removed.addSources(
+          (int) (settings.silentAfterMs() + Hold.MAX_PAUSED_MS),
+          0,
+          Math.max(0, weightMargin - newWeightMargin),
+          0);
+      restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs));
+    }
+    topologyVersion = row[RowLayout.TOPOLOGY_VERSION];
     if (hold == null) {
       hold = new Hold(action, nowMs);
       heldChange = null;
@@ -297,12 +315,16 @@ final class RuleWatch {
           1);
       failureMs = Math.max(failureMs, current.subtractHeldSources(replaced, scanMs));
     }
-    if (failureMs >= current.getStartMs()) {
-      // The version that shows a source as held can arrive up to the staleness timeout later.
-      current.restartAt(Math.min(nowMs, failureMs + settings.staleAfterMs()));
-    }
+    restartAfterFailure(current, failureMs);
     if (current.isConfirmed(values, scanMs, holdMs)) {
       confirmedNs = context.loop().getNowNs();
+    }
+  }
+
+  private void restartAfterFailure(Hold current, long failureMs) {
+    if (failureMs >= current.getStartMs()) {
+      // The version that shows a source as held can arrive up to the staleness timeout later.
+      current.restartAt(Math.min(context.owner().getTimeMs(), failureMs + settings.staleAfterMs()));
     }
   }
 

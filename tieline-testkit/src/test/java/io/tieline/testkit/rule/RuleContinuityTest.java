@@ -40,6 +40,24 @@ class RuleContinuityTest {
     assertThat(fixture.waitForCommand()).isBetween(1_000L, 3_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 39})
+  void aRemovedFrozenSpikeIsNoPartOfAHold(int meter) {
+    Gateway others = fixture.startGateway(1, 39, 10, "");
+    Gateway spike = fixture.startGateway(meter, meter + 1, 10, "");
+    fixture.applyPowerRule(REGION, 6_000);
+    spike.stopAfterReading(2_000);
+    fixture.runFor(3_000);
+    others.powerW = 30;
+    fixture.runFor(500);
+    fixture.removedMeter = meter;
+    CompletableFuture<Boolean> change = fixture.startTopologyChange();
+    fixture.runFor(5_400);
+    assertThat(change).isCompleted();
+    assertThat(fixture.commands).isEmpty();
+    assertThat(fixture.waitForCommand()).isLessThan(3_000);
+  }
+
   @Test
   void aFailoverPausesAHold() {
     Gateway gateway = fixture.startGateway(0, 40, 10, "");

@@ -42,6 +42,7 @@ final class RuleFixture {
   final List<Decision> commands = new ArrayList<>();
   final SimulatedCluster cluster;
   int addedMeterCount;
+  int removedMeter = -1;
   String webhookFailure = "";
 
   /** Reports the same values for a range of meters periodically, while {@link #running}. */
@@ -136,6 +137,7 @@ final class RuleFixture {
           IntStream.concat(
                   IntStream.range(10 * index, 10 * index + 10),
                   IntStream.range(40, index == 0 ? 40 + addedMeterCount : 40))
+              .filter(meter -> meter != removedMeter)
               .mapToObj(meter -> "M" + meter)
               .toList();
       transformers.add(
