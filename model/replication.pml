@@ -22,7 +22,7 @@
 #endif
 
 /* The round rule only removes quorums, so the cases that are safe without it omit its state. */
-#if !defined(NO_ROUND_RULE) && MEMBERSHIP && MAX_RESTARTS > 1
+#if !defined(NO_ROUND_RULE) && (MEMBERSHIP || VOTER_COUNT > 3) && MAX_RESTARTS > 1
 #define ROUND_RULE 1
 #else
 #define ROUND_RULE 0
@@ -30,7 +30,8 @@
 
 #define BIT(number) (1 << (number))
 #define HAS(mask, number) (((mask) & BIT(number)) != 0)
-#define COUNT(mask) (((mask) & 1) + ((mask) >> 1 & 1) + ((mask) >> 2 & 1) + ((mask) >> 3 & 1))
+#define COUNT(mask) \
+  (((mask) & 1) + ((mask) >> 1 & 1) + ((mask) >> 2 & 1) + ((mask) >> 3 & 1) + ((mask) >> 4 & 1))
 #define IS_MAJORITY(mask, voters) (2 * COUNT((mask) & (voters)) > COUNT(voters))
 
 /* Entry 0 is the empty log without a configuration; entry 1 holds the initial voters. */
@@ -49,10 +50,10 @@
 typedef Entry {
   unsigned term : 3;
   unsigned ancestors : 9; /* includes the entry itself */
-  unsigned voters : 4;
-  unsigned leaving : 4;   /* a voter that counts toward extended quorums only */
-  unsigned members : 4;   /* voters and learners */
-  unsigned named : 4      /* the nodes whose current incarnation the entry names */
+  unsigned voters : 5;
+  unsigned leaving : 5;   /* a voter that counts toward extended quorums only */
+  unsigned members : 5;   /* voters and learners */
+  unsigned named : 5      /* the nodes whose current incarnation the entry names */
 }
 
 typedef Node {
@@ -66,11 +67,11 @@ typedef Node {
   unsigned role : 2;
   unsigned commit : 4;
   /* The responses to a candidate or leader, and the barrier states that they carried. */
-  unsigned votes : 4;
-  unsigned known : 4;    /* the unjoined nodes whose incarnation was known at the round's start */
-  unsigned in_round : 4; /* the responses that count toward a quorum with unjoined voters */
-  unsigned seen_joined : 4;
-  unsigned seen_empty : 4
+  unsigned votes : 5;
+  unsigned known : 5;    /* the unjoined nodes whose incarnation was known at the round's start */
+  unsigned in_round : 5; /* the responses that count toward a quorum with unjoined voters */
+  unsigned seen_joined : 5;
+  unsigned seen_empty : 5
 }
 
 Entry entries[MAX_ENTRY + 1];
@@ -97,11 +98,18 @@ hidden byte other, acknowledged, value;
 #define MEMBERS entries[SELF.last].members
 #define MATCH(member) match[self * NODE_COUNT + (member)]
 
-/* JoinBarrier.getExtendedQuorumValue. Of at most four voters, the quorum is all of them. */
+#ifdef SMALL_EXTENDED_QUORUM
+#define EXTENDED_QUORUM_SIZE (COUNT(VOTERS) / 2 + 1)
+#else
+#define EXTENDED_QUORUM_SIZE (COUNT(VOTERS) < 3 -> COUNT(VOTERS) : COUNT(VOTERS) / 2 + 2)
+#endif
+
+/* JoinBarrier.getExtendedQuorumValue. It also needs each learner in everyone. */
 #define IN_ROUND(mask) (ROUND_RULE -> (mask) & SELF.in_round : (mask))
 #define IS_EXTENDED_QUORUM(mask, everyone) \
-  ((IN_ROUND(mask) & (everyone)) == (everyone) \
-   && COUNT(VOTERS & ~SELF.seen_empty) > (COUNT(VOTERS) < 3 -> 0 : COUNT(VOTERS) / 2))
+  (COUNT(IN_ROUND(mask) & VOTERS) >= EXTENDED_QUORUM_SIZE \
+   && ((everyone) & ~VOTERS & ~IN_ROUND(mask)) == 0 \
+   && COUNT(IN_ROUND(mask) & VOTERS & ~SELF.seen_empty) > (COUNT(VOTERS) < 3 -> 0 : COUNT(VOTERS) / 2))
 
 /* JoinBarrier.getAgreedValue, with the members that an extended quorum needs. */
 #ifdef NO_BARRIER
@@ -223,9 +231,11 @@ inline campaign() {
   }
 }
 
+/* A candidate may concede: it gives up, and grants the vote that it had given to itself. */
 inline request_vote() {
   d_step {
-    SELF.role == CANDIDATE && PEER_ACCEPTS_REQUEST && (SELF.term > PEER.term || !PEER.voted) &&
+    SELF.role == CANDIDATE && PEER_ACCEPTS_REQUEST &&
+    (SELF.term > PEER.term || !PEER.voted || PEER.role == CANDIDATE) &&
     !IS_AFTER(PEER.last, SELF.last) ->
     adopt_term();
     PEER.voted = 1;
@@ -274,6 +284,15 @@ inline change_membership() {
       append_entry(VOTERS, BIT(peer), MEMBERS)
     :: else -> append_entry(VOTERS & ~BIT(peer), 0, MEMBERS & ~BIT(peer))
     fi
+  }
+}
+
+/* A voter without a replacement becomes a learner, and keeps its log. */
+inline demote_voter() {
+  d_step {
+    MEMBERSHIP && SELF.role == LEADER && last_entry < MAX_ENTRY && SELF.commit == SELF.last &&
+    self != peer && HAS(VOTERS, peer) && COUNT(VOTERS) > 3 ->
+    append_entry(VOTERS & ~BIT(peer), 0, MEMBERS)
   }
 }
 
@@ -442,6 +461,19 @@ active proctype group() {
     self = 0; peer = 0; entry = 0
   }
 #endif
+#ifdef RIVAL_CANDIDATE
+  atomic {
+    self = 4; campaign();
+    peer = 3; request_vote();
+    self = 0; campaign();
+    peer = 1; request_vote();
+    peer = 2; request_vote();
+    win_election();
+    self = 1; entry = 1; restart_with_old_disk();
+    self = 4; peer = 1; request_vote();
+    self = 0; peer = 0; entry = 0
+  }
+#endif
   do
   :: atomic {
       choose_up_to(self, NODE_COUNT - 1);
@@ -456,6 +488,7 @@ active proctype group() {
         if
         :: request_vote()
         :: change_membership()
+        :: demote_voter()
         :: SELF.role == LEADER ->
           choose_up_to(entry, last_entry);
           if
