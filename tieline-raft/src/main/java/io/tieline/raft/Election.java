@@ -5,9 +5,7 @@ import static io.tieline.raft.TimeoutClock.TICK_NS;
 import io.tieline.raft.Message.Header;
 import io.tieline.raft.Message.VoteRequest;
 import io.tieline.raft.Message.VoteResponse;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A voter first asks for pre-votes, which change no term and which a voter refuses while it
  * hears a leader. Suspicion is therefore harmless, and starts early: after a short silence, or at
  * once when the leader's connection closes. Pre-candidates with equal logs yield to the one that is
- * earlier in the configuration, so votes rarely split and no long random timeout is needed.
+ * earlier in the configuration, so votes rarely split and no long random timeout is needed. If they
+ * do split, the other candidate concedes. Only a candidate itself counts its own vote, so it may
+ * give that vote away when it stops campaigning.
  */
 final class Election {
   /** The silence after which a follower suspects its leader. */
@@ -37,7 +37,6 @@ final class Election {
   /** The uptime after which the JIT compiler has compiled a node's frequent code. */
   private static final long WARM_UP_S = 120;
 
-  private static final long BALLOT_REPORT_NS = 1_000_000_000;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
   private enum Phase {
@@ -46,12 +45,13 @@ final class Election {
     VOTE
   }
 
-  private record Answer(Ballot ballot, long timeNs) {}
+  /** The request of another candidate of this term, which precedes this replica. */
+  private record Rival(PeerChannel peer, Header header) {}
 
+  final BallotBox ballots;
   private final RaftGroup group;
   private final HostContext context;
-  private final Map<String, Ballot> ballots = new HashMap<>();
-  private final Map<String, Answer> latestAnswers = new HashMap<>();
+  private @Nullable Rival rival;
   private Phase phase = Phase.IDLE;
   private @Nullable PeerChannel leader;
   private long leaderContactNs;
@@ -65,6 +65,7 @@ final class Election {
   Election(RaftGroup group) {
     this.group = group;
     context = group.context;
+    ballots = new BallotBox(group);
     leaderContactNs = context.clock.getTimeNs();
     nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_NS;
   }
@@ -76,14 +77,6 @@ final class Election {
   /** Returns the time since the replica started, led or heard a leader. */
   long getLeaderlessNs() {
     return group.isElected() ? 0 : context.clock.getTimeNs() - leaderContactNs;
-  }
-
-  /** Returns what a member answered within the last second, or null. */
-  @Nullable Ballot findRecentBallot(String name) {
-    Answer answer = latestAnswers.get(name);
-    return answer != null && context.clock.getTimeNs() - answer.timeNs() < BALLOT_REPORT_NS
-        ? answer.ballot()
-        : null;
   }
 
   void setSuccessor(Configuration configuration) {
@@ -113,10 +106,18 @@ final class Election {
               + " also leads term "
               + group.getTerm());
     }
+    if (phase == Phase.PRE_VOTE && group.latency.isLeaderUnresponsive()) {
+      return;
+    }
     phase = Phase.IDLE;
     leader = peer;
     leaderContactNs = context.clock.getTimeNs();
     failedTermCount = 0;
+  }
+
+  /** Lets the other voters elect a leader, although this replica has the longest log. */
+  void onSlowResignation() {
+    nextAttemptNs += JOINED_PRECEDENCE_NS;
   }
 
   /** Starts an election at once if {@code peer} is the leader. */
@@ -143,7 +144,8 @@ final class Election {
 
   private boolean isSilentFor(PeerChannel currentLeader, long timeoutNs) {
     return context.clock.getTimeNs() - leaderContactNs
-        >= timeoutNs + currentLeader.getPeerAllowanceNs();
+            >= timeoutNs + currentLeader.getPeerAllowanceNs()
+        || group.latency.isLeaderUnresponsive();
   }
 
   void onTimeoutNow() {
@@ -169,8 +171,22 @@ final class Election {
         || (votedIncarnation != Configuration.NO_INCARNATION
             && votedIncarnation != header.incarnation())) {
       group.respond(peer, header.round(), new VoteResponse(header.incarnation(), false, false));
-      return;
+      if (phase == Phase.VOTE && logIsCurrent && isPrecededBy(peer, request)) {
+        rival = new Rival(peer, header);
+        concedeIfDecisive();
+      }
+    } else {
+      grantVote(peer, header);
     }
+  }
+
+  private void concedeIfDecisive() {
+    if (phase == Phase.VOTE && rival != null && ballots.canElectRival(rival.peer().getName())) {
+      grantVote(rival.peer(), rival.header());
+    }
+  }
+
+  private void grantVote(PeerChannel peer, Header header) {
     phase = Phase.IDLE;
     group.saveMetadata(group.getMetadata().withVote(header.term(), header.incarnation()));
     Header responseHeader = group.createHeader(header.round());
@@ -185,13 +201,16 @@ final class Election {
             header.barrierState(),
             response.granted(),
             header.round());
-    latestAnswers.put(peer.getName(), new Answer(ballot, context.clock.getTimeNs()));
+    ballots.recordAnswer(ballot);
     if (group.round.recordResponse(peer.getName(), header) && phase == Phase.VOTE) {
-      ballots.computeIfPresent(context.nodeName, (name, previous) -> createOwnBallot());
+      if (ballots.hasOwnBallot()) {
+        ballots.addBallot(createOwnBallot());
+      }
       requestVotes();
     }
     if (phase == (response.preVote() ? Phase.PRE_VOTE : Phase.VOTE)) {
       addBallot(ballot);
+      concedeIfDecisive();
     }
   }
 
@@ -206,12 +225,18 @@ final class Election {
     if (available && !acceptable && phase == Phase.IDLE && leader != null) {
       // The sender suspects the leader too but cannot win, so waiting would only cost time.
       startPreVote();
-    } else if (phase == Phase.PRE_VOTE
-        && acceptable
-        && (request.lastEntry().isAfter(group.log.getLastPosition())
-            || getRank(peer.getName()) < getRank(context.nodeName))) {
+    } else if (phase == Phase.PRE_VOTE && acceptable && isPrecededBy(peer, request)) {
       phase = Phase.IDLE;
+    } else if (phase == Phase.PRE_VOTE && ballots.tryRepeatRequest(peer.getName())) {
+      // The sender refused while it still heard the leader.
+      requestVote(peer);
     }
+  }
+
+  /** Requires that the log of {@code request} is not behind this replica's. */
+  private boolean isPrecededBy(PeerChannel peer, VoteRequest request) {
+    return request.lastEntry().isAfter(group.log.getLastPosition())
+        || getRank(peer.getName()) < getRank(context.nodeName);
   }
 
   /**
@@ -280,6 +305,7 @@ final class Election {
 
   private void startPhase(Phase newPhase) {
     phase = newPhase;
+    rival = null;
     ballots.clear();
     requestVotes();
   }
@@ -327,8 +353,10 @@ final class Election {
   }
 
   private void addBallot(Ballot ballot) {
-    ballots.put(ballot.name(), ballot);
-    if (!ballots.containsKey(context.nodeName) || !(hasJoinedMajority() || hasExtendedQuorum())) {
+    ballots.addBallot(ballot);
+    long round = phase == Phase.VOTE ? group.round.getNumber() : QuorumRound.NONE;
+    if (!ballots.hasOwnBallot()
+        || !(ballots.hasJoinedMajority() || ballots.hasExtendedQuorum(round))) {
       return;
     }
     if (phase == Phase.PRE_VOTE) {
@@ -336,34 +364,8 @@ final class Election {
     } else {
       phase = Phase.IDLE;
       failedTermCount = 0;
-      group.becomeLeader(getBallots(getElectors()), hasJoinedMajority());
+      group.becomeLeader(ballots.getBallots(getElectors()), ballots.hasJoinedMajority());
     }
-  }
-
-  private boolean hasJoinedMajority() {
-    List<String> stayingVoters =
-        group.log.getConfiguration().getNames(Configuration.MemberRole.VOTER);
-    return JoinBarrier.getMajorityValue(getBallots(stayingVoters), Ballot::getVoteCount) == 1;
-  }
-
-  private boolean hasExtendedQuorum() {
-    Configuration configuration = group.log.getConfiguration();
-    long round = phase == Phase.VOTE ? group.round.getNumber() : QuorumRound.NONE;
-    // A creation needs every voter, since the group may exist on any one of them.
-    List<String> requiredNames =
-        group.log.getLastIndex() == 0
-            ? configuration.getVoters()
-            : JoinBarrier.getRequiredLearners(configuration);
-    List<Ballot> voters = getBallots(configuration.getVoters());
-    return JoinBarrier.getExtendedQuorumValue(voters, round, Ballot::getVoteCount) == 1
-        && getBallots(requiredNames).stream()
-            .allMatch(ballot -> ballot.granted() && ballot.round() >= round);
-  }
-
-  private List<Ballot> getBallots(List<String> names) {
-    return names.stream()
-        .map(name -> ballots.getOrDefault(name, Ballot.createUnanswered(name)))
-        .toList();
   }
 
   /** Returns the members whose votes may be needed. */

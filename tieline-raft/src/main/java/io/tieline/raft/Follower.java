@@ -91,6 +91,7 @@ final class Follower {
 
   void onAppend(PeerChannel peer, Header header, Append append) {
     recordLeader(peer, header);
+    group.latency.onAppend(peer, append.sendTimeNs());
     latestSendTimeNs = Math.max(latestSendTimeNs, append.sendTimeNs());
     latestRound = Math.max(latestRound, header.round());
     lastAppendNs = group.context.loop.getNowNs();

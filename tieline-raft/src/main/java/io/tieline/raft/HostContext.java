@@ -25,6 +25,7 @@ final class HostContext {
   final PeerNetwork network;
   final RoundPacer pacer;
   final SyncGate syncGate;
+  final NodeHealth health = new NodeHealth();
 
   private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();

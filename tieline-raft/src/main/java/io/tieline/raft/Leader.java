@@ -33,6 +33,7 @@ final class Leader {
   private final GroupLog log;
   private final long firstIndex;
   private final MemberProgress self;
+  private final QuorumSelector selector;
   private final List<MemberProgress> voters = new ArrayList<>();
   private final List<MemberProgress> stayingVoters = new ArrayList<>();
   private List<Replicator> replicators = List.of();
@@ -65,6 +66,7 @@ final class Leader {
     }
     firstIndex = log.getLastIndex() + 1;
     self = new MemberProgress(context.nodeName, context.clock.getTimeNs());
+    selector = new QuorumSelector(group, this);
     transfer = new LeadershipTransfer(group, this);
     membership = new MembershipChange(group, this);
     List<Member> members = log.getConfiguration().members();
@@ -139,12 +141,14 @@ final class Leader {
     log.append(
         new LogEntry(
             position.index(), position.term(), GroupLog.CONFIGURATION, payload.toByteArray()));
+    replicators.forEach(replicator -> replicator.delayed = false);
     releaseEntries();
   }
 
   /** Lets the entries appended so far be sent and synced. */
   void releaseEntries() {
     releasedIndex = log.getLastIndex();
+    selector.onRound();
     if (timedIndex == 0 && serving && releasedIndex > log.getCommitIndex()) {
       timedIndex = releasedIndex;
       timedRoundNs = context.loop.getNowNs();
@@ -186,15 +190,22 @@ final class Leader {
     if (JoinBarrier.getAgreedValue(
             stayingVoters, voters, QuorumRound.NONE, voter -> voter.lastResponseNs)
         < context.clock.getTimeNs() - QUORUM_TIMEOUT_NS - allowanceNs) {
-      replicators.forEach(replicator -> group.send(replicator.peer, new Message.Resignation()));
-      group.stepDown("no quorum has responded");
+      resign("no quorum has responded");
       return;
     }
+    selector.onTick();
+    group.requestCycle();
     if (serving) {
       transfer.onTick();
       membership.advance();
+      group.latency.onLeaderTick(this);
     }
-    group.requestCycle();
+  }
+
+  /** Steps down, and tells the followers to elect another leader. */
+  void resign(String reason) {
+    replicators.forEach(replicator -> group.send(replicator.peer, new Message.Resignation()));
+    group.stepDown(reason);
   }
 
   /** Advances the commit index, and sends entries and due heartbeats. */

@@ -51,6 +51,7 @@ final class LeadershipTransfer {
       deadlineNs = nowNs + TIMEOUT_NS + target.peer.getAllowanceNs();
       nextStartNs = deadlineNs + RETRY_INTERVAL_NS;
       targetNotified = false;
+      target.delayed = false;
       group.requestCycle();
     }
   }

@@ -13,17 +13,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry adds or removes at most one voter, and only after the previous configuration is
  * committed in this term, so consecutive majorities overlap. New members catch up as learners, and
- * all are promoted before any voter is removed. The leader never removes itself; it transfers
- * leadership, and its successor does.
+ * all are promoted before any voter is removed, except a silent one of more than three. The leader
+ * never removes itself; it transfers leadership, and its successor does.
  *
  * <p>Going from three voters to two takes an extra entry, which marks the third as leaving. Without
  * it, a stale leader and a voter with an old disk would be unanimous in the uncommitted
  * configuration of two, while that voter and the third had committed other entries.
  */
 final class MembershipChange {
+  /** With fewer voters, an election may need the learners; see {@link JoinBarrier}. */
+  private static final int MIN_ORDINARY_VOTER_COUNT = 3;
+
   private final RaftGroup group;
   private final Leader leader;
   private @Nullable List<String> targetVoters;
+
+  /** The members that stay without a vote. */
+  private List<String> targetLearners = List.of();
 
   MembershipChange(RaftGroup group, Leader leader) {
     this.group = group;
@@ -37,8 +43,9 @@ final class MembershipChange {
         .toList();
   }
 
-  void setTargetVoters(List<String> voters) {
+  void setTarget(List<String> voters, List<String> learners) {
     targetVoters = voters;
+    targetLearners = voters.size() < MIN_ORDINARY_VOTER_COUNT ? List.of() : learners;
   }
 
   /** Appends the entry that lets a member pass the join barrier, unless the log has it. */
@@ -73,15 +80,19 @@ final class MembershipChange {
       group.logInfo("voters are now " + next.getVoters() + ", learners " + next.getLearners());
     } else if (current.getVoters().equals(target)) {
       targetVoters = null;
-    } else if (!target.contains(group.context.nodeName) && current.getLearners().isEmpty()) {
+    } else if (!target.contains(group.context.nodeName)
+        && current.getVoters().containsAll(target)) {
       leader.transfer.startToBestOf(target);
     }
   }
 
   /** Returns the current voters, and the other targets as learners, in the order of the target. */
-  private static List<Member> getMembersWithLearners(Configuration current, List<String> target) {
+  private List<Member> getMembersWithLearners(Configuration current, List<String> target) {
     List<Member> members = new ArrayList<>(current.members());
-    members.removeIf(member -> !member.isVoter() && !target.contains(member.name()));
+    members.removeIf(member ->
+        !member.isVoter()
+            && !target.contains(member.name())
+            && !targetLearners.contains(member.name()));
     for (String name : target) {
       if (!current.hasMember(name)) {
         members.add(new Member(name, MemberRole.LEARNER, Configuration.NO_INCARNATION));
@@ -100,14 +111,19 @@ final class MembershipChange {
       boolean stays = target.contains(name) || name.equals(group.context.nodeName);
       return withRole(current, name, stays ? MemberRole.VOTER : null);
     }
-    boolean hasLearners = !current.getLearners().isEmpty();
+    boolean allPromoted = current.getVoters().containsAll(target);
+    int voterCount = current.getVoters().size();
     for (Replicator candidate : leader.getReplicators()) {
       List<Member> members;
-      if (!candidate.voter && candidate.isCaughtUp()) {
+      boolean targeted = target.contains(candidate.name);
+      if (targeted && !candidate.voter && candidate.isCaughtUp()) {
         members = withRole(current, candidate.name, MemberRole.VOTER);
-      } else if (!hasLearners && !target.contains(candidate.name)) {
-        boolean leavesTwo = current.getVoters().size() == 3;
-        members = withRole(current, candidate.name, leavesTwo ? MemberRole.LEAVING_VOTER : null);
+      } else if (!targeted
+          && candidate.voter
+          && (allPromoted
+              || (voterCount > MIN_ORDINARY_VOTER_COUNT && !candidate.isResponsive()))) {
+        members =
+            withRole(current, candidate.name, findRoleAfterVoting(candidate.name, voterCount));
       } else {
         continue;
       }
@@ -116,6 +132,14 @@ final class MembershipChange {
       }
     }
     return current.members();
+  }
+
+  /** Returns the next role of a voter that is not a target; null removes it. */
+  private @Nullable MemberRole findRoleAfterVoting(String name, int voterCount) {
+    if (voterCount == MIN_ORDINARY_VOTER_COUNT) {
+      return MemberRole.LEAVING_VOTER;
+    }
+    return targetLearners.contains(name) ? MemberRole.LEARNER : null;
   }
 
   /** Returns the members with the role of {@code name} changed; a null role removes it. */

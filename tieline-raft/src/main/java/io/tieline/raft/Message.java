@@ -74,6 +74,14 @@ sealed interface Message {
   /** The leader has stepped down, so its followers need not wait for a timeout. */
   record Resignation() implements Message {}
 
+  /** Measures a round trip; see {@link LatencyMonitor}. */
+  record Probe(long sendTimeNs, boolean requestsReport) implements Message {}
+
+  /** {@code quorumLatencyNs} is {@link LatencyProbe#UNKNOWN} unless the probe requested it. */
+  record ProbeResponse(
+      long requesterIncarnation, long sendTimeNs, long syncLatencyNs, long quorumLatencyNs)
+      implements Response {}
+
   /** A replica without a leader asks whether it was removed. Only {@link Superseded} answers. */
   record MembershipQuery() implements Message {}
 

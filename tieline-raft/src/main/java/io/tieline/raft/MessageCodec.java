@@ -32,6 +32,8 @@ final class MessageCodec {
   private static final int RESIGNATION = 8;
   private static final int MEMBERSHIP_QUERY = 9;
   private static final int SUPERSEDED = 10;
+  private static final int PROBE = 11;
+  private static final int PROBE_RESPONSE = 12;
   private static final JoinBarrier.State[] BARRIER_STATES = JoinBarrier.State.values();
 
   private MessageCodec() {}
@@ -73,6 +75,16 @@ final class MessageCodec {
               .writeVarLong(response.receivedBytes());
       case TimeoutNow request ->
           output.writeByte(TIMEOUT_NOW).writeSignedVarLong(request.commandAgeNs());
+      case Message.Probe probe ->
+          output
+              .writeByte(PROBE)
+              .writeVarLong(probe.sendTimeNs())
+              .writeBoolean(probe.requestsReport());
+      case Message.ProbeResponse response ->
+          startResponse(output, PROBE_RESPONSE, response)
+              .writeVarLong(response.sendTimeNs())
+              .writeVarLong(response.syncLatencyNs())
+              .writeVarLong(response.quorumLatencyNs());
       case Resignation _ -> output.writeByte(RESIGNATION);
       case MembershipQuery _ -> output.writeByte(MEMBERSHIP_QUERY);
       case Superseded response ->
@@ -107,6 +119,10 @@ final class MessageCodec {
       case SNAPSHOT_PROGRESS ->
           new SnapshotProgress(input.readLong(), input.readVarLong(), input.readVarInt());
       case TIMEOUT_NOW -> new TimeoutNow(input.readSignedVarLong());
+      case PROBE -> new Message.Probe(input.readVarLong(), input.readBoolean());
+      case PROBE_RESPONSE ->
+          new Message.ProbeResponse(
+              input.readLong(), input.readVarLong(), input.readVarLong(), input.readVarLong());
       case RESIGNATION -> new Resignation();
       case MEMBERSHIP_QUERY -> new MembershipQuery();
       case SUPERSEDED -> new Superseded(input.readLong(), Configuration.read(input));

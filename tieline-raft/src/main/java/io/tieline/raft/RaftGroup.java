@@ -29,6 +29,7 @@ final class RaftGroup implements Replica {
   final LogApplier applier;
   final Election election;
   final Follower follower;
+  final LatencyMonitor latency;
   final QuorumRound round = new QuorumRound();
 
   private final int groupId;
@@ -67,6 +68,7 @@ final class RaftGroup implements Replica {
         log.getConfiguration().isEmpty() ? JoinBarrier.State.EMPTY : JoinBarrier.State.STARTED;
     election = new Election(this);
     follower = new Follower(this);
+    latency = new LatencyMonitor(this);
     lastMessageNs = context.clock.getTimeNs();
   }
 
@@ -96,6 +98,7 @@ final class RaftGroup implements Replica {
     }
     lastMessageNs = context.clock.getTimeNs();
     if (header.term() > getTerm()) {
+
       stepDown(peer.getName() + " is in term " + header.term());
       enterTerm(header.term(), Configuration.NO_INCARNATION);
     }
@@ -119,6 +122,8 @@ final class RaftGroup implements Replica {
         }
         election.onTimeoutNow();
       }
+      case Message.Probe probe -> latency.onProbe(peer, header, probe);
+      case Message.ProbeResponse response -> latency.onProbeResponse(peer, response);
       case Message.Resignation _ -> election.onLeaderFailure(peer);
       default -> {
         if (leader != null) {
@@ -141,6 +146,7 @@ final class RaftGroup implements Replica {
       leader.onTick();
     } else {
       follower.onTick();
+      latency.onFollowerTick();
       election.onTick();
     }
   }
@@ -194,6 +200,7 @@ final class RaftGroup implements Replica {
     saveMetadata(metadata.withVote(term, votedIncarnation));
     election.onNewTerm();
     follower.onNewTerm();
+    latency.onNewTerm();
   }
 
   void saveMetadata(GroupMetadata newMetadata) {
@@ -205,7 +212,7 @@ final class RaftGroup implements Replica {
     previousLeaderContactNs = follower.getLeaderContactNs();
     leader = new Leader(this, ballots, electedByJoinedMajority);
     if (!votersBeforeRecovery.isEmpty()) {
-      leader.membership.setTargetVoters(votersBeforeRecovery);
+      leader.membership.setTarget(votersBeforeRecovery, List.of());
       votersBeforeRecovery = List.of();
     }
     logInfo("elected leader of term " + getTerm());
@@ -218,6 +225,7 @@ final class RaftGroup implements Replica {
       leader = null;
       logInfo("stopped leading in term " + getTerm() + ": " + reason);
       election.onStepDown();
+      latency.onStepDown();
       formerLeader.stop();
     }
   }
@@ -386,10 +394,10 @@ final class RaftGroup implements Replica {
   }
 
   @Override
-  public void changeVoters(List<String> voters) {
+  public void changeMembers(List<String> voters, List<String> learners) {
     List<String> targetVoters = Configuration.requireValidVoters(voters);
     if (leader != null) {
-      leader.membership.setTargetVoters(targetVoters);
+      leader.membership.setTarget(targetVoters, List.copyOf(learners));
     }
   }
 }

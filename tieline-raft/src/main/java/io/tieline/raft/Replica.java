@@ -85,5 +85,13 @@ public interface Replica {
    * On a leader: moves the membership toward {@code voters}, one change at a time and through
    * learners. Idempotent; repeat it after a failover.
    */
-  void changeVoters(List<String> voters);
+  default void changeVoters(List<String> voters) {
+    changeMembers(voters, List.of());
+  }
+
+  /**
+   * Like {@link #changeVoters}, but members that are in {@code learners} stay, with their logs, and
+   * do not vote.
+   */
+  void changeMembers(List<String> voters, List<String> learners);
 }

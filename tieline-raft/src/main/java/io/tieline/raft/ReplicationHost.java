@@ -99,6 +99,11 @@ public final class ReplicationHost {
     }
   }
 
+  /** Returns whether this node has lost leadership for being slow, and should not get any yet. */
+  public boolean isSlow() {
+    return context.health.slowPeriod.isActive(context.clock.getTimeNs());
+  }
+
   public @Nullable Replica findReplica(int groupId) {
     return groupsById.get(groupId);
   }
@@ -169,6 +174,8 @@ public final class ReplicationHost {
   }
 
   private void runTick() {
+    context.health.recordTick(
+        context.loop.getNowNs() - context.clock.getNextTickNs(), context.store.getSyncDelayNs());
     context.clock.recordTick();
     tickTimer.scheduleBy(context.clock.getNextTickNs());
     context.network.recordSyncDelay(context.store.getSyncDelayNs());

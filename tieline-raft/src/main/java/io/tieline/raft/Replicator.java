@@ -21,10 +21,17 @@ final class Replicator extends MemberProgress {
   private static final long TRANSFER_ABORT_NS = 2_000_000_000;
 
   final PeerChannel peer;
+
+  /** Whether new entries wait for the next heartbeat; see {@link QuorumSelector}. */
+  boolean delayed;
+
   private final RaftGroup group;
   private final HostContext context;
   private final GroupLog log;
   private long sentIndex;
+
+  /** The last entry that a voter may be sent now. */
+  private long dueIndex;
 
   /** Entries after this index and after the match index count against the window. */
   private long rewindIndex;
@@ -73,7 +80,7 @@ final class Replicator extends MemberProgress {
   }
 
   void onTick() {
-    heartbeatDue |= context.loop.getNowNs() - lastSendNs >= HEARTBEAT_SUPPRESSION_NS;
+    heartbeatDue |= delayed || context.loop.getNowNs() - lastSendNs >= HEARTBEAT_SUPPRESSION_NS;
     if (getSilenceNs() > TRANSFER_ABORT_NS) {
       stopSnapshotTransfer();
     }
@@ -113,8 +120,9 @@ final class Replicator extends MemberProgress {
     if (snapshotSender != null) {
       snapshotSender.sendChunks();
     } else {
+      dueIndex = delayed && !heartbeatDue ? dueIndex : releasedIndex;
       // A learner cannot campaign, so it must never have the longest log.
-      long lastIndex = voter ? releasedIndex : log.getCommitIndex();
+      long lastIndex = voter ? dueIndex : log.getCommitIndex();
       while (sentIndex < lastIndex && hasWindow()) {
         sendAppend(collectEntries(lastIndex), replicatedIndex);
       }

@@ -45,7 +45,7 @@ final class WaitReasons {
       Ballot ballot =
           name.equals(nodeName)
               ? group.election.createOwnBallot()
-              : group.election.findRecentBallot(name);
+              : group.election.ballots.findRecentBallot(name);
       if (ballot == null) {
         silentNames.add(name);
       } else if (ballot.barrierState() != JoinBarrier.State.JOINED) {

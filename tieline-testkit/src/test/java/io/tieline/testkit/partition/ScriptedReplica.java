@@ -105,7 +105,7 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
-  public void changeVoters(List<String> voters) {
+  public void changeMembers(List<String> voters, List<String> learners) {
     throw new UnsupportedOperationException("a partition never changes its own voters");
   }
 }

@@ -40,7 +40,8 @@ final class RandomFaultRun {
     BLOCK_PATH,
     HEAL,
     CHANGE_VOTERS,
-    TRANSFER
+    TRANSFER,
+    SLOW_NODE
   }
 
   private static final class Group {
@@ -48,6 +49,7 @@ final class RandomFaultRun {
     final List<String> initialVoters;
     final Set<String> pastMembers;
     List<String> targetVoters;
+    List<String> targetLearners = List.of();
 
     Group(int id, List<String> voters) {
       this.id = id;
@@ -130,7 +132,7 @@ final class RandomFaultRun {
       for (TestNode node : cluster.nodes) {
         if (node.isRunning() && node.isLeader(group.id)) {
           HashMachine machine = node.getMachine(group.id);
-          machine.replica.changeVoters(group.targetVoters);
+          machine.replica.changeMembers(group.targetVoters, group.targetLearners);
           for (int count = random.nextInt(4); proposing && count > 0; count--) {
             machine.proposeCommand();
           }
@@ -158,9 +160,22 @@ final class RandomFaultRun {
       case STALL_DISK -> node.disk.stallSyncs(drawDurationNs(2 * SECOND));
       case ISOLATE -> cluster.isolate(node);
       case BLOCK_PATH -> cluster.block(node, drawNode());
+      case SLOW_NODE ->
+          cluster.senderConditions.put(
+              node.name,
+              new PathConditions(
+                  drawDurationNs(400 * MS),
+                  0,
+                  random.nextBoolean() ? 0.2 : 0,
+                  random.nextBoolean() ? random.nextLong(20_000, 200_000) : 0));
       case HEAL -> cluster.heal();
       case CHANGE_VOTERS -> {
+        List<String> previous = group.targetVoters;
         group.targetVoters = drawVoters();
+        group.targetLearners =
+            previous.stream()
+                .filter(name -> !group.targetVoters.contains(name) && random.nextBoolean())
+                .toList();
         group.pastMembers.addAll(group.targetVoters);
       }
       case TRANSFER -> {
@@ -170,7 +185,7 @@ final class RandomFaultRun {
         }
       }
     }
-    if (fault == Fault.ISOLATE || fault == Fault.BLOCK_PATH) {
+    if (fault == Fault.ISOLATE || fault == Fault.BLOCK_PATH || fault == Fault.SLOW_NODE) {
       cluster.world.schedule(drawDurationNs(8 * SECOND), cluster::heal);
     }
   }
@@ -214,7 +229,10 @@ final class RandomFaultRun {
   private List<String> drawVoters() {
     List<String> names = new ArrayList<>(cluster.nodes.stream().map(node -> node.name).toList());
     Collections.shuffle(names, random);
-    int count = random.nextBoolean() ? 3 : random.nextInt(minVoterCount, names.size() + 1);
+    int count =
+        random.nextBoolean()
+            ? (names.size() >= 5 && random.nextInt(3) > 0 ? 5 : 3)
+            : random.nextInt(minVoterCount, names.size() + 1);
     return List.copyOf(names.subList(0, Math.min(count, 5)));
   }
 

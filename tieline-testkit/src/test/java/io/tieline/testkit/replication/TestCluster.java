@@ -4,6 +4,7 @@ import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class TestCluster {
   final List<TestNode> nodes = new ArrayList<>();
   PathConditions conditions = PathConditions.LOCAL;
 
+  /** By node name: the conditions of what it sends, in place of {@link #conditions}. */
+  final Map<String, PathConditions> senderConditions = new HashMap<>();
+
   private final Map<Integer, GroupHistory> histories = new TreeMap<>();
   private final Set<String> blockedPaths = new HashSet<>();
 
@@ -33,7 +37,7 @@ final class TestCluster {
     world.setConditions((from, to) ->
         !blockedPaths.isEmpty() && blockedPaths.contains(from.getHost() + to.getHost())
             ? PathConditions.BLOCKED
-            : conditions);
+            : senderConditions.getOrDefault(from.getHost(), conditions));
     if (Boolean.getBoolean("replication.log")) {
       world.setLogSink(System.out::println);
     }
@@ -72,6 +76,7 @@ final class TestCluster {
 
   void heal() {
     blockedPaths.clear();
+    senderConditions.clear();
   }
 
   /** Returns the running leader with the highest term, or null. */

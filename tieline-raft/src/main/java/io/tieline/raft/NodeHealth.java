@@ -1,0 +1,38 @@
+package io.tieline.raft;
+
+import io.tieline.runtime.Backoff;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What the replicas of one node share about its speed and that of its peers. */
+final class NodeHealth {
+  private static final int SYNC_SAMPLE_COUNT = 25;
+  private static final long MIN_SLOW_PERIOD_NS = 30_000_000_000L;
+  private static final long MAX_SLOW_PERIOD_NS = 128 * MIN_SLOW_PERIOD_NS;
+
+  /** Active, on the {@link TimeoutClock}, while this node should get no leadership. */
+  final Backoff slowPeriod = new Backoff(MIN_SLOW_PERIOD_NS, MAX_SLOW_PERIOD_NS);
+
+  /** When each peer last delayed a commit; see {@link QuorumSelector}. */
+  final Map<String, Long> peerLateTimesNs = new HashMap<>();
+
+  private final SampleWindow syncDelays = new SampleWindow(SYNC_SAMPLE_COUNT);
+  private final SampleWindow tickDelays = new SampleWindow(LatencyProbe.SAMPLE_COUNT);
+
+  void recordTick(long tickDelayNs, long syncDelayNs) {
+    tickDelays.addSample(tickDelayNs);
+    syncDelays.addSample(syncDelayNs);
+  }
+
+  /**
+   * Returns the median age of the running sync over the last second, which one stall barely moves.
+   */
+  long getSyncLatencyNs() {
+    return syncDelays.getHighestNs(SYNC_SAMPLE_COUNT / 2 + 1);
+  }
+
+  /** Returns how much of a round trip this node's own busy event loop can explain. */
+  long getLoopLatencyNs() {
+    return 2 * Math.max(0, tickDelays.getHighestNs(1));
+  }
+}
