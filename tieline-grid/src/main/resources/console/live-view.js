@@ -1,17 +1,20 @@
-/** @import { Client, View } from "tieline" */
+/** @import { View } from "tieline" */
+
+import { client } from "./session.js";
 
 const SAMPLE_INTERVAL_MS = 1000;
+const IDLE_REDRAW_LIMIT = 50;
 export const SAMPLE_COUNT = 60;
 
 /** A subscription with the last minute of its power. A stale second is a gap, not a repeated value. */
-export class LiveView {
+class LiveView {
   /** @type {(number | null)[]} */
-  samples = [];
+  samples = Array(SAMPLE_COUNT).fill(null);
+  idleRedrawCount = 0;
   #sampledSecond = 0;
 
-  /** @param {Client} client @param {string} name */
-  constructor(client, name) {
-    this.name = name;
+  /** @param {string} name */
+  constructor(name) {
     this.subscription = client.subscribe(name);
     /** @type {View} */
     this.view = this.subscription.read();
@@ -29,14 +32,30 @@ export class LiveView {
   }
 }
 
-/** Orders outages first, then overloads, then power. @param {LiveView} first @param {LiveView} second */
-export function compareSeverity(first, second) {
-  const [firstKeys, secondKeys] = [first, second].map(({ view: { value, degraded_reason } }) => [
-    (value?.deenergized_meter_count ?? Number(value?.voltage_mv === 0)) +
-      (value?.silent_meter_count ?? Number(degraded_reason === "sources_silent")) -
-      (value?.unreachable_meter_count ?? 0),
-    value?.overloaded_transformer_count ?? 0,
-    Math.abs(value?.power_w ?? 0),
-  ]);
-  return firstKeys.reduce((order, key, index) => order || secondKeys[index] - key, 0);
+/** @type {Map<string, LiveView>} */
+const liveViews = new Map();
+
+/** Subscribes to `name` for as long as redraws call this. @param {string} name */
+export function openView(name) {
+  const live = liveViews.get(name) ?? new LiveView(name);
+  liveViews.set(name, live);
+  live.idleRedrawCount = 0;
+  return live;
+}
+
+/** @param {string} name */
+export function readView(name) {
+  return openView(name).view;
+}
+
+/** Call this before each redraw. */
+export function refreshViews() {
+  for (const [name, live] of liveViews) {
+    if (live.idleRedrawCount++ < IDLE_REDRAW_LIMIT) {
+      live.refresh();
+    } else {
+      live.subscription.close();
+      liveViews.delete(name);
+    }
+  }
 }

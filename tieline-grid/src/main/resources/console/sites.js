@@ -1,46 +1,72 @@
 // A site's region_local views depend on that site alone, so their proofs show the state of the link to it.
-/** @import { LiveView } from "./live-view.js" */
 
+import { cluster, listLocalViews } from "./cluster.js";
 import { formatAge, formatCount } from "./format.js";
-import { addStatus, createText, createWidget } from "./widgets.js";
+import { readView } from "./live-view.js";
+import { Resource } from "./resource.js";
+import { client } from "./session.js";
+import { addStatus, createBadge, createList, createText, createWidget } from "./widgets.js";
 
 const POLL_INTERVAL_MS = 1000;
 
-/** @typedef {{ name: string, nodeCount: number, own: boolean, parts: LiveView[], roundTripsMs?: Record<string, number | null> | null }} Site */
+/** @type {Resource<{ sites: { name: string, round_trip_ms: Record<string, number | null> | null }[] }>} */
+export const siteLinks = new Resource("/v1/sites", POLL_INTERVAL_MS);
 
-/** @param {Site} site */
-function isCutOff({ parts }) {
-  return parts.length > 0 && parts.every(({ view }) => view.status === "stale" && view.reason === "owner_unreachable");
+function listSites() {
+  return cluster.reply?.sites ?? [];
 }
 
-/** @param {Site} site */
+/** Returns null if `site` gets no reply from `otherSite`, and undefined if that is unknown. @param {string} site @param {string} otherSite */
+function getRoundTripMs(site, otherSite) {
+  if (siteLinks.isStale() || !client.isConnected()) return undefined;
+  return siteLinks.reply?.sites.find(({ name }) => name === site)?.round_trip_ms?.[otherSite];
+}
+
+/** @param {string} site */
+function readLocalViews(site) {
+  return listLocalViews(site).map(readView);
+}
+
+/** @param {string} site */
+function isCutOff(site) {
+  const views = readLocalViews(site);
+  return views.length > 0 && views.every((view) => view.reason === "owner_unreachable");
+}
+
+/** @param {string} site */
 function describeLink(site) {
-  const [youngest] = site.parts
-    .map(({ view }) => view)
-    .sort((first, second) => (first.age_ms ?? Infinity) - (second.age_ms ?? Infinity));
+  const [youngest] = readLocalViews(site).sort(
+    (first, second) => (first.age_ms ?? Infinity) - (second.age_ms ?? Infinity),
+  );
   if (!youngest) return "no meters";
-  return isCutOff(site) ? `■ CUT OFF ${formatAge(youngest)}` : `● ${site.own ? "this site" : "link up"}`;
+  if (isCutOff(site)) return `■ CUT OFF ${formatAge(youngest)}`;
+  return site === cluster.reply?.node.site ? "● this site" : "● link up";
 }
 
-/** The link from `site` to another site, as `site` measured it. @param {Site} site @param {string} otherName */
-function createLinkLine(site, otherName) {
-  const getRoundTripMs = () => site.roundTripsMs?.[otherName];
-  const getStatus = () => (getRoundTripMs() === undefined ? "unknown" : getRoundTripMs() === null ? "stale" : "fresh");
-  const describe = () => ({ unknown: "unknown", stale: "■ NO REPLY", fresh: `● ${getRoundTripMs()} ms` })[getStatus()];
-  const line = createWidget(
-    "div",
-    "line",
-    `to ${otherName}`,
-    addStatus(getStatus, createText("span", "badge", describe)),
-  );
-  line.element.setAttribute("data-link", `${site.name}:${otherName}`);
+/** The link from `site` to another site, as `site` measured it. @param {string} site @param {string} otherSite */
+function createLinkLine(site, otherSite) {
+  const getStatus = () => {
+    const roundTripMs = getRoundTripMs(site, otherSite);
+    return roundTripMs === undefined ? "unknown" : roundTripMs === null ? "stale" : "fresh";
+  };
+  const describeStatus = () =>
+    ({ unknown: "unknown", stale: "■ NO REPLY", fresh: `● ${getRoundTripMs(site, otherSite)} ms` })[getStatus()];
+  const line = createWidget("div", "line", `to ${otherSite}`, createBadge(getStatus, describeStatus));
+  line.element.setAttribute("data-link", `${site}:${otherSite}`);
   return line;
 }
 
-/** @param {Site} site @param {Site[]} sites */
-export function createSiteCard(site, sites) {
+/** @param {string} site */
+function describeSize(site) {
+  const nodeCount = cluster.reply?.nodes.filter((node) => node.site === site).length;
+  const meterCount = readLocalViews(site).reduce((sum, view) => sum + (view.value?.meter_count ?? 0), 0);
+  return `${nodeCount} node${nodeCount === 1 ? "" : "s"} · ${formatCount(meterCount)} meters`;
+}
+
+/** @param {string} site */
+function createSiteCard(site) {
   const getStatus = () => (isCutOff(site) ? "stale" : "fresh");
-  const countMeters = () => site.parts.reduce((sum, { view }) => sum + (view.value?.meter_count ?? 0), 0);
+  const listOtherSites = () => listSites().filter((otherSite) => otherSite !== site);
   return addStatus(
     getStatus,
     createWidget(
@@ -49,48 +75,34 @@ export function createSiteCard(site, sites) {
       createWidget(
         "div",
         "line",
-        createWidget("strong", "", site.name),
-        addStatus(
-          getStatus,
-          createText("span", "badge", () => describeLink(site)),
-        ),
+        createWidget("strong", "", site),
+        createBadge(getStatus, () => describeLink(site)),
       ),
-      createText(
-        "div",
-        "muted",
-        () => `${site.nodeCount} node${site.nodeCount === 1 ? "" : "s"} · ${formatCount(countMeters())} meters`,
-      ),
-      ...sites.filter((other) => other !== site).map((other) => createLinkLine(site, other.name)),
+      createText("div", "muted", () => describeSize(site)),
+      createList("div", "", listOtherSites, String, (getOtherSite) => createLinkLine(site, getOtherSite())),
     ),
   );
 }
 
-/** Keeps the sites' round trips current. @param {import("tieline").Client} client @param {Site[]} sites */
-export async function pollSiteLinks(client, sites) {
-  for (;;) {
-    /** @type {{ sites: { name: string, round_trip_ms: Site["roundTripsMs"] }[] }} */
-    const reply = await client.request("/v1/sites").catch(() => ({ sites: [] }));
-    for (const site of sites) site.roundTripsMs = reply.sites.find(({ name }) => name === site.name)?.round_trip_ms;
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-  }
+export function createSiteCards() {
+  return createList("div", "sites", listSites, String, (getSite) => createSiteCard(getSite()));
 }
 
-/** Returns one message for the cause of all stale views; empty if there is none. @param {boolean} connected @param {Site[]} sites */
-export function describeAlarm(connected, sites) {
-  if (!connected) return "The server does not answer. Every value below is the last one received.";
-  const cutSites = sites.filter(isCutOff).map((site) => site.name);
+/** Returns one message for the cause of all stale views; empty if there is none. */
+export function describeAlarm() {
+  const sites = listSites();
+  const cutSites = sites.filter(isCutOff);
+  if (!client.isConnected()) return "The server does not answer. Every value below is the last one received.";
   if (cutSites.length)
     return `Cut off from ${cutSites.join(" and ")}. Views that depend on ${cutSites.length > 1 ? "them" : "it"} are stale; the other sites' parts of each region stay live.`;
-  const cutPairs = sites.flatMap(({ name, roundTripsMs }, index) =>
+  const cutPairs = sites.flatMap((site, index) =>
     sites
       .slice(index + 1)
-      .filter((other) => roundTripsMs?.[other.name] === null || other.roundTripsMs?.[name] === null)
-      .map((other) => `${name} and ${other.name}`),
+      .filter((otherSite) => getRoundTripMs(site, otherSite) === null || getRoundTripMs(otherSite, site) === null)
+      .map((otherSite) => `${site} and ${otherSite}`),
   );
   if (cutPairs.length)
     return `No reply between ${cutPairs.join(", and between ")}. Views that need such a link turn stale.`;
-  const lateSites = sites
-    .filter(({ parts }) => parts.some(({ view }) => view.status === "stale"))
-    .map((site) => site.name);
+  const lateSites = sites.filter((site) => readLocalViews(site).some((view) => view.status === "stale"));
   return lateSites.length ? `Some views of ${lateSites.join(" and ")} are stale. Open one to see why.` : "";
 }

@@ -1,0 +1,133 @@
+// Panels that page through /v1/queries.
+/** @import { ViewValue } from "tieline" */
+/** @import { Column } from "./tables.js" */
+/** @typedef {{ view: string, site: string, parent: string | null, lost_feed: string | null, since_unix_ms: number | null, value: ViewValue }} Match */
+/** @typedef {{ matches: Match[], total_count: number, next_cursor: string | null, topology_changing: boolean, unreachable_sites: string[] }} Page */
+/** `status` colours a count above 0. @typedef {{ name: string, title: string, status: string, columns: Column<Match>[] }} Query */
+
+import { formatCount, formatField, formatLabel, formatTime, NO_VALUE, splitViewName } from "./format.js";
+import { Resource } from "./resource.js";
+import { createPager, createPanel, createTable, createTextColumn } from "./tables.js";
+import { createLiveColumns, NAME_COLUMN } from "./views.js";
+import { createBadge, createLink } from "./widgets.js";
+
+/** A search reads every id in the cluster. */
+const SEARCH_INTERVAL_MS = 10_000;
+
+/** @type {Column<Match>} */
+const SINCE_COLUMN = createTextColumn("Since", (match) => formatTime(match.since_unix_ms));
+
+/** @param {string[]} fields @returns {Column<Match>[]} */
+function createValueColumns(...fields) {
+  return fields.map((field) =>
+    createTextColumn(formatLabel(field), (match) => formatField(field, match.value[field]), true),
+  );
+}
+
+/** @param {Match} meter */
+function describeAbsence({ lost_feed, value }) {
+  if (value.voltage_mv === 0) return "last gasp";
+  if (lost_feed !== null) return `lost feed ${lost_feed}`;
+  return value.power_w === null ? "never reported" : "no current reading";
+}
+
+/** @type {Query} */
+export const MISSING_METERS = {
+  name: "missing_meters",
+  title: "Missing meters",
+  status: "degraded",
+  columns: [
+    NAME_COLUMN,
+    SINCE_COLUMN,
+    {
+      label: "Transformer",
+      createCell: (getMatch) => {
+        const getParent = () => getMatch().parent ?? "";
+        return createLink(getParent, () => splitViewName(getParent()).id);
+      },
+    },
+    createTextColumn("Cause", describeAbsence),
+    ...createValueColumns("power_w"),
+  ],
+};
+
+/** @type {Query[]} */
+export const PROBLEM_QUERIES = [
+  {
+    name: "outages",
+    title: "Outages",
+    status: "out",
+    columns: [
+      NAME_COLUMN,
+      SINCE_COLUMN,
+      createTextColumn("Site", (match) => match.site),
+      ...createValueColumns("meter_count", "deenergized_meter_count"),
+    ],
+  },
+  {
+    name: "overloads",
+    title: "Overloads",
+    status: "out",
+    columns: [NAME_COLUMN, SINCE_COLUMN, ...createValueColumns("load_percent", "power_w", "rating_va", "held_power_w")],
+  },
+  {
+    name: "unreachable_transformers",
+    title: "Behind a lost gateway",
+    status: "stale",
+    columns: [
+      NAME_COLUMN,
+      SINCE_COLUMN,
+      createTextColumn("Feed", (match) => match.lost_feed ?? NO_VALUE),
+      createTextColumn("Meters", ({ value }) => `${value.unreachable_meter_count} of ${value.meter_count}`, true),
+    ],
+  },
+  MISSING_METERS,
+];
+
+/** @type {Query} */
+export const TRANSFORMERS = {
+  name: "transformers",
+  title: "Transformers",
+  status: "unknown",
+  columns: [
+    ...createLiveColumns("meter_count", "dark_meter_count", "power_w"),
+    ...createValueColumns("rating_va", "load_percent"),
+  ],
+};
+
+/** @type {Query} */
+export const METERS = {
+  name: "meters",
+  title: "Meters",
+  status: "unknown",
+  columns: createLiveColumns("power_w", "voltage_mv", "timestamp_ms"),
+};
+
+/** @param {Query} query @param {{ view?: string, search?: string }} filter @param {number} pageSize */
+export function createQueryPanel({ name, title, status, columns }, filter, pageSize) {
+  /** The cursor of each page up to the one that is shown. */
+  const cursors = [""];
+  const createPath = () =>
+    `/v1/queries/${name}?${new URLSearchParams({ ...filter, limit: String(pageSize), cursor: cursors.at(-1) ?? "" })}`;
+  /** @type {Resource<Page>} */
+  const page = new Resource(createPath(), filter.search ? SEARCH_INTERVAL_MS : undefined);
+  const getNextCursor = () => page.reply?.next_cursor ?? "";
+  const pager = createPager(
+    (step) => (step < 0 ? cursors.length > 1 : !cursors.includes(getNextCursor())),
+    (step) => {
+      if (step < 0) cursors.pop();
+      else cursors.push(getNextCursor());
+      page.setPath(createPath());
+    },
+  );
+  const count = createBadge(
+    () => (page.reply?.total_count ? status : "unknown"),
+    () => `${page.reply?.unreachable_sites.length ? "≥ " : ""}${formatCount(page.reply?.total_count)}`,
+  );
+  const table = createTable(
+    columns,
+    () => page.reply?.matches ?? [],
+    (match) => match.view,
+  );
+  return createPanel(title, page, count, { table, pager });
+}

@@ -1,0 +1,69 @@
+import { formatDuration } from "./format.js";
+import { requestJson } from "./session.js";
+
+const POLL_INTERVAL_MS = 2000;
+
+/** During a split, a query can take two timeouts of 1.2 s. */
+const MAX_REQUEST_DURATION_MS = 2500;
+
+/**
+ * A reply that is requested periodically for as long as `refresh` is called. A failure keeps the last reply.
+ * @template T
+ */
+export class Resource {
+  /** @type {T | null} */
+  reply = null;
+  #error = "";
+  #path;
+  #intervalMs;
+  #load;
+  /** @type {Promise<T> | null} */
+  #pendingRequest = null;
+  #requestTimeMs = -Infinity;
+  /** When the request of `reply` was sent, by the wall clock, which includes the time that the machine slept. */
+  #replyUnixMs = 0;
+
+  /** @param {string} path @param {(path: string) => Promise<T>} load */
+  constructor(path, intervalMs = POLL_INTERVAL_MS, load = requestJson) {
+    this.#path = path;
+    this.#intervalMs = intervalMs;
+    this.#load = load;
+  }
+
+  /** Requests `path` immediately and from now on. @param {string} path */
+  setPath(path) {
+    this.#path = path;
+    this.#sendRequest();
+  }
+
+  refresh() {
+    const intervalMs = this.#error ? Math.min(this.#intervalMs, POLL_INTERVAL_MS) : this.#intervalMs;
+    if (!this.#pendingRequest && performance.now() - this.#requestTimeMs >= intervalMs) this.#sendRequest();
+  }
+
+  isStale() {
+    return this.#error !== "" || Date.now() - this.#replyUnixMs > this.#intervalMs + 1.5 * MAX_REQUEST_DURATION_MS;
+  }
+
+  /** Returns why `reply` is absent or old; otherwise an empty string. */
+  describeProblem() {
+    if (this.reply === null) return this.#error ? `■ NO DATA: ${this.#error}` : "Loading…";
+    const age = formatDuration(Date.now() - this.#replyUnixMs);
+    return this.isStale() ? `■ STALE ${age}: ${this.#error || "waiting for the server"}` : "";
+  }
+
+  async #sendRequest() {
+    const requestUnixMs = Date.now();
+    const request = this.#load(this.#path);
+    this.#requestTimeMs = performance.now();
+    this.#pendingRequest = request;
+    const [outcome] = await Promise.allSettled([request]);
+    if (this.#pendingRequest !== request) return;
+    this.#pendingRequest = null;
+    this.#error = outcome.status === "rejected" ? outcome.reason.message : "";
+    if (outcome.status === "fulfilled") {
+      this.reply = outcome.value;
+      this.#replyUnixMs = requestUnixMs;
+    }
+  }
+}
