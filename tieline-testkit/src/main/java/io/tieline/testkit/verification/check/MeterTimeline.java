@@ -135,16 +135,20 @@ final class MeterTimeline {
       return !matchesAny(this::mayBeLive);
     }
 
-    /** Returns whether each candidate is current, and at most {@code maxAgeMs} old. */
+    /**
+ * Returns whether each candidate is current, and at most {@code maxAgeMs} old. A feed's outage
+ * can end with its retirement, after which its meters are silent until they report.
+ */
     boolean mustBeLive(int maxAgeMs) {
       return measuredMs[lowestSequence] >= toMs - maxAgeMs
           && !matchesAny(sequence -> !mustBeCurrent(sequence))
-          && !mayBeUnreachable();
-    }
+          && !mayBeUnreachable() && !hasFeedFaultSince(measuredMs[lowestSequence]); }
 
-    boolean mayBeUnreachable() {
+boolean mayBeUnreachable() { return hasFeedFaultSince(fromMs - FaultModel.FLAG_TIMEOUT_MS); }
+
+private boolean hasFeedFaultSince(int timeMs) {
       for (Fault fault : feedFaults) {
-        if (fault.overlaps(fromMs - FaultModel.FLAG_TIMEOUT_MS, toMs)) {
+        if (fault.overlaps(timeMs, toMs)) {
           return true;
         }
       }
