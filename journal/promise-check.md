@@ -202,6 +202,26 @@ All three ran at the same time on 1baa938, once each, with new seeds.
 The 16 machines had the [schedule of the first freeze](#runs-at-the-first-freeze). The slowest replies are within 90 ms of their
 limit. The simulator caught all nine of its planted bugs on this commit; those for real processes compile, but were not run again.
 
+The two runs on real processes are of commit 1baa938, with TLS, 16 nodes in four sites, round trips of 30 to 80 ms, armed rules, node changes and
+topology changes.
+
+| | 16 two-core virtual machines | One virtual machine, 8 cores |
+|---|---|---|
+| Duration | 1,020 s | 1,807 s |
+| Readings a second | 80,000 | 16,000 |
+| Faults | 23, with real power loss and a partition of 240 s | 352 |
+| Operations | 94 million | 50 million |
+| Violations | 0 | 0 |
+| Longest time to flag a cut | 1.08 s | 0.99 s |
+| Longest failover; heal | 1.0 s; 3.7 s | 2.1 s; 3.7 s |
+| Slowest reply to a POST | 1.45 s | 1.41 s |
+| From a reading to its command, p99 | 111 ms | 156 ms |
+| Not fresh where no fault had an effect | 0.010% | 0.004% |
+
+The 16 machines had 1% real packet loss between sites throughout, so their 0.010% includes it. It also includes the
+views that topology changes made stale. The other run is
+`verify cluster --tls --nodes-per-site 4 --meters 8000 --seconds 1800 --seed 4001`.
+
 ## Review of the tests
 
 Each change to an existing test or check from b2aac48 to 1baa938 was read by someone who had not written it, and so were the

@@ -153,13 +153,18 @@ class ScenarioVerdictTest {
   }
 
   @Test
-void acceptsSilentMetersOfRetiredFeed() {
-model.stopMeters(model.largeFeed, READ_MS - 4_000);
-model.addFault(Fault.SCENARIO, READ_MS - 4_000, READ_MS - 3_000, List.of(), List.of(model.largeFeed.getFirst().gatewayName()));
-assertRead(createRead(model.largeFeed));
-}
+  void acceptsSilentMetersOfRetiredFeed() {
+    model.stopMeters(model.largeFeed, READ_MS - 4_000);
+    model.addFault(
+        Fault.SCENARIO,
+        READ_MS - 4_000,
+        READ_MS - 3_000,
+        List.of(),
+        List.of(model.largeFeed.getFirst().gatewayName()));
+    assertRead(createRead(model.largeFeed));
+  }
 
-@Test
+  @Test
   void findsAcknowledgedReadingThatIsCountedButNotShown() {
     Read unchanged = createRead(List.of());
     model.setPower(model.plainGateway.getFirst(), FAULT_MS, RESUME_MS, 2_000);

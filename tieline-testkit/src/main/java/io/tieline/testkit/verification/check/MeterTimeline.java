@@ -136,17 +136,21 @@ final class MeterTimeline {
     }
 
     /**
- * Returns whether each candidate is current, and at most {@code maxAgeMs} old. A feed's outage
- * can end with its retirement, after which its meters are silent until they report.
- */
+     * Returns whether each candidate is current, and at most {@code maxAgeMs} old. A feed's outage
+     * can end with its retirement, after which its meters are silent until they report.
+     */
     boolean mustBeLive(int maxAgeMs) {
       return measuredMs[lowestSequence] >= toMs - maxAgeMs
           && !matchesAny(sequence -> !mustBeCurrent(sequence))
-          && !mayBeUnreachable() && !hasFeedFaultSince(measuredMs[lowestSequence]); }
+          && !mayBeUnreachable()
+          && !hasFeedFaultSince(measuredMs[lowestSequence]);
+    }
 
-boolean mayBeUnreachable() { return hasFeedFaultSince(fromMs - FaultModel.FLAG_TIMEOUT_MS); }
+    boolean mayBeUnreachable() {
+      return hasFeedFaultSince(fromMs - FaultModel.FLAG_TIMEOUT_MS);
+    }
 
-private boolean hasFeedFaultSince(int timeMs) {
+    private boolean hasFeedFaultSince(int timeMs) {
       for (Fault fault : feedFaults) {
         if (fault.overlaps(timeMs, toMs)) {
           return true;
