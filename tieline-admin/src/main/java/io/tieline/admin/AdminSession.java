@@ -132,7 +132,8 @@ public final class AdminSession implements AutoCloseable {
           node.required("name").asString(),
           node.required("site").asString(),
           Endpoint.parse(node.required("address").asString()),
-          node.required("http_url").asString());
+          node.required("http_url").asString(),
+          node.path("rack").stringValue(""));
     } catch (ExecutionException exception) {
       throw new IOException(
           HttpFailures.describeFailure(

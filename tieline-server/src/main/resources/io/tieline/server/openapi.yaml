@@ -419,6 +419,7 @@ components:
       properties:
         name: {type: string}
         site: {type: string}
+        rack: {type: [string, "null"]}
         address: {type: string, description: The binary protocol's host and port.}
         http_url: {type: string}
     Cluster:

@@ -95,13 +95,15 @@ abstract class ClusterSubcommand implements Callable<Integer> {
       for (ClusterStatus.Node node : site.nodes()) {
         lines.add(
             String.format(
-                "  node %-14s %-26s owns %d of %d  %s%s",
+                "  node %-14s %-26s owns %d of %d  %s%s%s%s",
                 node.name(),
                 node.httpUrl(),
                 node.ownedCount(),
                 node.replicaCount(),
                 node.problem().isEmpty() ? "ready" : node.problem(),
-                node.draining() ? ", draining" : ""));
+                node.draining() ? ", draining" : "",
+                node.slow() ? ", slow" : "",
+                node.rack().isEmpty() ? "" : ", rack " + node.rack()));
       }
       for (ClusterStatus.Group group : site.groups()) {
         lines.add(

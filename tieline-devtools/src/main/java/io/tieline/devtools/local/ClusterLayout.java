@@ -22,6 +22,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /** Chooses the ports of a new local cluster and writes its files. */
 final class ClusterLayout {
   private static final String HOST = "127.0.0.1";
+  private static final int RACK_COUNT = 3;
 
   /**
    * A port per pair of nodes allows blocks between nodes; larger clusters share a port per site.
@@ -49,7 +50,8 @@ final class ClusterLayout {
                 0,
                 nodeDirectory.resolve("data").toString(),
                 HOST + ":" + ports.allocatePort(),
-                nodeDirectory.resolve("node.log").toString()));
+                nodeDirectory.resolve("node.log").toString(),
+                "rack-" + ((number - 1) % RACK_COUNT + 1)));
       }
     }
     boolean ownRoutes = nodes.size() <= MAX_NODES_WITH_OWN_ROUTES;

@@ -4,6 +4,7 @@ import io.tieline.devtools.process.JavaProcess;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.runtime.Endpoint;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /** A node as listed in {@code cluster.json}. {@code address} is its binary endpoint. */
 public record LocalNode(
@@ -13,9 +14,15 @@ public record LocalNode(
     long pid,
     String dataDirectory,
     String address,
-    String logFile) {
+    String logFile,
+    String rack) {
+  public LocalNode {
+    // The files of release 0.1.0 lack this member.
+    rack = Objects.requireNonNullElse(rack, "");
+  }
+
   public NodeInfo toNodeInfo() {
-    return new NodeInfo(name, site, Endpoint.parse(address), httpUrl);
+    return new NodeInfo(name, site, Endpoint.parse(address), httpUrl, rack);
   }
 
   public JavaProcess toProcess() {
@@ -23,7 +30,7 @@ public record LocalNode(
   }
 
   LocalNode withPid(long newPid) {
-    return new LocalNode(name, site, httpUrl, newPid, dataDirectory, address, logFile);
+    return new LocalNode(name, site, httpUrl, newPid, dataDirectory, address, logFile, rack);
   }
 
   Path resolveSyncDelayFile() {

@@ -56,6 +56,7 @@ final class StatusReporter {
         MapVersions.of(directory.getMap()),
         site != null && site.isLoaded(),
         findReadinessProblem(),
+        replication.isSlow(),
         replication.getStatuses().stream().map(this::createReplicaStatus).toList());
   }
 

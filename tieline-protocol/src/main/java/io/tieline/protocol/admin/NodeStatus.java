@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param featureLevel the highest feature level that the node's release supports
  * @param siteLoaded whether the node knows that {@code cluster init} has finished with its site
  * @param readinessProblem why the node is not ready; empty if it is
+ * @param slow whether it has lost ownership for being slow, and should not get any yet
  */
 public record NodeStatus(
     NodeInfo node,
@@ -24,16 +25,18 @@ public record NodeStatus(
     MapVersions mapVersions,
     boolean siteLoaded,
     String readinessProblem,
+    boolean slow,
     List<ReplicaStatus> replicas) {
   public static NodeStatus read(WireReader input) {
     return new NodeStatus(
-        MapCodec.readNode(input),
+        MapCodec.readNode(input).withRack(input.readString()),
         input.readString(),
         input.readString(),
         input.readVarLong(),
         MapVersions.read(input),
         input.readBoolean(),
         input.readString(),
+        input.readBoolean(),
         input.readList(ReplicaStatus::read));
   }
 
@@ -41,11 +44,13 @@ public record NodeStatus(
     return mapVersions
         .write(
             MapCodec.writeNode(output, node)
+                .writeString(node.rack())
                 .writeString(application)
                 .writeString(applicationVersion)
                 .writeVarLong(featureLevel))
         .writeBoolean(siteLoaded)
         .writeString(readinessProblem)
+        .writeBoolean(slow)
         .writeList(replicas, (writer, replica) -> replica.write(writer));
   }
 

@@ -15,14 +15,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The encoding of the map records; see docs/formats/catalog.md. Equal values give equal bytes. */
 public final class MapCodec {
   private static final int PORT_BOUND = 1 << 16;
 
-  // The flags of a site map. Format version 1 has no settings.
+  // The flags of a site map. Format version 1 has neither settings nor racks.
   private static final int TOPOLOGY_STABLE = 1;
   private static final int HAS_SETTINGS = 2;
+  private static final int HAS_RACKS = 4;
 
   private MapCodec() {}
 
@@ -52,7 +54,8 @@ public final class MapCodec {
         .writeList(site.pinnedViews(), MapCodec::writePinnedView)
         .writeList(site.drainingNodes(), WireWriter::writeString)
         .writeVarLong(site.topologyVersion())
-        .writeByte((site.topologyStable() ? TOPOLOGY_STABLE : 0) | HAS_SETTINGS)
+        .writeByte((site.topologyStable() ? TOPOLOGY_STABLE : 0) | HAS_SETTINGS | HAS_RACKS)
+        .writeList(site.nodes(), (writer, node) -> writer.writeString(node.rack()))
         .writeList(site.reservedPartitions(), MapCodec::writePartition);
     return site.settings().write(site.summary().write(output));
   }
@@ -70,7 +73,7 @@ public final class MapCodec {
     return new SiteMap(
         name,
         version,
-        nodes,
+        (flags & HAS_RACKS) != 0 ? readRacks(input, nodes) : nodes,
         catalog,
         partitions,
         pinnedViews,
@@ -82,6 +85,18 @@ public final class MapCodec {
         (flags & HAS_SETTINGS) != 0 ? SiteSettings.read(input) : new SiteSettings(0, List.of()));
   }
 
+  private static List<NodeInfo> readRacks(WireReader input, List<NodeInfo> nodes) {
+    List<String> racks = input.readList(WireReader::readString);
+    if (racks.size() != nodes.size()) {
+      throw new MalformedDataException(
+          "site has " + racks.size() + " racks for " + nodes.size() + " nodes");
+    }
+    return IntStream.range(0, nodes.size())
+        .mapToObj(index -> nodes.get(index).withRack(racks.get(index)))
+        .toList();
+  }
+
+  /** Writes a node without its rack. */
   public static WireWriter writeNode(WireWriter output, NodeInfo node) {
     return output
         .writeString(node.name())

@@ -27,15 +27,24 @@ public final class RelayLayout {
 
   private RelayLayout() {}
 
-  /** Returns the names of the partition's relays in {@code site}, preferred one first. */
+  /**
+   * Returns the names of the partition's relays in {@code site}, preferred one first. Each is in
+   * another rack, as far as the site has racks.
+   */
   public static List<String> listRelays(ClusterMap map, PartitionInfo partition, SiteMap site) {
     String preferredOwner = partition.replicas().isEmpty() ? "" : partition.replicas().get(0);
     int firstIndex = Math.max(0, map.getHomeSite(partition.id()).findNodeIndex(preferredOwner));
     List<NodeInfo> nodes = site.nodes();
-    List<String> relays = new ArrayList<>();
-    for (int offset = 0; offset < Math.min(RELAY_COUNT, nodes.size()); offset++) {
-      relays.add(nodes.get((firstIndex + offset) % nodes.size()).name());
+    List<NodeInfo> relays = new ArrayList<>();
+    // The second pass over the nodes ignores their racks.
+    for (int offset = 0; offset < 2 * nodes.size() && relays.size() < RELAY_COUNT; offset++) {
+      NodeInfo node = nodes.get((firstIndex + offset) % nodes.size());
+      if (offset < nodes.size()
+          ? relays.stream().noneMatch(node::sharesRackWith)
+          : !relays.contains(node)) {
+        relays.add(node);
+      }
     }
-    return relays;
+    return relays.stream().map(NodeInfo::name).toList();
   }
 }

@@ -57,6 +57,7 @@ public record ServerConfiguration(
     root.checkKeys(
         "name",
         "site",
+        "rack",
         "data_directory",
         "listen_address",
         "advertised_address",
@@ -98,7 +99,8 @@ public record ServerConfiguration(
             name,
             site,
             advertisedAddress,
-            (secure ? "https://" : "http://") + httpHost + ":" + httpAddress.port());
+            (secure ? "https://" : "http://") + httpHost + ":" + httpAddress.port(),
+            root.getValue("rack", ServerConfiguration::parseName, ""));
     return new ServerConfiguration(
         self,
         dataDirectory,

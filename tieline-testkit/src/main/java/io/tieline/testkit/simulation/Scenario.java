@@ -45,7 +45,7 @@ public record Scenario(
     long meanFaultGapMs,
     long faultPhaseMs) {
   private static final int[] SITE_COUNTS = {1, 1, 1, 2, 2, 2, 3, 4};
-  private static final int[] NODE_COUNTS = {3, 3, 3, 3, 4, 5};
+  private static final int[] NODE_COUNTS = {3, 3, 3, 6, 4, 5};
   private static final Set<FaultKind> CROSS_SITE_KINDS =
       EnumSet.range(FaultKind.SITE_SPLIT, FaultKind.DEGRADED_SITE_LINK);
 

@@ -74,7 +74,7 @@ final class MembershipTest {
     assertThat(grid.collectStatus().sites().getFirst().nodes())
         .allSatisfy(node -> {
           assertThat(node.ownedCount()).isEqualTo(1);
-          assertThat(node.replicaCount()).isEqualTo(3);
+          assertThat(node.replicaCount()).isEqualTo(5);
         });
     assertThat(traffic.getStaleReadCount()).isZero();
     traffic.stopAndCheckCounts();

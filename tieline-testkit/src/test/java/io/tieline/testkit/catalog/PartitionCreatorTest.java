@@ -26,8 +26,10 @@ final class PartitionCreatorTest {
     assertThat(result.partitionIds()).containsExactly(4, 5);
     assertThat(result.site().partitions().subList(3, 5))
         .containsExactly(
-            new PartitionInfo(4, List.of("site-a-4", "site-a-5", "site-a-6")),
-            new PartitionInfo(5, List.of("site-a-5", "site-a-4", "site-a-6")));
+            new PartitionInfo(
+                4, List.of("site-a-4", "site-a-5", "site-a-6", "site-a-1", "site-a-2")),
+            new PartitionInfo(
+                5, List.of("site-a-5", "site-a-4", "site-a-6", "site-a-1", "site-a-2")));
     grid.world.runFor(SECOND);
     assertThat(grid.collectStatus().healthy()).isTrue();
     assertThat(

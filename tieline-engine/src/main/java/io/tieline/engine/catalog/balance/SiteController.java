@@ -4,6 +4,7 @@ import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
@@ -34,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  * any move. The groups' own logs keep every step safe, even if the request is stale.
  */
 public final class SiteController {
-  /** Request: the site's map version, the group with its replicas, whether to transfer. */
+  /**
+   * Request: the site's map version, the group with its voters, its learners, whether to transfer.
+   */
   private static final String RECONCILE_METHOD = "group.reconcile";
 
   private static final long ROUND_INTERVAL_NS = 1_000_000_000;
@@ -135,13 +138,17 @@ public final class SiteController {
     List<MovePlanner.Move> moves = new MovePlanner(site, termObserver).planMoves();
     long featureLevel =
         Math.max(site.settings().featureLevel(), termObserver.getCommonFeatureLevel(site));
-    if (moves.isEmpty() && featureLevel == site.settings().featureLevel()) {
+    List<NodeInfo> nodes = termObserver.listNodesWithRacks(site);
+    if (moves.isEmpty()
+        && nodes.equals(site.nodes())
+        && featureLevel == site.settings().featureLevel()) {
       reconcileGroups(site, termObserver);
       splitPolicy.checkPartitions(site, termObserver, loop.getNowNs());
       return;
     }
     SiteMap changed =
         site.withVersion(site.version() + 1)
+            .withNodes(nodes, site.drainingNodes())
             .withSettings(new SiteSettings(featureLevel, site.settings().changes()));
     for (MovePlanner.Move move : moves) {
       changed = changed.withGroup(move.group());
@@ -175,9 +182,15 @@ public final class SiteController {
       boolean transferring =
           freeTransferCount > 0 && startTransfer(site, group, owner.nodeName(), termObserver);
       freeTransferCount -= transferring ? 1 : 0;
-      if (transferring || !termObserver.hasMappedVoters(group)) {
+      if (transferring || !termObserver.hasTargetVoters(group)) {
+        List<String> voters = termObserver.listTargetVoters(group);
         WireWriter body =
-            MapCodec.writePartition(new WireWriter().writeVarLong(site.version()), group)
+            MapCodec.writePartition(
+                    new WireWriter().writeVarLong(site.version()),
+                    new PartitionInfo(group.id(), voters))
+                .writeList(
+                    group.replicas().stream().filter(name -> !voters.contains(name)).toList(),
+                    WireWriter::writeString)
                 .writeBoolean(transferring);
         control.call(
             endpoint,
@@ -194,6 +207,10 @@ public final class SiteController {
       SiteMap site, PartitionInfo group, String owner, SiteObserver termObserver) {
     String preferred = group.replicas().getFirst();
     boolean urgent = site.drainingNodes().contains(owner) || !group.replicas().contains(owner);
+    if (termObserver.isSlow(preferred) && !urgent) {
+      return false;
+    }
+    urgent |= termObserver.isSlow(owner);
     // Moving the catalog's leadership would gain nothing, and would restart every timeout here.
     boolean due =
         urgent
@@ -229,6 +246,7 @@ public final class SiteController {
   private void handleReconcile(WireReader request, ControlCallback reply) {
     long siteVersion = request.readVarLong();
     PartitionInfo group = MapCodec.readPartition(request);
+    List<String> learners = request.readList(WireReader::readString);
     boolean transferring = request.readBoolean();
     Replica replica = replication.findReplica(group.id());
     if (replica == null
@@ -245,7 +263,7 @@ public final class SiteController {
     if (transferring) {
       replica.transferLeadership(group.replicas().getFirst());
     } else {
-      replica.changeVoters(group.replicas());
+      replica.changeMembers(group.replicas(), learners);
     }
     reply.onSuccess(new WireWriter(0));
   }

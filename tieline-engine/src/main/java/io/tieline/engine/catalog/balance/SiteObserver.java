@@ -1,12 +1,16 @@
 package io.tieline.engine.catalog.balance;
 
+import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +106,22 @@ final class SiteObserver {
     return roundTimeNs - readyStartsNs.getOrDefault(nodeName, roundTimeNs) >= STABLE_AFTER_NS;
   }
 
+  /** Returns whether the node reports that it should own nothing. */
+  boolean isSlow(String nodeName) {
+    NodeStatus status = statuses.get(nodeName);
+    return status != null && status.slow();
+  }
+
+  /** Returns the site's nodes with the racks that their configurations now name. */
+  List<NodeInfo> listNodesWithRacks(SiteMap site) {
+    return site.nodes().stream()
+        .map(node -> {
+          NodeStatus status = statuses.get(node.name());
+          return status == null ? node : node.withRack(status.node().rack());
+        })
+        .toList();
+  }
+
   boolean isDead(String nodeName) {
     return roundTimeNs - lastAnswersNs.getOrDefault(nodeName, roundTimeNs) >= replaceAfterNs;
   }
@@ -135,11 +155,28 @@ final class SiteObserver {
         .orElse(0);
   }
 
-  /** Returns whether the group has an owner, whose voters are the map's replicas. */
-  boolean hasMappedVoters(PartitionInfo group) {
+  /**
+   * Returns the group's replicas without the dead ones, down to three. Fewer voters need a smaller
+   * majority, so the group tolerates another fault. The dead replicas stay learners, with their
+   * logs.
+   */
+  List<String> listTargetVoters(PartitionInfo group) {
+    Owner owner = owners.get(group.id());
+    List<String> voters = new ArrayList<>(group.replicas());
+    group.replicas().stream()
+        .filter(this::isDead)
+        .sorted(
+            Comparator.comparing(name -> owner != null && owner.replica().voters().contains(name)))
+        .limit(Math.max(0, voters.size() - ReplicaPolicy.MIN_REPLICA_COUNT))
+        .forEach(voters::remove);
+    return voters;
+  }
+
+  /** Returns whether the group has an owner, whose voters are {@link #listTargetVoters}. */
+  boolean hasTargetVoters(PartitionInfo group) {
     Owner owner = owners.get(group.id());
     return owner != null
-        && Set.copyOf(owner.replica().voters()).equals(Set.copyOf(group.replicas()));
+        && Set.copyOf(owner.replica().voters()).equals(Set.copyOf(listTargetVoters(group)));
   }
 
   /** Returns the group's load in events a second; 0 for the catalog. */

@@ -23,7 +23,8 @@ import java.util.function.Consumer;
 /**
  * Gets the status of every node in this site. In a large site one node of each 16 collects for the
  * others, so that the asker has 16 peers and not 250; when an answer is missing, the next round
- * uses another collector.
+ * uses another of those that answered. After a round without any answer it asks each node directly,
+ * so a dead rack hides no live node for long.
  */
 final class StatusCollector {
   /** Request: node names. Reply: the statuses of those that answered. */
@@ -35,7 +36,7 @@ final class StatusCollector {
 
   private final ControlClient control;
   private final NodeDirectory directory;
-  private final Map<Integer, Integer> collectorOffsets = new HashMap<>();
+  private final Map<Integer, String> collectorNames = new HashMap<>();
 
   StatusCollector(ControlServer server, ControlClient control, NodeDirectory directory) {
     this.control = control;
@@ -80,17 +81,27 @@ final class StatusCollector {
   }
 
   private void askCollector(int groupIndex, List<NodeInfo> group, PartialResult result) {
+    String collectorName = collectorNames.getOrDefault(groupIndex, "");
     Consumer<List<NodeStatus>> resultHandler =
         statuses -> {
-          if (statuses.size() < group.size()) {
-            collectorOffsets.merge(groupIndex, 1, Integer::sum);
+          List<String> names =
+              statuses.stream().map(status -> status.node().name()).sorted().toList();
+          if (names.size() < group.size() || !names.contains(collectorName)) {
+            collectorNames.put(
+                groupIndex,
+                names.isEmpty()
+                    ? ""
+                    : names.get((names.indexOf(collectorName) + 1) % names.size()));
           }
           result.addPart(statuses);
         };
+    Endpoint endpoint = directory.findEndpoint(collectorName);
+    if (endpoint == null) {
+      askNodes(group.stream().map(NodeInfo::name).toList(), resultHandler);
+      return;
+    }
     control.call(
-        group
-            .get(Math.floorMod(collectorOffsets.getOrDefault(groupIndex, 0), group.size()))
-            .endpoint(),
+        endpoint,
         COLLECT_METHOD,
         new WireWriter().writeList(group, (writer, node) -> writer.writeString(node.name())),
         COLLECT_TIMEOUT_NS,

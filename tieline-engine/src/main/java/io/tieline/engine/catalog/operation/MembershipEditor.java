@@ -1,6 +1,6 @@
 package io.tieline.engine.catalog.operation;
 
-import io.tieline.engine.catalog.placement.PlacementPlanner;
+import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.ClusterStatus;
@@ -155,7 +155,7 @@ public final class MembershipEditor {
               site.nodes(),
               Stream.concat(site.drainingNodes().stream(), Stream.of(nodeName)).toList());
       int remainingCount = marked.nodes().size() - marked.drainingNodes().size();
-      if (remainingCount < PlacementPlanner.REPLICA_COUNT
+      if (remainingCount < ReplicaPolicy.MIN_REPLICA_COUNT
           && site.listGroups().stream().anyMatch(group -> group.replicas().contains(nodeName))) {
         throw new IllegalArgumentException(
             "without "
@@ -165,7 +165,7 @@ public final class MembershipEditor {
                 + " would have "
                 + remainingCount
                 + " nodes for "
-                + PlacementPlanner.REPLICA_COUNT
+                + ReplicaPolicy.MIN_REPLICA_COUNT
                 + " replicas; run 'cluster add-node' first");
       }
       return marked;

@@ -1,6 +1,6 @@
 package io.tieline.engine.catalog.operation;
 
-import io.tieline.engine.catalog.placement.PlacementPlanner;
+import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.engine.partition.TopologyCommands;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
@@ -8,6 +8,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -91,8 +92,8 @@ public final class PartitionCreator {
 
   private static SiteMap reservePartitions(SiteMap site, List<String> readyNodes, int count) {
     List<String> candidates = listCandidates(site, readyNodes);
-    int replicaCount =
-        Math.min(PlacementPlanner.REPLICA_COUNT, site.nodes().size() - site.drainingNodes().size());
+    ReplicaPolicy policy = new ReplicaPolicy(site.nodes(), site.drainingNodes());
+    int replicaCount = Math.min(ReplicaPolicy.MIN_REPLICA_COUNT, policy.getReplicaCount());
     if (!site.isLoaded() || candidates.size() < replicaCount) {
       throw new IllegalStateException(
           "a new partition in site "
@@ -111,15 +112,17 @@ public final class PartitionCreator {
             .max()
             .orElseThrow();
     while (placed.size() < site.partitions().size() + count) {
-      placed.add(new PartitionInfo(++lastId, selectReplicas(placed, candidates, replicaCount)));
+      placed.add(
+          new PartitionInfo(++lastId, policy.selectReplicas(rankCandidates(placed, candidates))));
       reserved.add(placed.getLast());
     }
     return site.withReservedPartitions(reserved);
   }
 
-  /** Takes the node that owns the fewest, then those with the fewest replicas, its peers first. */
-  private static List<String> selectReplicas(
-      List<PartitionInfo> placed, List<String> candidates, int replicaCount) {
+  /**
+   * Puts the node that owns the fewest first, then its peers, then those with the fewest replicas.
+   */
+  private static List<String> rankCandidates(List<PartitionInfo> placed, List<String> candidates) {
     Comparator<String> byReplicaCount =
         Comparator.comparingLong(
             name -> placed.stream().filter(group -> group.replicas().contains(name)).count());
@@ -142,8 +145,9 @@ public final class PartitionCreator {
             Stream.of(owner),
             candidates.stream()
                 .filter(name -> !name.equals(owner))
-                .sorted(byReplicaCount.thenComparing(name -> !peers.contains(name))))
-        .limit(replicaCount)
+                .sorted(
+                    Comparator.comparingInt((String name) -> -Collections.frequency(peers, name))
+                        .thenComparing(byReplicaCount)))
         .toList();
   }
 

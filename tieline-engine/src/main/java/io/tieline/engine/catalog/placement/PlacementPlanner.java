@@ -12,23 +12,21 @@ import io.tieline.protocol.cluster.SiteSettings;
 import io.tieline.protocol.cluster.SiteSummary;
 import io.tieline.protocol.runtime.Endpoint;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * Plans a new cluster. The result depends on the set of nodes and not on their order.
  *
- * <p>A site's nodes form disjoint groups of three (the last has up to five), and a partition's
- * replicas are its owner and the owner's successors in that group. Each node therefore replicates
- * with two to four peers, however large the site is.
+ * <p>A site's nodes form replica sets, and a partition's replicas are the set of its owner. Each
+ * node therefore replicates with at most four peers, however large the site is.
  */
 public final class PlacementPlanner {
-  /** The number of replicas of a group, in a site with at least that many nodes. */
-  public static final int REPLICA_COUNT = 3;
 
   private PlacementPlanner() {}
 
@@ -68,20 +66,20 @@ public final class PlacementPlanner {
       PlacementLimits limits,
       Map<ActorAddress, Integer> partitionsByView) {
     String siteName = nodes.getFirst().site();
-    List<String> nodeNames = nodes.stream().map(NodeInfo::name).sorted().toList();
+    List<List<String>> replicasByOwner = listReplicasByOwner(nodes);
     List<ViewDefinition> views =
         graph.views().stream().filter(view -> view.site().equals(siteName)).toList();
     // A site without views gets an empty partition, which topology changes can lock and fill.
     List<List<ViewDefinition>> viewGroups =
         views.isEmpty()
             ? List.of(views)
-            : new ViewPartitioner(views).createPartitions(nodes.size(), limits);
+            : new ViewPartitioner(views).createPartitions(replicasByOwner.size(), limits);
     List<PartitionInfo> partitions = new ArrayList<>();
     List<PinnedView> pinnedViews = new ArrayList<>();
     for (int index = 0; index < viewGroups.size(); index++) {
       int partitionId = PartitionInfo.createId(siteIndex, index + 1);
-      int ownerIndex = (int) ((long) index * nodes.size() / viewGroups.size());
-      partitions.add(new PartitionInfo(partitionId, selectReplicas(nodeNames, ownerIndex)));
+      int ownerIndex = (int) ((long) index * replicasByOwner.size() / viewGroups.size());
+      partitions.add(new PartitionInfo(partitionId, replicasByOwner.get(ownerIndex)));
       for (ViewDefinition view : viewGroups.get(index)) {
         partitionsByView.put(view.address(), partitionId);
         if (settings.schemas().get(settings.findTypeIndex(view.address().type())).pinned()) {
@@ -90,8 +88,7 @@ public final class PlacementPlanner {
       }
     }
     PartitionInfo catalog =
-        new PartitionInfo(
-            PartitionInfo.createId(siteIndex, 0), selectReplicas(nodeNames, nodes.size() - 1));
+        new PartitionInfo(PartitionInfo.createId(siteIndex, 0), replicasByOwner.getLast());
     return new SiteMap(
         siteName,
         1,
@@ -107,14 +104,17 @@ public final class PlacementPlanner {
         SiteSettings.INITIAL);
   }
 
-  private static List<String> selectReplicas(List<String> nodeNames, int ownerIndex) {
-    int lastGroupIndex = Math.max(0, nodeNames.size() / REPLICA_COUNT - 1);
-    int groupIndex = Math.min(ownerIndex / REPLICA_COUNT, lastGroupIndex);
-    int start = groupIndex * REPLICA_COUNT;
-    int size = groupIndex == lastGroupIndex ? nodeNames.size() - start : REPLICA_COUNT;
-    return IntStream.range(0, Math.min(size, REPLICA_COUNT))
-        .mapToObj(offset -> nodeNames.get(start + (ownerIndex - start + offset) % size))
-        .toList();
+  /** Returns, for each node that is not a spare, its replica set with that node first. */
+  private static List<List<String>> listReplicasByOwner(List<NodeInfo> nodes) {
+    Map<String, List<String>> replicasByOwner = new LinkedHashMap<>();
+    for (List<String> set : new ReplicaPolicy(nodes, List.of()).createReplicaSets()) {
+      List<String> replicas = new ArrayList<>(set);
+      for (String owner : set) {
+        replicasByOwner.putIfAbsent(owner, List.copyOf(replicas));
+        Collections.rotate(replicas, -1);
+      }
+    }
+    return List.copyOf(replicasByOwner.values());
   }
 
   private static Map<String, List<NodeInfo>> groupBySite(List<NodeInfo> nodes) {

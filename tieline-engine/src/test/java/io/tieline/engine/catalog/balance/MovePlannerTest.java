@@ -135,7 +135,7 @@ class MovePlannerTest {
               .toList();
       statuses.put(
           node.name(),
-          new NodeStatus(node, "test", "1", 1, MapVersions.of(null), true, "", replicas));
+          new NodeStatus(node, "test", "1", 1, MapVersions.of(null), true, "", false, replicas));
     }
     return statuses;
   }

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlacementPlannerTest {
@@ -49,10 +50,13 @@ final class PlacementPlannerTest {
     Placement placement = plan(createLeaves(6_000), createNodes("a", nodeCount));
     SiteMap site = placement.sites().getFirst();
 
-    int partitionsPerNode = site.partitions().size() / nodeCount;
-    int replicaCount = Math.min(3, nodeCount);
+    int replicaCount = nodeCount >= 5 ? 5 : Math.min(3, nodeCount);
+    int ownerCount = nodeCount - nodeCount % replicaCount;
+    int partitionsPerNode = site.partitions().size() / ownerCount;
+
     assertThat(partitionsPerNode).isPositive();
-    for (NodeInfo node : site.nodes()) {
+    assertThat(site.listGroups()).allMatch(group -> group.replicas().size() == replicaCount);
+    for (NodeInfo node : site.nodes().subList(0, ownerCount)) {
       List<PartitionInfo> hosted =
           site.partitions().stream()
               .filter(group -> group.replicas().contains(node.name()))
@@ -62,7 +66,7 @@ final class PlacementPlannerTest {
           .filteredOn(group -> group.replicas().getFirst().equals(node.name()))
           .hasSize(partitionsPerNode);
       assertThat(hosted.stream().flatMap(group -> group.replicas().stream()).distinct())
-          .hasSizeLessThanOrEqualTo(5);
+          .hasSize(replicaCount);
     }
     List<Long> sizes =
         placement.viewsByPartition().values().stream()
@@ -72,6 +76,34 @@ final class PlacementPlannerTest {
     assertThat(sizes)
         .allSatisfy(size ->
             assertThat((double) size).isBetween(0.7 * meanSize, Math.min(1.3 * meanSize, 4_800)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AABC, 1, 3",
+    "AABBCC, 2, 5",
+    "AAAAABBBBBCCCCC, 2, 15",
+    "AAAAAAAABC, 3, 8",
+    "AAAAAABBCC, 2, 8",
+    "AAAAABBBBB, 3, 10",
+    "AAAAA, 5, 5"
+  })
+  void spreadsEachGroupOverRacks(String racks, long maxCountPerRack, int usedNodeCount) {
+    List<NodeInfo> nodes = new ArrayList<>();
+    createNodes("a", racks.length())
+        .forEach(node -> nodes.add(node.withRack(racks.substring(nodes.size(), nodes.size() + 1))));
+    List<PartitionInfo> groups = plan(createLeaves(600), nodes).sites().getFirst().listGroups();
+
+    for (PartitionInfo group : groups) {
+      assertThat(
+              nodes.stream()
+                  .filter(node -> group.replicas().contains(node.name()))
+                  .collect(Collectors.groupingBy(NodeInfo::rack, Collectors.counting()))
+                  .values())
+          .allMatch(count -> count <= maxCountPerRack);
+    }
+    assertThat(groups.stream().flatMap(group -> group.replicas().stream()).distinct())
+        .hasSize(usedNodeCount);
   }
 
   @Test

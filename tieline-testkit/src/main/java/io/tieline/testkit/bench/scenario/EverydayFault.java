@@ -28,7 +28,7 @@ enum EverydayFault {
   PAUSE,
   KILL,
   CUT_TWO,
-  /** Kills a third of the site: the node and every third one from it. */
+
   KILL_RACK,
   /** Kills the node and, 8 s later, restarts its neighbor. */
   KILL_THEN_RESTART,
@@ -39,7 +39,6 @@ enum EverydayFault {
   /** Kills every node of the site, and starts all but this one. */
   POWER_LOSS;
 
-  private static final int RACK_COUNT = 3;
   private static final Duration SYNC_DELAY = Duration.ofMillis(400);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(8);
   private static final Duration CPU_TIME_SLICE = Duration.ofMillis(20);
@@ -91,10 +90,7 @@ enum EverydayFault {
       case KILL -> killNodes(List.of(node));
       case CUT_TWO -> isolateNodes(cluster, siteNodes.subList(0, 2));
       case KILL_RACK ->
-          killNodes(
-              siteNodes.stream()
-                  .filter(other -> siteNodes.indexOf(other) % RACK_COUNT == 0)
-                  .toList());
+          killNodes(siteNodes.stream().filter(other -> other.rack().equals(node.rack())).toList());
       case KILL_THEN_RESTART -> {
         Repair repair = killNodes(List.of(node));
         Thread.sleep(RESTART_DELAY);

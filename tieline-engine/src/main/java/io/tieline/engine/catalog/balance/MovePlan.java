@@ -1,0 +1,171 @@
+package io.tieline.engine.catalog.balance;
+
+import io.tieline.engine.catalog.placement.ReplicaPolicy;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The moves of one round, and the loads that they lead to.
+ *
+ * <p>Throttling: a node that receives a replica is busy, and at most a tenth of the nodes are.
+ */
+final class MovePlan {
+  private static final int NODES_PER_MOVE = 10;
+
+  /** A new pair of peers costs as much as this share of the moved partition's load. */
+  private static final double NEW_PEER_COST = 0.4;
+
+  final ReplicaPolicy policy;
+  final List<String> drainingNodes;
+
+  /** The nodes that are neither dead nor draining. */
+  final List<String> usableNodes;
+
+  final Map<String, Double> ownerLoads = new HashMap<>();
+  final Map<String, Double> replicaLoads = new HashMap<>();
+  final List<MovePlanner.Move> moves = new ArrayList<>();
+
+  private final SiteObserver observer;
+  private final Map<Integer, List<String>> replicasByGroup = new HashMap<>();
+  private final Map<String, Set<String>> peers = new HashMap<>();
+  private final Map<String, Integer> moveCounts = new HashMap<>();
+  private int freeMoveCount;
+
+  MovePlan(SiteMap site, SiteObserver observer) {
+    this.observer = observer;
+    drainingNodes = site.drainingNodes();
+    policy = new ReplicaPolicy(site.nodes(), drainingNodes);
+    usableNodes =
+        site.nodes().stream()
+            .map(NodeInfo::name)
+            .filter(name -> !site.drainingNodes().contains(name) && !observer.isDead(name))
+            .toList();
+    freeMoveCount = Math.max(1, site.nodes().size() / NODES_PER_MOVE);
+    for (PartitionInfo group : site.listGroups()) {
+      replicasByGroup.put(group.id(), group.replicas());
+      ownerLoads.merge(group.replicas().getFirst(), observer.getLoad(group.id()), Double::sum);
+      for (String name : group.replicas()) {
+        replicaLoads.merge(name, observer.getLoad(group.id()), Double::sum);
+        peers.computeIfAbsent(name, ignored -> new HashSet<>()).addAll(group.replicas());
+      }
+      reserveRunningMove(group);
+    }
+  }
+
+  /** A move to a node that is down waits for that node or its timeout, and must block no other. */
+  private void reserveRunningMove(PartitionInfo group) {
+    SiteObserver.Owner owner = observer.findOwner(group.id());
+    if (owner != null) {
+      group.replicas().stream()
+          .filter(name -> observer.isReady(name) && !owner.replica().voters().contains(name))
+          .forEach(this::reserveMove);
+    }
+  }
+
+  boolean hasFreeMove() {
+    return freeMoveCount > 0;
+  }
+
+  /** Returns the number of moves in which the node takes part. */
+  int countMoves(String nodeName) {
+    return moveCounts.getOrDefault(nodeName, 0);
+  }
+
+  boolean isBusy(String nodeName) {
+    return countMoves(nodeName) > 0;
+  }
+
+  void markBusy(String nodeName) {
+    moveCounts.merge(nodeName, 1, Integer::sum);
+  }
+
+  void reserveMove(String target) {
+    markBusy(target);
+    freeMoveCount--;
+  }
+
+  /**
+   * Returns the node that should join {@code remaining} in a group. One that already shares a group
+   * with all of them comes first, so that a replica set stays one set.
+   */
+  @Nullable String findSpare(
+      PartitionInfo group, List<String> remaining, Predicate<String> eligible) {
+    double newPeerCost = NEW_PEER_COST * Math.max(1, observer.getLoad(group.id()));
+    Set<String> setMembers =
+        replicasByGroup.values().stream()
+            .filter(replicas -> replicas.containsAll(remaining))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    return usableNodes.stream()
+        .filter(name -> !group.replicas().contains(name) && eligible.test(name))
+        .min(
+            Comparator.comparing(observer::isSlow)
+                .thenComparing(name -> !setMembers.contains(name))
+                .thenComparingDouble(name ->
+                    getLoad(replicaLoads, name)
+                        + newPeerCost
+                            * remaining.stream()
+                                .filter(
+                                    other -> !peers.getOrDefault(name, Set.of()).contains(other))
+                                .count()))
+        .orElse(null);
+  }
+
+  void moveOwner(PartitionInfo group, String target, String reason) {
+    ownerLoads.merge(group.replicas().getFirst(), -observer.getLoad(group.id()), Double::sum);
+    ownerLoads.merge(target, observer.getLoad(group.id()), Double::sum);
+    List<String> replicas = listOtherReplicas(group, target);
+    replicas.addFirst(target);
+    addMove(group, replicas, reason);
+  }
+
+  /** Adds a replica if {@code source} is null, and removes one if {@code target} is. */
+  void moveReplica(
+      PartitionInfo group, @Nullable String source, @Nullable String target, String reason) {
+    List<String> replicas = listOtherReplicas(group, source);
+    if (source != null) {
+      replicaLoads.merge(source, -observer.getLoad(group.id()), Double::sum);
+    }
+    if (target != null) {
+      replicas.add(target);
+      replicaLoads.merge(target, observer.getLoad(group.id()), Double::sum);
+      reserveMove(target);
+    }
+    addMove(group, replicas, reason);
+  }
+
+  private void addMove(PartitionInfo group, List<String> replicas, String reason) {
+    replicasByGroup.put(group.id(), replicas);
+    moves.add(new MovePlanner.Move(new PartitionInfo(group.id(), List.copyOf(replicas)), reason));
+  }
+
+  static List<String> listOtherReplicas(PartitionInfo group, @Nullable String excludedName) {
+    List<String> replicas = new ArrayList<>(group.replicas());
+    replicas.remove(excludedName);
+    return replicas;
+  }
+
+  @Nullable String findLeastLoadedOwner(PartitionInfo group, Predicate<String> eligible) {
+    return group.replicas().stream()
+        .filter(name -> usableNodes.contains(name) && eligible.test(name))
+        .min(
+            Comparator.comparing(observer::isSlow)
+                .thenComparingDouble(name -> getLoad(ownerLoads, name)))
+        .orElse(null);
+  }
+
+  static double getLoad(Map<String, Double> loads, String nodeName) {
+    return loads.getOrDefault(nodeName, 0.0);
+  }
+}
