@@ -7,14 +7,17 @@ import io.tieline.runtime.EventLoop;
  *
  * <p>The estimate advances with this node's monotonic clock, so it is independent of this node's
  * wall clock and remains usable while the peer is down. A delayed frame can only lower the offset
- * between the clocks, so the highest offset of the last two windows is used.
+ * between the clocks, so the highest offset of the last two windows is used. A window outlasts the
+ * queue of a slow link, unless the peer's timestamps show that its clock was set back.
  */
 final class PeerClock {
-  private static final long WINDOW_NS = 1_000_000_000;
+  private static final long WINDOW_NS = 30_000_000_000L;
+  private static final long WINDOW_AFTER_STEP_NS = 1_000_000_000;
 
   private final EventLoop loop;
   private final TimeoutClock timeoutClock;
-  private long windowEndNs;
+  private long windowStartNs;
+  private long highestWallClockMs = Replica.NO_TIME;
   private long offsetMs = Replica.NO_TIME;
   private long previousOffsetMs = Replica.NO_TIME;
 
@@ -25,9 +28,11 @@ final class PeerClock {
 
   void recordSample(long peerWallClockMs) {
     long nowNs = timeoutClock.getTimeNs();
-    if (nowNs >= windowEndNs) {
-      windowEndNs = nowNs + WINDOW_NS;
-      previousOffsetMs = offsetMs;
+    highestWallClockMs = Math.max(highestWallClockMs, peerWallClockMs);
+    long elapsedNs = nowNs - windowStartNs;
+    if (elapsedNs >= (peerWallClockMs < highestWallClockMs ? WINDOW_AFTER_STEP_NS : WINDOW_NS)) {
+      windowStartNs = nowNs;
+      previousOffsetMs = elapsedNs < 2 * WINDOW_NS ? offsetMs : Replica.NO_TIME;
       offsetMs = Replica.NO_TIME;
     }
     offsetMs = Math.max(offsetMs, peerWallClockMs - getElapsedMs());
