@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How one group without a leader would be recovered.
  *
- * @param source the reachable replica with the best log; null if none has data
+ * @param source the reachable replica with the best log; null if none has data, or if the group
+ *     needs no recovery
  * @param unreachableMembers the voters that did not answer
  * @param risk what may be lost, for the operator
  */

@@ -77,11 +77,38 @@ public final class RecoveryPlanner {
     reports.stream()
         .filter(NodeReport::reachable)
         .forEach(report -> unreachable.remove(report.node().name()));
+    if (canElectLeader(voters, unreachable, replicas)) {
+      return new RecoveryPlan(
+          group.id(),
+          null,
+          List.copyOf(unreachable),
+          "Enough of "
+              + voters
+              + " are running to elect a leader, so a recovery could create a second owner. Repair the network between them.");
+    }
     String risk =
         best == null
             ? "No reachable node has its data. Start one of " + voters + " with its disk."
-            : describeLoss(voters, replicas) + describeFork(unreachable);
+            : describeLoss(voters, replicas) + describeFork(voters, unreachable);
     return new RecoveryPlan(group.id(), best, List.copyOf(unreachable), risk);
+  }
+
+  /**
+   * Of up to three voters, the others are no quorum without the recovered one, so this is false.
+   */
+  private static boolean canElectLeader(
+      List<String> voters, List<String> unreachable, List<Source> replicas) {
+    List<Source> present =
+        replicas.stream().filter(replica -> voters.contains(replica.node().name())).toList();
+    return voters.size() > 3
+        && (2 * present.stream().filter(replica -> replica.status().joined()).count()
+                > voters.size()
+            || (2 * present.size() > voters.size()
+                && isExtendedQuorum(voters.size() - unreachable.size(), voters)));
+  }
+
+  private static boolean isExtendedQuorum(int count, List<String> voters) {
+    return count > voters.size() / 2 + 1;
   }
 
   private static String describeLoss(List<String> voters, List<Source> replicas) {
@@ -102,12 +129,17 @@ public final class RecoveryPlanner {
             + " restarted from an old or damaged disk.";
   }
 
-  private static String describeFork(List<String> unreachable) {
+  private static String describeFork(List<String> voters, List<String> unreachable) {
+    if (isExtendedQuorum(unreachable.size(), voters)) {
+      return " Make sure that "
+          + unreachable
+          + " are stopped and not only cut off. Together they could elect a second owner, so start one, and the others once it is ready.";
+    }
     return unreachable.isEmpty()
         ? ""
         : " Make sure that "
             + unreachable
             + " are stopped and not only cut off;"
-            + " their copies will be overwritten when they return.";
+            + " keep them stopped until the reachable nodes are ready. Their copies will be overwritten when they return.";
   }
 }

@@ -91,7 +91,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
   private GroupResult executePlan(AdminSession session, RecoveryPlan plan)
       throws InterruptedException {
     RecoveryPlan.Source source = plan.source();
-    String failure = source == null ? "there is no replica to continue from" : "";
+    String failure = source == null ? "no replica was chosen" : "";
     if (confirmed && source != null) {
       try {
         session.runOperation(admin -> new RecoveryPlanner(admin).forceRecovery(source));

@@ -97,6 +97,22 @@ class ForcedRecoveryTest extends ThreeVoterFixture {
   }
 
   @Test
+  void fiveVotersAreRecoveredOnlyWithoutAReachableQuorum() {
+    List<String> voters = List.of("a", "b", "c", "d", "e");
+    changeVoters(voters);
+    cluster.waitForReplication(GROUP, voters);
+    a.kill();
+    cluster.nodes.forEach(cluster::isolate);
+    assertStaysLeaderless();
+    assertThat(createPlans().getFirst().source()).isNull();
+
+    List.of(b, c).forEach(TestNode::kill);
+    assertThat(createPlans().getFirst().source()).isNotNull();
+    cluster.getNode("d").kill();
+    assertThat(createPlans().getFirst().risk()).contains("could elect a second owner");
+  }
+
+  @Test
   void groupWithoutAReachableReplicaCannotBeRecovered() {
     List.of(a, b, c).forEach(TestNode::kill);
     assertThat(createPlans().getFirst().source()).isNull();
