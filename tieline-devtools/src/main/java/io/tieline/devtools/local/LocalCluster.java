@@ -116,7 +116,7 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     network.heal();
-    waitForNodes(getNodes(), "/healthz");
+    waitForNodes("/healthz");
   }
 
   /** Runs {@code cluster init} with {@code graph}. */
@@ -140,12 +140,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every node reports that it is ready. */
   public void waitUntilReady() throws IOException, InterruptedException {
-    waitForNodes(getNodes(), "/readyz");
+    waitForNodes("/readyz");
   }
 
-  /** Waits until {@code node} reports that it is ready. */
-  public void waitUntilReady(LocalNode node) throws IOException, InterruptedException {
-    waitForNodes(List.of(node), "/readyz");
+  /** Returns whether {@code node} reports within {@code timeout} that it is ready. */
+  public boolean waitUntilReady(LocalNode node, Duration timeout)
+      throws IOException, InterruptedException {
+    try (HttpClient http = getCredentials().createHttpClient()) {
+      return pollNode(http, node, "/readyz", timeout).isEmpty();
+    }
   }
 
   public boolean isInitialized() throws IOException {
@@ -260,47 +263,54 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void waitForNodes(List<LocalNode> nodes, String path)
-      throws IOException, InterruptedException {
+  private void waitForNodes(String path) throws IOException, InterruptedException {
     try (HttpClient http = getCredentials().createHttpClient()) {
-      for (LocalNode node : nodes) {
-        HttpRequest request =
-            HttpRequest.newBuilder(URI.create(node.httpUrl() + path))
-                .timeout(Duration.ofSeconds(5))
-                .build();
-        AtomicReference<String> lastAnswer = new AtomicReference<>("");
-        boolean answered =
-            Polling.waitUntil(
-                () -> {
-                  if (!node.toProcess().isRunning()) {
-                    throw new IOException(
-                        "node "
-                            + node.name()
-                            + " has stopped; "
-                            + node.logFile()
-                            + " ends with:\n"
-                            + node.toProcess().readLogTail());
-                  }
-                  try {
-                    HttpResponse<String> response =
-                        http.send(request, HttpResponse.BodyHandlers.ofString());
-                    lastAnswer.set(response.body());
-                    return response.statusCode() == 200;
-                  } catch (IOException exception) {
-                    lastAnswer.set(exception.toString());
-                    return false;
-                  }
-                },
-                START_TIMEOUT);
-        if (!answered) {
-          throw new IOException(
-              request.uri()
-                  + " did not return 200 within "
-                  + START_TIMEOUT.toSeconds()
-                  + " s: "
-                  + lastAnswer.get());
+      for (LocalNode node : getNodes()) {
+        String problem = pollNode(http, node, path, START_TIMEOUT);
+        if (!problem.isEmpty()) {
+          throw new IOException(problem);
         }
       }
     }
+  }
+
+  /** Returns an empty string once {@code path} returns 200, or else the last answer. */
+  private static String pollNode(HttpClient http, LocalNode node, String path, Duration timeout)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(node.httpUrl() + path))
+            .timeout(Duration.ofSeconds(5))
+            .build();
+    AtomicReference<String> lastAnswer = new AtomicReference<>("");
+    boolean answered =
+        Polling.waitUntil(
+            () -> {
+              if (!node.toProcess().isRunning()) {
+                throw new IOException(
+                    "node "
+                        + node.name()
+                        + " has stopped; "
+                        + node.logFile()
+                        + " ends with:\n"
+                        + node.toProcess().readLogTail());
+              }
+              try {
+                HttpResponse<String> response =
+                    http.send(request, HttpResponse.BodyHandlers.ofString());
+                lastAnswer.set(response.body());
+                return response.statusCode() == 200;
+              } catch (IOException exception) {
+                lastAnswer.set(exception.toString());
+                return false;
+              }
+            },
+            timeout);
+    return answered
+        ? ""
+        : request.uri()
+            + " did not return 200 within "
+            + timeout.toSeconds()
+            + " s: "
+            + lastAnswer.get();
   }
 }

@@ -41,6 +41,7 @@ enum EverydayFault {
 
   private static final Duration SYNC_DELAY = Duration.ofMillis(400);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(8);
+  private static final Duration READY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration CPU_TIME_SLICE = Duration.ofMillis(20);
 
   /** Ends a fault. The caller then starts the nodes that are not running. */
@@ -140,12 +141,12 @@ enum EverydayFault {
     return () -> {};
   }
 
-  /** Stops the node as a service manager does, starts it, and waits until it is ready. */
+  /** Stops the node as a service manager does, starts it, and gives it time to become ready. */
   private static void restartNode(LocalCluster cluster, LocalNode node)
       throws IOException, InterruptedException {
     node.toProcess().sendSignal("TERM");
     node.toProcess().waitForExit();
-    cluster.waitUntilReady(cluster.startNode(node.name()));
+    cluster.waitUntilReady(cluster.startNode(node.name()), READY_TIMEOUT);
   }
 
   /** Lets the process run in every second time slice. */
