@@ -31,6 +31,8 @@ final class PartitionCreatorTest {
             new PartitionInfo(
                 5, List.of("site-a-5", "site-a-4", "site-a-6", "site-a-1", "site-a-2")));
     grid.world.runFor(SECOND);
+    // The first groups grow to five voters meanwhile.
+    grid.world.runFor(15 * GridFixture.SECOND);
     assertThat(grid.collectStatus().healthy()).isTrue();
     assertThat(
             grid.locateMeters(grid.cluster.addClient(HOME).getDirectory(), List.of("absent"))
