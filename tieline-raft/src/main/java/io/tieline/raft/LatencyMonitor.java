@@ -96,6 +96,8 @@ final class LatencyMonitor {
         probe == null || !request.requestsReport() || !group.hasJoined()
             ? LatencyProbe.UNKNOWN
             : probe.getQuorumLatencyNs(peer.getName(), MIN_REPORT_SAMPLE_COUNT);
+    // A busy follower reads the leader's entries late, which is not the leader's fault.
+    latencyNs += latencyNs == LatencyProbe.UNKNOWN ? 0 : context.health.getLoopLatencyNs();
     group.respond(
         peer,
         QuorumRound.NONE,

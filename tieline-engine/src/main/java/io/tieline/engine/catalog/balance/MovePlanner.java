@@ -70,6 +70,7 @@ final class MovePlanner {
 
   private boolean isSettled() {
     return observer.hasLoadHistory()
+        && !observer.hasRecentFault()
         && !isLoadChanging(group -> true, MAX_SITE_LOAD_CHANGE)
         && plan.usableNodes.stream().allMatch(observer::isStable)
         && site.listGroups().stream().allMatch(observer::hasTargetVoters);

@@ -29,6 +29,9 @@ final class SiteObserver {
   /** Long bursts of load would otherwise move an owner back and forth. */
   private static final long OWNER_MOVE_INTERVAL_NS = 120_000_000_000L;
 
+  /** Each move pauses writes, which should not add to the lag of a recent fault. */
+  private static final long FAULT_QUIET_PERIOD_NS = 30_000_000_000L;
+
   /** The replica that owns a group, as it last reported. */
   record Owner(String nodeName, ReplicaStatus replica) {}
 
@@ -42,6 +45,7 @@ final class SiteObserver {
   private Map<Integer, Owner> owners = Map.of();
   private long roundTimeNs;
   private long roundCount;
+  private long quietPeriodEndNs = Long.MIN_VALUE;
 
   SiteObserver(long replaceAfterNs) {
     this.replaceAfterNs = replaceAfterNs;
@@ -52,6 +56,9 @@ final class SiteObserver {
     for (NodeInfo node : site.nodes()) {
       nodeNames.add(node.name());
       NodeStatus status = newStatuses.get(node.name());
+      if (status == null ? !isDead(node.name()) : status.slow() && !isSlow(node.name())) {
+        quietPeriodEndNs = nowNs + FAULT_QUIET_PERIOD_NS;
+      }
       if (status != null || !lastAnswersNs.containsKey(node.name())) {
         lastAnswersNs.put(node.name(), nowNs);
       }
@@ -91,6 +98,11 @@ final class SiteObserver {
   /** Records that balancing has moved the group's owner in this round. */
   void recordOwnerMove(int groupId) {
     ownerMoveTimesNs.put(groupId, roundTimeNs);
+  }
+
+  /** Returns whether a node has recently stopped answering or become slow. */
+  boolean hasRecentFault() {
+    return roundTimeNs < quietPeriodEndNs;
   }
 
   boolean hasRecentOwnerMove(int groupId) {
