@@ -28,6 +28,9 @@ final class EventOrder {
   /** A current reading is overtaken by at most this many sequences. */
   private static final long MAX_REORDER_DISTANCE = 1_000;
 
+  /** A step that a source's sequence usually covers within this time is no jump. */
+  private static final long MAX_ORDINARY_STEP_MS = TimeUnit.MINUTES.toMillis(30);
+
   private long wallClockMs;
   private boolean backfill;
 
@@ -70,15 +73,38 @@ final class EventOrder {
     if (sequence >= upper.first) {
       return newest || hasUnsetClock(sequence, timestampMs, upper);
     }
-    if (index > 0 && history.bounds.getRange(index - 1).maxMs > upper.minMs) {
-      // The clock stepped back inside this gap, so its readings may well have later timestamps.
+    Range lower = history.bounds.getRange(Math.max(0, index - 1));
+    if (index > 0 && lower.maxMs > upper.minMs) {
+      // The clock stepped back inside this gap. The readings before that step have later timestamps
+      // than the head, but those continue the lower range.
       return newest
           && upper.first - sequence > MAX_REORDER_DISTANCE
-          && isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS);
+          && (timestampMs < lower.maxMs || isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS));
     }
     return newest
         || precedesFutureRange(timestampMs, upper)
-        || hasUnsetClock(sequence, timestampMs, history.bounds.getRange(Math.max(0, index - 1)));
+        || hasUnsetClock(sequence, timestampMs, lower);
+  }
+
+  /**
+   * Returns whether an event of the {@code active} history's generation is older than the head,
+   * although its sequence is far above it.
+   */
+  boolean contradictsHead(History active, long sequence, long timestampMs) {
+    long headTimestampMs = active.getHeadTimestampMs();
+    long step = sequence - active.getHeadSequence();
+    if (timestampMs >= headTimestampMs
+        || sequence == timestampMs
+        || active.hasTimestampHead()
+        || step <= MAX_REORDER_DISTANCE
+        || step <= active.bounds.estimateSequencesPerMs() * MAX_ORDINARY_STEP_MS) {
+      return false;
+    }
+    // The alternative is a clock that was set back during a long outage. Its current readings meet
+    // the last two conditions for at most two minutes.
+    return backfill
+        || headTimestampMs - timestampMs <= MAX_CURRENT_OFFSET_MS
+        || isCurrent(headTimestampMs, MAX_CURRENT_OFFSET_MS);
   }
 
   /**

@@ -70,8 +70,12 @@ final class HistoryEditor {
     if (index >= 0 && sequence <= source.getHistory(index).getHeadSequence()) {
       return recordBelowHead(index, sequence, timestampMs);
     }
+    History active = source.getActiveHistory();
+    if (generation == active.generation && order.contradictsHead(active, sequence, timestampMs)) {
+      return SequenceOutcome.CONFLICT;
+    }
     if (index == source.getActiveIndex()) {
-      appendHead(source.getActiveHistory(), tail, sequence, timestampMs);
+      appendHead(active, tail, sequence, timestampMs);
       return SequenceOutcome.NEWEST;
     }
     return recordInactiveHead(index, generation, sequence, timestampMs);

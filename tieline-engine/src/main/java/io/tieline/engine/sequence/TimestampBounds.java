@@ -80,6 +80,17 @@ final class TimestampBounds {
     return index;
   }
 
+  /** Returns the rate of the sequence in the last range that has a duration, or 0. */
+  double estimateSequencesPerMs() {
+    for (int index = count - 1; index >= 0; index--) {
+      Range range = ranges[index];
+      if (range.maxMs > range.minMs) {
+        return (double) (range.last - range.first) / (range.maxMs - range.minMs);
+      }
+    }
+    return 0;
+  }
+
   /** Adds a new event. Inside the last range, its timestamp must not be above the head's. */
   void addEvent(long sequence, long timestampMs) {
     int index = findRange(sequence);

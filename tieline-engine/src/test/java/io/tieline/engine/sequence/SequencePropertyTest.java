@@ -82,7 +82,7 @@ class SequencePropertyTest {
         check.accept(new SplittableRandom(seed));
       } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError(
-            "replay with: mvn test -pl tieline-core -am -Dtest=SequencePropertyTest -Dsurefire.failIfNoSpecifiedTests=false -DseedCount=1 -Dseed="
+            "replay with: mvn test -pl tieline-engine -am -Dtest=SequencePropertyTest -Dsurefire.failIfNoSpecifiedTests=false -DseedCount=1 -Dseed="
                 + seed,
             failure);
       }

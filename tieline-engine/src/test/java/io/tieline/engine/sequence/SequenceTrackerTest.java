@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.protocol.ingest.EventValidator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which events are shown, late, duplicates or contradictions. */
@@ -122,11 +123,54 @@ class SequenceTrackerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, HOUR_MS, YEAR_MS, -HOUR_MS})
+  @ValueSource(longs = {0, HOUR_MS, YEAR_MS})
   void reportsReadingsAfterAFarFutureSequenceAsConflicts(long clockErrorMs) {
     assertCurrentReadings(1, 5, 0, NEWEST);
     assertCurrentReadings(4_000_000_000L, 4_000_000_000L, clockErrorMs, NEWEST);
     assertCurrentReadings(6, 100, 0, CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, HOUR_MS, -HOUR_MS})
+  void reportsReadingsAfterAFutureTimestampAndAFarFutureSequenceAsConflicts(long clockErrorMs) {
+    assertCurrentReadings(1, 5, clockErrorMs, NEWEST);
+    assertCurrentReadings(6, 6, YEAR_MS, NEWEST);
+    assertCurrentReadings(4_000_000_000L, 4_000_000_000L, clockErrorMs, NEWEST);
+    assertCurrentReadings(8, 100, clockErrorMs, CONFLICT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4000000000, 0, 4000, true",
+    "4000000000, 0, 3600000, false",
+    "4000000000, 7200000, 4000, false",
+    "4000000000, -7200000, 3600000, true",
+    "2000, 0, 4000, false",
+    "2000000000000, 0, 4000, true"
+  })
+  void reportsAnOlderEventWithAFarFutureSequenceAsAConflict(
+      long sequence, long clockErrorMs, long delayMs, boolean backfill) {
+    assertCurrentReadings(1, 5, clockErrorMs, NEWEST);
+    sources.backfill = backfill;
+    assertCurrentReadings(sequence, sequence, clockErrorMs - delayMs, CONFLICT);
+    sources.backfill = false;
+    assertCurrentReadings(6, 100, clockErrorMs, NEWEST);
+  }
+
+  @Test
+  void showsReadingsAfterTheClockSteppedBackInALongOutage() {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    sources.wallClockMs += HOUR_MS;
+    assertCurrentReadings(1806, 1810, -2 * HOUR_MS, NEWEST);
+    assertThat(recordEvent(0, 6, START_MS + 12_000)).isEqualTo(LATE);
+  }
+
+  @Test
+  void showsASequenceWithLongStepsAfterTheClockSteppedBack() {
+    for (long index = 1; index <= 10; index++) {
+      long sequence = index * 2_000_000;
+      assertCurrentReadings(sequence, sequence, index <= 5 ? 0 : -9000, NEWEST);
+    }
   }
 
   @ParameterizedTest
