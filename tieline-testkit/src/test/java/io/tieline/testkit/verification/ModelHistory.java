@@ -108,7 +108,7 @@ final class ModelHistory {
 
   static Read createRead(
       int timeMs, int ageMs, Value value, ViewStatus status, @Nullable StaleReason reason) {
-    return new Read(timeMs, timeMs, status, ageMs, value, ageMs, reason, null);
+    return new Read(timeMs, timeMs, status, ageMs, value, ageMs, false, reason, null);
   }
 
   Value createValue(String view, int timeMs) {

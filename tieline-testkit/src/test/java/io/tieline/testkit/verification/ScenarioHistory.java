@@ -156,6 +156,7 @@ final class ScenarioHistory {
     long readingCount = 0;
     long energyWh = 0;
     long totalW = 0;
+    long heldCount = 0;
     long positiveW = 0;
     long negativeW = 0;
     for (Meter meter : view.meters()) {
@@ -170,6 +171,7 @@ final class ScenarioHistory {
       energyWh += saved.getLast();
       totalW += powerW;
       if (heldMeters.contains(meter) || meter.equals(largeFeed.getLast())) {
+        heldCount++;
         positiveW += Math.max(0, powerW);
         negativeW += Math.min(0, powerW);
       }
@@ -182,7 +184,7 @@ final class ScenarioHistory {
         0,
         view.meters().size(),
         0,
-        new Value.Held(heldMeters.size() + 1L, unreachableCount, positiveW, negativeW),
+        new Value.Held(heldCount, unreachableCount, positiveW, negativeW),
         0);
   }
 

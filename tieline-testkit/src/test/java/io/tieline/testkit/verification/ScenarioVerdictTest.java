@@ -67,6 +67,7 @@ class ScenarioVerdictTest {
             AGE_MS,
             value,
             AGE_MS,
+            false,
             null,
             DegradedReason.SOURCES_SILENT);
   }
@@ -80,6 +81,7 @@ class ScenarioVerdictTest {
         AGE_MS,
         value,
         feedAgeMs,
+        false,
         null,
         DegradedReason.FEED_BEHIND);
   }
@@ -103,6 +105,12 @@ class ScenarioVerdictTest {
     assertRead(createStaleRead(model.smallFeed), Check.STALE_BY_SMALL_FEED);
     assertRead(createRead(List.of()), Check.UNFLAGGED_CUT, Check.UNFLAGGED_HELD);
     assertRead(createDegradedRead(model.smallFeed, OUTAGE_MS - 500), Check.WRONG_FEED_AGE);
+  }
+
+  @Test
+  void findsDegradedStatusWithoutLateFeed() {
+    assertRead(createDegradedRead(List.of(), 1_001));
+    assertRead(createDegradedRead(List.of(), AGE_MS), Check.WRONG_STATUS);
   }
 
   @Test

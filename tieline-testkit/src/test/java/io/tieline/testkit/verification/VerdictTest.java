@@ -33,9 +33,8 @@ class VerdictTest {
   private final History history = model.history;
 
   private Verdict assertViolations(Check... expected) {
-    model.addRegularSheds(timeMs ->
-        history.faults().stream()
-            .anyMatch(fault -> fault.gateways().isEmpty() && fault.overlaps(timeMs, timeMs)));
+    model.addRegularSheds(
+        timeMs -> history.faults().stream().anyMatch(fault -> fault.overlaps(timeMs, timeMs)));
     Verdict verdict = Verdict.checkHistory(history);
     assertThat(verdict.violationCounts().keySet())
         .as("%s", verdict.violations())

@@ -72,7 +72,12 @@ final class CommandCheck {
     Meter trigger = view.meters().stream().filter(Meter::triggersRule).findFirst().orElseThrow();
     int[] sentMs = Totals.computeReachedMs(history.sentMs().get(trigger.index()));
     int[] acknowledgedMs = Totals.computeReachedMs(history.acknowledgedMs().get(trigger.index()));
-    List<Fault> faults = model.listAffectingFaults(view.sites());
+    List<Fault> faults = new ArrayList<>(model.listAffectingFaults(view.sites()));
+    model.listFeedFaults(view.meters()).stream()
+        .filter(fault ->
+            FaultModel.isLargeShare(
+                view.meters().stream().filter(fault::stopsFeed).count(), view.meters().size()))
+        .forEach(faults::add);
     Map<String, CommandBody> decisions = new HashMap<>();
     TreeSet<Integer> shedTimesMs = new TreeSet<>(List.of(History.NEVER));
     for (Command command : commands) {

@@ -199,7 +199,10 @@ final class ContentCheck {
       return !hasLateFeed && !hasManyHeld;
     }
     // A feed without a proof is behind at any estimated age.
-    return read.degradedReason() == DegradedReason.FEED_BEHIND || hasManyHeld || isMeter;
+    return isMeter
+        || (read.degradedReason() == DegradedReason.FEED_BEHIND
+            ? hasLateFeed || read.estimated()
+            : hasManyHeld);
   }
 
   private void checkStatus(Copy copy, Read read, Value value) {

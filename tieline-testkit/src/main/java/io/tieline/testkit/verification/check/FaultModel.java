@@ -50,6 +50,10 @@ final class FaultModel {
   }
 
   List<Fault> listFeedFaults(List<Meter> meters) {
+    return listGatewayFaults(meters.stream().filter(meter -> meter.gateway().isFeed()).toList());
+  }
+
+  List<Fault> listGatewayFaults(List<Meter> meters) {
     Set<String> names = meters.stream().map(Meter::gatewayName).collect(Collectors.toSet());
     return history.faults().stream()
         .filter(fault -> !Collections.disjoint(names, fault.gateways()))

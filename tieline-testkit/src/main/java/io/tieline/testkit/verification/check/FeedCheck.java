@@ -3,6 +3,7 @@ package io.tieline.testkit.verification.check;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.history.Fault;
+import io.tieline.testkit.verification.history.History;
 import io.tieline.testkit.verification.history.History.Copy;
 import io.tieline.testkit.verification.history.Read;
 import io.tieline.testkit.verification.history.Value;
@@ -33,6 +34,7 @@ final class FeedCheck {
       cutCopyCount++;
       long meterCount = view.meters().stream().filter(fault::stopsFeed).count();
       boolean isLarge = FaultModel.isLargeShare(meterCount, view.meters().size());
+      int staleSinceMs = History.NEVER;
       for (Read read : copy.listReadsFrom(fault.activeMs())) {
         Value value = read.value();
         if (read.endMs() >= fault.endMs()) {
@@ -44,8 +46,12 @@ final class FeedCheck {
         if (read.endMs() < fault.undoMs()) {
           checkFlag(copy, read, fault, isLarge);
         }
-        if (!isLarge && model.isHealthy(clusterFaults, read.startMs(), read.endMs())) {
-          checkSmallShare(copy, read, value.held(), fault, meterCount);
+        boolean isChecked =
+            !isLarge && model.isHealthy(clusterFaults, read.startMs(), read.endMs());
+        boolean isStale = isChecked && read.status() == ViewStatus.STALE;
+        staleSinceMs = isStale ? Math.min(staleSinceMs, read.startMs()) : History.NEVER;
+        if (isChecked) {
+          checkSmallShare(copy, read, value.held(), fault, meterCount, staleSinceMs);
         }
       }
     }
@@ -71,12 +77,13 @@ final class FeedCheck {
     }
   }
 
+  /** A stale spell with another cause, such as another lost feed, has the usual limit of 2 s. */
   private void checkSmallShare(
-      Copy copy, Read read, Value.Held held, Fault fault, long meterCount) {
+      Copy copy, Read read, Value.Held held, Fault fault, long meterCount, int staleSinceMs) {
     if (read.status() == ViewStatus.STALE) {
       if (!copy.reader().slow()
-          && (read.reason() == StaleReason.FEED_BEHIND
-              || read.ageMs() > FaultModel.STALE_AFTER_MS + FaultModel.FLAG_TIMEOUT_MS)) {
+          && ((read.reason() == StaleReason.FEED_BEHIND && held.unreachableCount() <= meterCount)
+              || read.endMs() - staleSinceMs > FaultModel.FLAG_TIMEOUT_MS)) {
         findings.addViolation(
             Check.STALE_BY_SMALL_FEED, copy, read, "is stale in " + fault.formatSummary());
       }

@@ -85,6 +85,7 @@ final class MeterTimeline {
   private boolean mustBeCurrent(int sequence) {
     return mayBeCurrent(sequence)
         && !getMeasurement(sequence).hasFlag(Flag.SENT_AS_BACKFILL)
+        && !getMeasurement(sequence).hasFlag(Flag.CLOCK_SET_BACK)
         && acknowledgedMs[sequence] - measuredMs[sequence] <= PROMPT_DELAY_MS;
   }
 

@@ -35,7 +35,7 @@ final class WriteCheck {
 
   void checkMeter(Meter meter) {
     List<Fault> faults = new ArrayList<>(model.listAffectingFaults(Set.of(meter.site())));
-    faults.addAll(model.listFeedFaults(List.of(meter)));
+    faults.addAll(model.listGatewayFaults(List.of(meter)));
     List<Measurement> measurements = history.measurements().get(meter.index());
     int[] sentMs = history.sentMs().get(meter.index());
     int[] acknowledgedMs = history.acknowledgedMs().get(meter.index());

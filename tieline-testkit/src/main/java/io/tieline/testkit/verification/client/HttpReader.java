@@ -113,6 +113,7 @@ final class HttpReader {
             NodeAccess.parseAgeMs(reply, "age_ms"),
             value,
             NodeAccess.parseAgeMs(reply, "feed_age_ms"),
+            reply.hasNonNull("estimated_age_ms"),
             NodeAccess.parseEnum(StaleReason.class, reply.required("reason")),
             NodeAccess.parseEnum(DegradedReason.class, reply.required("degraded_reason"))));
   }

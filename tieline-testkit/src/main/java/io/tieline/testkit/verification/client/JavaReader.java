@@ -54,6 +54,7 @@ final class JavaReader {
             convertAgeMs(freshness.ageMs()),
             value,
             convertAgeMs(freshness.feedAgeMs()),
+            freshness.estimatedAgeMs() != Freshness.UNKNOWN,
             freshness.reason(),
             freshness.degradedReason()));
   }

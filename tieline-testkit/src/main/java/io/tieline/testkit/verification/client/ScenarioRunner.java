@@ -199,20 +199,18 @@ final class ScenarioRunner {
     } finally {
       int nowMs = Math.max(activeMs, recorder.readClockMs());
       gateway.resumeSending(kind == Kind.STOP || kind == Kind.OLD_BACKFILL || kind == Kind.RETIRE);
-      if (gateway.isFeed) {
-        recorder.recordFault(
-            new Fault(
-                Fault.SCENARIO,
-                startMs,
-                activeMs,
-                Math.min(undoMs, nowMs),
-                Math.min(endMs, nowMs),
-                List.of(),
-                List.of(),
-                List.of(gateway.name),
-                false,
-                false));
-      }
+      recorder.recordFault(
+          new Fault(
+              Fault.SCENARIO,
+              startMs,
+              activeMs,
+              Math.min(undoMs, nowMs),
+              Math.min(endMs, nowMs),
+              List.of(),
+              List.of(),
+              List.of(gateway.name),
+              false,
+              false));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** The meters of one gateway in a {@link ScenarioRegion}. Thread-safe. */
@@ -128,6 +129,10 @@ final class ScriptedMeters {
     boolean hasResetClock = device.isReset() && device.mode == Mode.COUNTER_AND_CLOCK_RESET;
     boolean isLastGasp = device.mode == Mode.LAST_GASP;
     device.counter++;
+    Set<Flag> flags = device.isReset() ? EnumSet.of(Flag.AFTER_RESET) : EnumSet.noneOf(Flag.class);
+    if (hasResetClock) {
+      flags.add(Flag.CLOCK_SET_BACK);
+    }
     return new Measurement(
         nowMs,
         device.generation,
@@ -136,6 +141,6 @@ final class ScriptedMeters {
             + kind.computeClockMs(device.lastDueMs - random.nextInt(MAX_JITTER_MS)),
         isLastGasp ? 0 : device.powerW,
         isLastGasp ? 0 : Workload.NORMAL_VOLTAGE_MV,
-        device.isReset() ? EnumSet.of(Flag.AFTER_RESET) : EnumSet.noneOf(Flag.class));
+        flags);
   }
 }

@@ -257,6 +257,7 @@ final class SocketReader {
             ageMs,
             link.value,
             feedAgeMs,
+            proof.hasFeeds() && feedAgeMs == Read.NO_PROOF,
             reason,
             degradedReason));
   }

@@ -11,7 +11,7 @@ import java.util.Objects;
  *
  * @param blocks the dropped directions between sites or nodes
  * @param stoppedNodes the nodes that were dead or paused
- * @param gateways the feeds that were cut off
+ * @param gateways the gateways that were stopped or behind
  * @param slowNetwork whether paths between sites had extra loss or delay, or a bandwidth cap
  * @param topologyChange whether actors moved, so that copies may be {@code topology_changing}
  */
@@ -29,7 +29,7 @@ public record Fault(
   /** The kind of the period with 1% loss between sites, whose stale fraction is reported. */
   public static final String LIGHT_LOSS = "light_loss";
 
-  /** The kind of a scenario's feed outage, which is not counted among the cluster's faults. */
+  /** The kind of a scenario's gateway outage, which is not counted among the cluster's faults. */
   public static final String SCENARIO = "scenario";
 
   /** The kind in which all disks of a site return as copies from {@code startMs}. */
@@ -67,7 +67,7 @@ public record Fault(
   }
 
   public boolean stopsFeed(Meter meter) {
-    return gateways.contains(meter.gatewayName());
+    return meter.gateway().isFeed() && gateways.contains(meter.gatewayName());
   }
 
   public String formatSummary() {

@@ -20,6 +20,8 @@ public record Measurement(
   public enum Flag {
     /** It follows a counter reset without a new generation, so it may be a conflict. */
     AFTER_RESET,
+    /** Its clock was set back with the counter, so it need not be current if it is saved. */
+    CLOCK_SET_BACK,
     /** An attempt before its acknowledgement was not declared as backfill. */
     SENT_AS_CURRENT,
     /** An attempt before its acknowledgement was declared as backfill. */

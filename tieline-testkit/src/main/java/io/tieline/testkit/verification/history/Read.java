@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param ageMs {@link #NO_PROOF} without a proof
  * @param value null if no copy could be had
  * @param feedAgeMs {@link #NO_PROOF} if the read has none
+ * @param estimated whether a proof is missing, so that {@code feedAgeMs} may be an estimate
  */
 public record Read(
     int startMs,
@@ -19,6 +20,7 @@ public record Read(
     int ageMs,
     @Nullable Value value,
     int feedAgeMs,
+    boolean estimated,
     @Nullable StaleReason reason,
     @Nullable DegradedReason degradedReason) {
   public static final int NO_PROOF = -1;
@@ -31,6 +33,7 @@ public record Read(
         NO_PROOF,
         null,
         NO_PROOF,
+        false,
         StaleReason.OWNER_UNREACHABLE,
         null);
   }
