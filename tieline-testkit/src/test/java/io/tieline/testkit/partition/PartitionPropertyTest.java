@@ -180,7 +180,21 @@ class PartitionPropertyTest {
             || 10 * expected.getOrDefault("silent_meter_count", 0L) > meterCount) {
           expectedStatus = ViewStatus.DEGRADED;
         }
-        assertThat(cluster.read(address).value()).as(address).containsAllEntriesOf(expected);
+        Map<String, Long> actual = new HashMap<>(cluster.read(address).value());
+        if (view.address().type().equals("transformer")) {
+          // The model has no times, so it decides only whether each one is set.
+          assertThat(Objects.requireNonNull(actual.remove("overload_start_unix_ms")) != 0)
+              .as("overload_start_unix_ms of %s", address)
+              .isEqualTo(expected.getOrDefault("overloaded_transformer_count", 0L) > 0);
+          long detectionUnixMs = Objects.requireNonNull(actual.remove("outage_detection_unix_ms"));
+          // A transformer that has been dark since its definition may have no detection time.
+          if (detectionUnixMs != 0 || expected.getOrDefault("reading_count", 0L) > 0) {
+            assertThat(detectionUnixMs != 0)
+                .as("outage_detection_unix_ms of %s", address)
+                .isEqualTo(expected.getOrDefault("dark_meter_count", 0L) == meterCount);
+          }
+        }
+        assertThat(actual).as(address).isEqualTo(expected);
         assertThat(cluster.read(address).status()).as(address).isEqualTo(expectedStatus);
       }
     }

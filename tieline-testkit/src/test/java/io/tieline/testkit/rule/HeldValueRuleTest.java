@@ -7,6 +7,7 @@ import io.tieline.engine.rule.Action;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No command rests on a held or frozen value, and such values block no justified command. */
@@ -24,6 +25,36 @@ class HeldValueRuleTest {
     assertThat(fixture.commands).isEmpty();
     live.powerW = 28;
     assertThat(fixture.waitForCommand()).isBetween(2_000L, 3_200L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void oldReadingsOfSilentMetersCauseNoCommand(boolean hasSequences, boolean backfill) {
+    fixture.startGateway(0, 38, 10, "");
+    Gateway gateway = fixture.startGateway(38, 40, 10, "", hasSequences, 86_400_000);
+    gateway.running = false;
+    fixture.applyPowerRule(REGION, 0);
+    fixture.runFor(7_000);
+    gateway.powerW = 2_000;
+    gateway.backfill = backfill;
+    gateway.running = true;
+    fixture.runFor(30_000);
+    assertThat(fixture.commands).isEmpty();
+    gateway.timestampAgeMs = 0;
+    gateway.backfill = false;
+    assertThat(fixture.waitForCommand()).isLessThan(600);
+  }
+
+  @Test
+  void aRepeatedNoDataValueCausesNoCommand() {
+    fixture.startGateway(0, 39, 10, "");
+    Gateway gateway = fixture.startGateway(39, 40, 10, "");
+    fixture.applyPowerRule(REGION, 0);
+    gateway.powerW = Integer.MAX_VALUE;
+    fixture.runFor(30_000);
+    assertThat(fixture.commands).isEmpty();
+    gateway.powerW = 2_000;
+    assertThat(fixture.waitForCommand()).isLessThan(600);
   }
 
   @Test

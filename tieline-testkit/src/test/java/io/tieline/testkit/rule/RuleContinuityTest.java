@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds and shed states across stale spells, changes of owner and topology changes. */
@@ -161,9 +162,9 @@ class RuleContinuityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 200})
-  void aNewCommandFollowsAShedThatARollbackLoses(int laterPowerW) {
-    Gateway gateway = fixture.startGateway(0, 40, 0, "");
+  @CsvSource({"0, 40, 2000", "200, 40, 2000", "0, 30, 0", "200, 30, 0"})
+  void aNewCommandFollowsAShedThatARollbackLoses(int laterPowerW, int meterCount, int downtimeMs) {
+    Gateway gateway = fixture.startGateway(0, meterCount, 0, "");
     fixture.applyPowerRule(REGION, 0);
     fixture.runFor(1_000);
     List<SimulatedNode> nodes = fixture.cluster.listNodes("a");
@@ -178,7 +179,7 @@ class RuleContinuityTest {
     }
     gateway.powerW = laterPowerW;
     // Until the other site has the new readings, its current values justify another shed.
-    fixture.runFor(2_000);
+    fixture.runFor(downtimeMs);
     nodes.forEach(SimulatedNode::start);
     fixture.runFor(10_000);
     assertThat(fixture.listActions())

@@ -50,6 +50,8 @@ final class RuleFixture {
     long powerW;
     long voltageMv = 230_000;
     long periodMs = 200;
+    long timestampAgeMs;
+    boolean hasSequences = true;
     boolean running = true;
     boolean backfill;
     boolean heartbeatsOnly;
@@ -92,8 +94,8 @@ final class RuleFixture {
         events.addEvent(
             "M" + meter,
             0,
-            sequence,
-            client.getLoop().getWallClockMs(),
+            hasSequences ? sequence : ActorSchema.NULL,
+            client.getLoop().getWallClockMs() - timestampAgeMs,
             new long[] {powerW, voltageMv, ActorSchema.NULL},
             0);
       }
@@ -148,7 +150,19 @@ final class RuleFixture {
 
   /** {@code powerW} is that of each meter. {@code feed} is empty for none. */
   Gateway startGateway(int firstMeter, int endMeter, long powerW, String feed) {
+    return startGateway(firstMeter, endMeter, powerW, feed, true, 0);
+  }
+
+  Gateway startGateway(
+      int firstMeter,
+      int endMeter,
+      long powerW,
+      String feed,
+      boolean hasSequences,
+      long timestampAgeMs) {
     Gateway gateway = new Gateway(firstMeter, endMeter, feed);
+    gateway.hasSequences = hasSequences;
+    gateway.timestampAgeMs = timestampAgeMs;
     gateway.powerW = powerW;
     gateway.runPeriod();
     return gateway;
