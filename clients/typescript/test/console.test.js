@@ -25,7 +25,7 @@ const OVERLOADS = '[aria-label="Overloads"]';
 const MISSING_METERS = '[aria-label="Missing meters"]';
 const METERS = '[aria-label="Meters"]';
 const TRANSFORMERS = '[aria-label="Transformers"]';
-const REGION_CARD = 'article[data-view="region/R1"]';
+const REGION_CARD = 'article:has(.parts [href$="R1%40site-a"])';
 const REGION_BADGES = "article > .line > .badge";
 const securityDirectory = join(directory, "security");
 const caFile = join(securityDirectory, "ca.pem");
@@ -124,8 +124,14 @@ test("an invalid token returns to the sign-in form with the reason, and so does 
     await browser.waitForText("#node", /site-a-1/);
   }));
 
-test("the overview shows this site's region_global with its age and the scale of its trend", () =>
+test("the overview shows this site's view of a region with its age and the scale of its trend", () =>
   runInBrowsers(async (browser) => {
+    const globalView = "region_global/R1@site-a";
+    const expectedView = await runTieline("get", globalView).then(
+      () => globalView,
+      () => "region/R1",
+    );
+    await browser.waitForText(REGION_CARD, new RegExp(`^${expectedView} `));
     await browser.waitForText(REGION_BADGES, /^(● fresh · age [01]\.\d s\n?)+$/);
     await browser.waitForText(`${REGION_CARD} .trend`, /^−60 s -?[\d.]+ [kMG]W -?[\d.]+ [kMG]W$/);
   }));
@@ -196,7 +202,7 @@ test("links lead down to a meter and up again, and it has local time, units and 
     await browser.submitInput("query", "s-ext");
     for (const view of ["substation/S-extra", "transformer/T-extra", `meter/${HOSTILE_ID}`])
       await browser.followLink(view);
-    const fields = `Measured at${createTimePattern(timestampMs)} Power -79 W Voltage 229.8 V Energy 4.20 kWh Readings`;
+    const fields = `^Measured at${createTimePattern(timestampMs)} Power -79 W Voltage 229.8 V Energy 4.20 kWh Readings`;
     await browser.waitForText(".fields", new RegExp(fields));
     assert.equal(await browser.page.$("img"), null);
     await browser.waitForText("nav", /T-extra/);
@@ -352,7 +358,7 @@ test("open pages follow a topology change", async () => {
     await browser.followLink("meter/pair1-0", METERS);
     await browser.waitForText("nav", /^transformer\/T-pair0$/);
     await browser.openPage("");
-    await browser.waitForText("article", /region\/R-new/);
+    await browser.waitForText("article", /R-new@site-b/);
   });
 });
 

@@ -22,12 +22,20 @@ async function listViews(type) {
 async function loadCluster(path) {
   /** @type {{ node: { name: string, site: string }, nodes: { site: string }[], sites: string[], types: { name: string }[] }} */
   const description = await requestJson(path);
-  const [regions, substations] = await Promise.all([listViews("region"), listViews("substation")]);
+  const [regions, globalRegions, substations] = await Promise.all(
+    ["region", "region_global", "substation"].map((type) =>
+      description.types.some(({ name }) => name === type) ? listViews(type) : [],
+    ),
+  );
+  /** Returns this site's view of all of `region`, or `region` itself if the topology has none. @param {string} region */
+  const findGlobalView = (region) =>
+    globalRegions.find(({ view }) => view === `region_global/${splitViewName(region).id}@${description.node.site}`)
+      ?.view ?? region;
   return {
     ...description,
     regions: regions.map(({ view, local_views }) => ({
       view,
-      globalView: view,
+      globalView: findGlobalView(view),
       localViews: local_views ?? [],
     })),
     substations: substations.map(({ view }) => view),

@@ -117,7 +117,7 @@ function createSearch(text) {
   const includesType = (type) => !hasType || type === address.type;
   const listAreas = () =>
     listRegions()
-      .flatMap((region) => [region.view, region.globalView, ...region.localViews])
+      .flatMap((region) => [...new Set([region.view, region.globalView]), ...region.localViews])
       .concat(cluster.reply?.substations ?? [])
       .filter((name) => {
         const { type, id } = splitViewName(name);

@@ -126,7 +126,11 @@ export function createCard(name) {
 
 /** Every field of a view, and its version. @param {string} name */
 export function createFieldList(name) {
-  const listFields = () => Object.keys(readView(name).value ?? {});
+  const listFields = () => {
+    const value = readView(name).value ?? {};
+    // A reading without a sequence has its timestamp in that field.
+    return Object.keys(value).filter((field) => field !== "sequence" || value.sequence !== value.timestamp_ms);
+  };
   return createWidget(
     "section",
     "panel",
