@@ -166,6 +166,7 @@ test("a partition shows one alarm, running ages and live parts, and a page opene
     await browser.waitForText('[data-link="site-b:site-a"]', /\d+ ms/);
     await browser.waitForText('[data-link="site-c:site-d"]', /unknown/);
     await browser.waitForText(OUTAGES, /≥ 1 ■ INCOMPLETE: no answer from site-c, site-d .*T-extra/);
+    await browser.waitForText("[role=status]", /rules in site-c, site-d is unknown/);
     await browser.saveScreenshot("partition");
     await browser.openPage("view=substation/S-far");
     await browser.waitForText(TRANSFORMERS, /INCOMPLETE: no answer from .*site-d$/);

@@ -108,10 +108,12 @@ function describeArmedRules(label, filter) {
 /** Names the armed rules that have shed load or cannot act. */
 export function createRuleBanner() {
   const describeRules = () => {
+    const sites = rules.reply?.unreachable_sites ?? [];
     const text =
       describeArmedRules("■ Load is shed by", (rule) => rule.state === "shed") +
       describeArmedRules("▲ Shed state unknown", (rule) => rule.state === "unknown") +
-      describeArmedRules("▲ Blocked", (rule) => rule.phase === "blocked");
+      describeArmedRules("▲ Blocked", (rule) => rule.phase === "blocked") +
+      (sites.length ? `▲ The state of any rules in ${sites.join(", ")} is unknown. ` : "");
     return text && text + rules.describeProblem();
   };
   const banner = createText("p", "banner", describeRules);
