@@ -21,6 +21,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Event identity](event-identity.md) | Timestamps as sequences, gaps by age, and contradictions |
 | | [Held values](held-values.md) | Telling a delay from a wrong clock, no-data values, and the cost of losing a feed |
 | | [Feeds](feeds.md) | Extending a view's age to the gateway |
+| | [Queries](queries.md) | Listing outages, overloads and missing meters, and dating them |
 | | [Lost feeds](lost-feeds.md) | Two times in a proof, and a status by share |
 | | [Broker sources](broker-sources.md) | What Kafka and MQTT let a feed prove |
 | | [Saved files](saved-files.md) | Column names, titles, line breaks and damaged ids |
