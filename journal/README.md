@@ -46,6 +46,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | Evidence | [Simulation](simulation.md) | The simulator's oracle |
 | | [Ground truth](ground-truth.md) | Checking reads and commands against what the meters measured |
 | | [Promise check](promise-check.md) | The independent check on real processes, and each of its runs |
+| | [Scenario check](scenario-check.md) | Checking real processes against what the meters measured |
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
 | | [Code review](code-review.md) | The speed changes read independently, and simulated with small limits |

@@ -32,7 +32,7 @@ final class ContentCheck {
   private final Findings findings;
   private final Totals acknowledged;
   private final Totals sent;
-  private final boolean hasPermanentFeed;
+  private final boolean hasFeed;
   private final List<Marker> markers;
   private final Map<Long, Value> values = new TreeMap<>();
 
@@ -46,8 +46,7 @@ final class ContentCheck {
     this.findings = findings;
     acknowledged = new Totals(view.meters(), history.acknowledgedMs(), history.endMs());
     sent = new Totals(view.meters(), history.sentMs(), history.endMs());
-    hasPermanentFeed =
-        !view.isScripted() && view.meters().stream().anyMatch(meter -> meter.gateway().isFeed());
+    hasFeed = view.meters().stream().anyMatch(meter -> meter.gateway().isFeed());
     markers =
         view.meters().stream()
             .filter(meter -> meter.digit() >= 0)
@@ -198,10 +197,11 @@ final class ContentCheck {
     if (read.status() == ViewStatus.FRESH) {
       return !hasLateFeed && !hasManyHeld;
     }
-    // A feed without a proof is behind at any estimated age.
+    // A feed without a proof is behind at any estimated age, and a new one has no age yet.
+    boolean lacksFeedProof = hasFeed && (read.estimated() || read.feedAgeMs() == Read.NO_PROOF);
     return isMeter
         || (read.degradedReason() == DegradedReason.FEED_BEHIND
-            ? hasLateFeed || read.estimated()
+            ? hasLateFeed || lacksFeedProof
             : hasManyHeld);
   }
 
@@ -211,7 +211,9 @@ final class ContentCheck {
       findings.addViolation(
           Check.WRONG_STATUS, copy, read, "contradicts its reasons, ages or counts");
     }
-    if (hasPermanentFeed
+    // A scenario may have retired the feed.
+    if (hasFeed
+        && !view.isScripted()
         && read.status() == ViewStatus.FRESH
         && read.feedAgeMs() == Read.NO_PROOF
         && read.startMs() >= history.readyMs()) {

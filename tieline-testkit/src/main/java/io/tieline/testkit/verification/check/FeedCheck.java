@@ -51,7 +51,7 @@ final class FeedCheck {
         boolean isStale = isChecked && read.status() == ViewStatus.STALE;
         staleSinceMs = isStale ? Math.min(staleSinceMs, read.startMs()) : History.NEVER;
         if (isChecked) {
-          checkSmallShare(copy, read, value.held(), fault, meterCount, staleSinceMs);
+          checkSmallShare(copy, read, value, fault, meterCount, staleSinceMs);
         }
       }
     }
@@ -79,10 +79,12 @@ final class FeedCheck {
 
   /** A stale spell with another cause, such as another lost feed, has the usual limit of 2 s. */
   private void checkSmallShare(
-      Copy copy, Read read, Value.Held held, Fault fault, long meterCount, int staleSinceMs) {
+      Copy copy, Read read, Value value, Fault fault, long meterCount, int staleSinceMs) {
+    Value.Held held = value.held();
     if (read.status() == ViewStatus.STALE) {
       if (!copy.reader().slow()
-          && ((read.reason() == StaleReason.FEED_BEHIND && held.unreachableCount() <= meterCount)
+          && ((read.reason() == StaleReason.FEED_BEHIND
+                  && !FaultModel.isLargeShare(held.unreachableCount(), value.meterCount()))
               || read.endMs() - staleSinceMs > FaultModel.FLAG_TIMEOUT_MS)) {
         findings.addViolation(
             Check.STALE_BY_SMALL_FEED, copy, read, "is stale in " + fault.formatSummary());
