@@ -248,6 +248,41 @@ class VersionHistoryTest {
     assertThat(versions.getFirst()).isGreaterThanOrEqualTo(servedVersion);
   }
 
+  @Test
+  void restartedNodeGivesAJavaClientNoRowUntilItIsReady() {
+    SimulatedNode owner =
+        Objects.requireNonNull(cluster.findOwner(cluster.locatePartition(REGION)));
+    List<SimulatedNode> followers = new ArrayList<>(cluster.listNodes(owner.getSite()));
+    followers.remove(owner);
+    SimulatedNode lagging = followers.getFirst();
+    SimulatedNode restarted = followers.getLast();
+    SimulatedClient reader = cluster.addClient(owner.getSite());
+    assertThat(readView(lagging, REGION)).isNotNull();
+    SimulatedNetwork.Rule laggingIsolation = cluster.getNetwork().isolate(lagging.getName());
+    world.runFor(3_000 * MS);
+    long servedVersion = Objects.requireNonNull(readView(restarted, REGION)).getVersion();
+
+    cluster
+        .getNetwork()
+        .block((from, to) ->
+            from.getHost().equals(reader.getName()) && !to.getHost().equals(restarted.getName()));
+    SimulatedNetwork.Rule ownerIsolation = cluster.getNetwork().isolate(owner.getName());
+    restarted.kill();
+    laggingIsolation.remove();
+    restarted.start();
+    world.runFor(3_000 * MS);
+    // A read makes the node fetch the lagging follower's copy.
+    readView(restarted, REGION);
+    ViewSubscription subscription = subscribe(reader, REGION);
+    world.runFor(5_000 * MS);
+    assertThat(subscription.getSnapshot()).isNull();
+
+    ownerIsolation.remove();
+    cluster.waitUntil("a row", 10_000 * MS, () -> subscription.getSnapshot() != null);
+    assertThat(Objects.requireNonNull(subscription.getSnapshot()).getVersion())
+        .isGreaterThanOrEqualTo(servedVersion);
+  }
+
   /** The transformer's substation has others in every site, so it can be edited across a cut. */
   private static GridDraft createDraft() {
     GridDraft created = new GridDraft();
