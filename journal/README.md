@@ -45,6 +45,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Upgrades](upgrades.md) | Changing an application's code and settings, and surviving its exceptions |
 | Evidence | [Simulation](simulation.md) | The simulator's oracle |
 | | [Ground truth](ground-truth.md) | Checking reads and commands against what the meters measured |
+| | [Regression audit](regression-audit.md) | The test for each defect of 0.1.0, and the review of changed expectations |
 | | [Promise check](promise-check.md) | The independent check on real processes, and each of its runs |
 | | [Scenario check](scenario-check.md) | Checking real processes against what the meters measured |
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |
