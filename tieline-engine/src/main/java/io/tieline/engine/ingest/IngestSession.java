@@ -110,7 +110,7 @@ final class IngestSession implements ConnectionListener {
       startReply(IngestMessage.OWNER, partitionId)
           .writeString(feed)
           .writeBoolean(!feed.isEmpty() && target.hasFeed(feed))
-          .writeLong(target.createFeedToken());
+          .writeLong(target.createFeedToken(feed));
     }
   }
 

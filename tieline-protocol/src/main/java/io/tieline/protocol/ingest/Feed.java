@@ -57,10 +57,6 @@ final class Feed implements PartitionQueue.TokenListener {
       this.value = value;
       this.receivedNs = receivedNs;
     }
-
-    boolean reportsImport() {
-      return (value & FeedToken.IMPORT_MASK) != 0;
-    }
   }
 
   final List<IngestStream> streams = new ArrayList<>();
@@ -164,12 +160,11 @@ final class Feed implements PartitionQueue.TokenListener {
         Lane lane = stream.findLane(queue.queueIndex);
         refused |= lane != null && lane.refusalNs >= token.receivedNs;
       }
-      // A token that reports an import must not block later ones, which wait for fewer events.
-      if (!acknowledged && (!token.reportsImport() || pending.getLast().reportsImport())) {
+      if (!acknowledged) {
         return;
       }
       pending.remove();
-      if (acknowledged && !refused) {
+      if (!refused) {
         queue.confirmFeed(name, token.value);
       }
     }

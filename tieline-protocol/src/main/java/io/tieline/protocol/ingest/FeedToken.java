@@ -25,16 +25,16 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
    */
   public static final String UNNAMED_FEED = "unnamed:";
 
-  /**
-   * The bits of an owner's token that are 0 unless a topology edit has just given it sources. They
-   * then count those edits from 1 to 3, cyclically, and tell a router before its map does.
-   */
-  public static final long IMPORT_MASK = 3;
+  /** Starts the names under which a partition keeps the moving sources of each feed. */
+  public static final String TRANSIT_FEED_PREFIX = "(in transit) ";
 
   /**
-   * How long tokens report an edit: longer than a look-up in a reachable site, and short enough
-   * that a move which waits for a cut site does not make the feed expire.
+   * The bits of an owner's token that are 0 unless it has just released moved sources. They then
+   * count those releases from 1, cyclically, and make a router treat its routes as outdated.
    */
+  public static final long IMPORT_MASK = 15;
+
+  /** How long the tokens of every feed report a release. */
   public static final long IMPORT_PERIOD_NS = 400_000_000L;
 
   private static final int VERSION = 1;
@@ -48,6 +48,10 @@ public record FeedToken(SortedMap<Integer, Long> ownerTokens, long topologySum) 
     if (!ActorAddress.isValidId(name)) {
       throw new IllegalArgumentException(
           "feed name must have 1 to " + ActorAddress.MAX_ID_BYTES + " bytes");
+    }
+    if (name.startsWith(TRANSIT_FEED_PREFIX)) {
+      throw new IllegalArgumentException(
+          "feed name must not start with \"" + TRANSIT_FEED_PREFIX + "\"");
     }
   }
 

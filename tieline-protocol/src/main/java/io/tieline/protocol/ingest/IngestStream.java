@@ -226,25 +226,17 @@ public final class IngestStream {
   /** Returns whether such an event waits outside the lane of {@code queue}. */
   boolean hasUnroutedEvents(PartitionQueue queue, long token, long barrierNs) {
     int siteIndex = PartitionInfo.getSiteIndex(queue.partitionId);
-    boolean hasNewSources = (token & FeedToken.IMPORT_MASK) != 0;
-    if (hasNewSources) {
+    if ((token & FeedToken.IMPORT_MASK) != 0) {
       verifier.onImport(queue.partitionId, token);
     }
-    if (locator.findOldestNs(siteIndex) <= barrierNs
-        || (hasNewSources && locator.findOldestMovingNs() <= barrierNs)) {
+    locator.restartOutdatedLookups();
+    if (locator.findOldestNs(siteIndex) <= barrierNs) {
       return true;
     }
-    if (hasNewSources && lanes.stream().anyMatch(lane -> lane.findOldestMovingNs() <= barrierNs)) {
-      return true;
-    }
-    if (!verifier.getOutdatedRoutes().hasRoutes()) {
-      return false;
-    }
-    // A site whose topology is changing denies no id, so it would wait for a cut site indefinitely.
-    boolean verifiable = verifier.isSiteStable(siteIndex);
-    return lanes.stream()
-        .filter(lane -> lane.queue != queue && (verifiable || !lane.queue.route.isSearching()))
-        .anyMatch(lane -> lane.hasOutdatedRoute(siteIndex, barrierNs));
+    return verifier.getOutdatedRoutes().hasRoutes()
+        && lanes.stream()
+            .filter(lane -> lane.queue != queue)
+            .anyMatch(lane -> lane.hasOutdatedRoute(siteIndex, barrierNs));
   }
 
   List<Lane> getLanes() {

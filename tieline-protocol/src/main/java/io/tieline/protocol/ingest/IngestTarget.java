@@ -32,7 +32,7 @@ public interface IngestTarget {
   /**
    * Returns this owner's clock in nanoseconds plus an offset, with {@link FeedToken#IMPORT_MASK}.
    */
-  long createFeedToken();
+  long createFeedToken(String feed);
 
   /**
    * Records that every current event which {@code feed} had when it received {@code token} is

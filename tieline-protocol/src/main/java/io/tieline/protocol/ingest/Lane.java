@@ -98,13 +98,6 @@ final class Lane {
     return findMinimum(feedNs, Batch::feedNs);
   }
 
-  /** Like {@link #findOldestNs}, for the batches whose oldest event is of a moving source. */
-  long findOldestMovingNs() {
-    return findMinimum(
-        oldestNs < feedNs ? oldestNs : Long.MAX_VALUE,
-        batch -> batch.oldestNs() < batch.feedNs() ? batch.oldestNs() : Long.MAX_VALUE);
-  }
-
   /** Returns whether an event from up to {@code barrierNs} may have its source in the site. */
   boolean hasOutdatedRoute(int siteIndex, long barrierNs) {
     OutdatedRoutes routes = stream.verifier.getOutdatedRoutes();
@@ -144,7 +137,7 @@ final class Lane {
           decoded = decodeBatch(batch);
         }
         stream.locator.relocateEvent(
-            batch.sources()[index], createRow(batch, decoded, index), batch.oldestNs());
+            batch.sources()[index], queue, createRow(batch, decoded, index), batch.oldestNs());
       } else {
         stream.reportResult(batch.tags()[index], result);
       }

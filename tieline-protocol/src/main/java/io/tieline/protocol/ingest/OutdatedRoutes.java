@@ -19,15 +19,13 @@ final class OutdatedRoutes {
   private int epoch;
 
   private long epochStartNs;
-  private boolean changeFinished;
 
   /** Marks the routes of all {@code sourceCount} sources as outdated. */
-  void onTopologyChanged(int sourceCount, boolean finished, long nowNs) {
+  void onTopologyChanged(int sourceCount, long nowNs) {
     sources.set(0, sourceCount);
     absentSourcesBySite.clear();
     epoch++;
     epochStartNs = nowNs;
-    changeFinished = finished;
   }
 
   int getEpoch() {
@@ -38,9 +36,8 @@ final class OutdatedRoutes {
     return !sources.isEmpty();
   }
 
-  /** Returns whether the route of {@code source} is outdated, and no change is in progress. */
-  boolean precedesFinishedChange(int source) {
-    return changeFinished && sources.get(source);
+  boolean containsSource(int source) {
+    return sources.get(source);
   }
 
   void onLocated(int source) {

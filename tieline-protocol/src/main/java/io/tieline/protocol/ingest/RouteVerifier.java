@@ -43,9 +43,10 @@ final class RouteVerifier {
   private final OutdatedRoutes outdatedRoutes = new OutdatedRoutes();
   private final BitSet pendingSources = new BitSet();
   private final Map<Integer, Long> newLocations = new LinkedHashMap<>();
-  private final Map<Integer, Long> firstImportTokens = new HashMap<>();
+  private final Map<Integer, Long> importTokens = new HashMap<>();
   private @Nullable ClusterMap map;
   private List<Long> topologyVersions = List.of();
+  private long topologySum;
   private int nextSource;
   private long nextLookupNs;
   private long nextRetryNs;
@@ -60,10 +61,6 @@ final class RouteVerifier {
   OutdatedRoutes getOutdatedRoutes() {
     detectTopologyChange();
     return outdatedRoutes;
-  }
-
-  boolean isSiteStable(int siteIndex) {
-    return siteIndex < topologyVersions.size() && topologyVersions.get(siteIndex) != 0;
   }
 
   /** Caches a location that a look-up has just returned. */
@@ -111,7 +108,8 @@ final class RouteVerifier {
     if (current != null && current != map) {
       map = current;
       List<Long> versions = current.getSites().stream().map(SiteMap::getStableVersion).toList();
-      if (!versions.equals(topologyVersions)) {
+      if (!versions.equals(topologyVersions) || current.sumTopologyVersions() != topologySum) {
+        topologySum = current.sumTopologyVersions();
         topologyVersions = versions;
         invalidateRoutes();
       }
@@ -120,19 +118,17 @@ final class RouteVerifier {
 
   /** Handles a token whose {@link FeedToken#IMPORT_MASK} says that its owner has new sources. */
   void onImport(int partitionId, long token) {
-    Long first = firstImportTokens.get(partitionId);
-    if (first == null
-        || ((first ^ token) & FeedToken.IMPORT_MASK) != 0
-        || Math.abs(token - first) > FeedToken.IMPORT_PERIOD_NS) {
-      firstImportTokens.put(partitionId, token);
+    Long previous = importTokens.put(partitionId, token);
+    if (previous == null
+        || ((previous ^ token) & FeedToken.IMPORT_MASK) != 0
+        || Math.abs(token - previous) > FeedToken.IMPORT_MASK * FeedToken.IMPORT_PERIOD_NS) {
       invalidateRoutes();
     }
   }
 
   private void invalidateRoutes() {
     verifiedSources.clear();
-    outdatedRoutes.onTopologyChanged(
-        sources.getCount(), !topologyVersions.contains(0L), router.loop.getNowNs());
+    outdatedRoutes.onTopologyChanged(sources.getCount(), router.loop.getNowNs());
   }
 
   private void runStep() {
@@ -178,8 +174,10 @@ final class RouteVerifier {
 
           @Override
           public void onLocation(int idIndex, long location) {
-            completeLookup(
-                batch.get(idIndex), location, siteIndex -> absences[siteIndex].get(idIndex));
+            if (startEpoch == outdatedRoutes.getEpoch()) {
+              completeLookup(
+                  batch.get(idIndex), location, siteIndex -> absences[siteIndex].get(idIndex));
+            }
           }
         });
   }

@@ -65,6 +65,9 @@ final class SourceLocator {
   /** The {@code absentSites} and {@code oldestNs} of the lookups that have events. */
   private final WaitingTimes oldestTimes = new WaitingTimes();
 
+  /** The {@link OutdatedRoutes#getEpoch} in which the present attempts started. */
+  private int routeEpoch;
+
   private int waitingCount;
   private int unreachableCount;
   private int unansweredIdCount;
@@ -149,14 +152,15 @@ final class SourceLocator {
   }
 
   /**
-   * Takes back an event whose source is frozen, moved or removed. On an outdated route the move is
-   * over, so the event holds back its feed like any that is being located. Otherwise it holds back
-   * only partitions with new sources, because a move can wait for a cut site while the feed's other
-   * sources are current.
+   * Takes back an event that {@code queue} refused because its source is frozen, moved or removed.
+   * On an outdated route the move may be over, so the event holds back its feed like any that is
+   * being located. Otherwise it does not, because no confirmation covers a source in transit.
    */
-  void relocateEvent(int source, long[] row, long acceptedNs) {
+  void relocateEvent(int source, PartitionQueue queue, long[] row, long acceptedNs) {
+    boolean moving =
+        !stream.verifier.getOutdatedRoutes().containsSource(source)
+            && !stream.verifier.hasMoved(source, queue);
     stream.sources.setRoute(source, SourceTable.NO_ROUTE);
-    boolean moving = !stream.verifier.getOutdatedRoutes().precedesFinishedChange(source);
     Lookup lookup = getLookup(stream.sources.getId(source), moving);
     if (moving) {
       countLookup(lookup, -1);
@@ -172,9 +176,23 @@ final class SourceLocator {
     return oldestTimes.findOldestNs(getSiteBit(siteIndex));
   }
 
-  /** Returns when the oldest event of a moving source was accepted. */
-  long findOldestMovingNs() {
-    return oldestTimes.findOldestWithSitesNs(ALL_SITES);
+  /** After a topology change, discards the answers so far: any source may have been released. */
+  void restartOutdatedLookups() {
+    int epoch = stream.verifier.getOutdatedRoutes().getEpoch();
+    if (epoch == routeEpoch) {
+      return;
+    }
+    routeEpoch = epoch;
+    unansweredIdCount = 0;
+    newLookups.clear();
+    delayedLookups.clear();
+    for (Lookup lookup : lookups.values()) {
+      countLookup(lookup, -1);
+      lookup.absentSites = 0;
+      countLookup(lookup, 1);
+      newLookups.add(lookup);
+      timer.scheduleBy(router.loop.getNowNs());
+    }
   }
 
   private static long getSiteBit(int siteIndex) {
@@ -195,6 +213,7 @@ final class SourceLocator {
   }
 
   private Lookup getLookup(String id, boolean delayed) {
+    restartOutdatedLookups();
     Lookup lookup = lookups.get(id);
     if (lookup == null) {
       lookup = new Lookup(id);
@@ -243,6 +262,8 @@ final class SourceLocator {
   }
 
   private void startLookups() {
+    restartOutdatedLookups();
+    int startEpoch = routeEpoch;
     long nowNs = router.loop.getNowNs();
     if (nowNs - windowStartNs >= ANSWER_WINDOW_NS) {
       windowStartNs = nowNs;
@@ -274,7 +295,10 @@ final class SourceLocator {
           new Directory.LocationListener() {
             @Override
             public void onLocation(int idIndex, long location) {
-              completeLookup(started.get(idIndex), location, nowNs);
+              restartOutdatedLookups();
+              if (startEpoch == routeEpoch) {
+                completeLookup(started.get(idIndex), location, nowNs);
+              }
             }
 
             @Override
@@ -288,7 +312,9 @@ final class SourceLocator {
 
             @Override
             public void onAbsent(int idIndex, int siteIndex) {
-              excludeSite(started.get(idIndex), siteIndex);
+              if (startEpoch == routeEpoch) {
+                excludeSite(started.get(idIndex), siteIndex);
+              }
             }
           });
     }

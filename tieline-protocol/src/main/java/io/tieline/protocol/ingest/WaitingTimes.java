@@ -58,12 +58,6 @@ final class WaitingTimes {
     return oldestNs;
   }
 
-  /** Returns the lowest time with exactly {@code absentSites}, or {@link Long#MAX_VALUE}. */
-  long findOldestWithSitesNs(long absentSites) {
-    TreeMap<Long, Group> times = groups.get(absentSites);
-    return times == null || times.isEmpty() ? Long.MAX_VALUE : times.firstKey();
-  }
-
   private TreeMap<Long, Group> getGroups(long absentSites) {
     return groups.computeIfAbsent(absentSites, key -> new TreeMap<>());
   }

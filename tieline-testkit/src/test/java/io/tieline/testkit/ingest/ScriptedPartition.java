@@ -63,7 +63,7 @@ final class ScriptedPartition {
       }
 
       @Override
-      public long createFeedToken() {
+      public long createFeedToken(String feed) {
         return world.getTimeNs() & ~FeedToken.IMPORT_MASK;
       }
 

@@ -168,7 +168,7 @@ final class ScriptedCluster {
   }
 
   void confirmFeed(int partitionId, String feed) {
-    getTarget(partitionId).confirmFeed(feed, getTarget(partitionId).createFeedToken());
+    getTarget(partitionId).confirmFeed(feed, getTarget(partitionId).createFeedToken(feed));
   }
 
   List<EventResult> save(Reading... readings) {

@@ -49,7 +49,7 @@ class SilenceAndFeedTest {
     cluster.runForMs(200);
     // The gateway has the second reading when this token arrives.
     long tokenNs = cluster.loop.getNowNs();
-    long token = cluster.getTarget(0).createFeedToken();
+    long token = cluster.getTarget(0).createFeedToken("");
     cluster.runForMs(200);
 
     partition.stalled = true;
@@ -160,7 +160,7 @@ class SilenceAndFeedTest {
   @Test
   void newOwnerHasNoFeedProofUntilTheFeedEchoesItsOwnToken() {
     runFeed("gateway", "M1", 200);
-    long oldToken = cluster.getTarget(0).createFeedToken();
+    long oldToken = cluster.getTarget(0).createFeedToken("");
     long version = cluster.read("transformer/T1").version();
     partition.failOver();
     cluster.runForMs(300);
@@ -202,7 +202,7 @@ class SilenceAndFeedTest {
   }
 
   private void confirmWithLag(long lagMs) {
-    long token = cluster.getTarget(0).createFeedToken() - lagMs * ScriptedCluster.NS_PER_MS;
+    long token = cluster.getTarget(0).createFeedToken("") - lagMs * ScriptedCluster.NS_PER_MS;
     cluster.getTarget(0).confirmFeed("gateway", token);
     cluster.runForMs(100);
   }

@@ -15,6 +15,7 @@ import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.SimulatedLoop;
@@ -143,8 +144,21 @@ final class TopologyChangeTest {
     waitForPhase(plan, phase);
     cluster.getNetwork().isolate("b");
     fixture.world.runFor(500 * MS);
-    fixture.runWhileLive(
-        8_000, "a", "region_local/R0@a", "region_local/R1@a", "substation/S0", "transformer/T0");
+    if (phase == Phase.COMMITTED) {
+      fixture.runWhileLive(
+          8_000, "a", "region_local/R0@a", "region_local/R1@a", "substation/S0", "transformer/T0");
+    } else {
+      // M0 is frozen in T0 until site a activates, and M1 in T1 afterward. M3 completes its move.
+      String liveView = phase == Phase.FROZEN ? "transformer/T1" : "transformer/T0";
+      for (int second = 1; second <= 8; second++) {
+        long readingCount = fixture.getSnapshot("a", "substation/S0").getField("reading_count");
+        fixture.runWhileLive(1_000, "a", "region_local/R1@a", "transformer/T2", liveView);
+        checkOneMeterInTransit("region_local/R0@a", second * 1_000);
+        checkOneMeterInTransit("substation/S0", second * 1_000);
+        assertThat(fixture.getSnapshot("a", "substation/S0").getField("reading_count"))
+            .isGreaterThan(readingCount);
+      }
+    }
     // One meter of this view has its gateway in site a. The others keep being saved and shown.
     String cutFeedView = "region_local/R0@b";
     long readingCount = fixture.getSnapshot("b", cutFeedView).getField("reading_count");
@@ -159,6 +173,15 @@ final class TopologyChangeTest {
     cluster.getNetwork().heal();
     cluster.waitForResult(result);
     fixture.checkConvergence();
+  }
+
+  /** One meter is over 10% of each view of this grid. */
+  private void checkOneMeterInTransit(String view, long minFeedAgeMs) {
+    assertThat(fixture.getFreshness("a", view).reason()).isEqualTo(StaleReason.FEED_BEHIND);
+    assertThat(fixture.getFreshness("a", view).feedAgeMs())
+        .matches(ageMs -> ageMs == Freshness.UNKNOWN || ageMs >= minFeedAgeMs);
+    assertThat(fixture.getSnapshot("a", view).getField("unreachable_meter_count")).isOne();
+    assertThat(fixture.getSnapshot("a", view).getField("held_meter_count")).isOne();
   }
 
   @Test

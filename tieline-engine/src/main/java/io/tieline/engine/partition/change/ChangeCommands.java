@@ -25,10 +25,12 @@ public final class ChangeCommands {
     LOCK,
     STAGE,
     IMPORT,
-    ADVANCE,
+    /** Like {@link #ADVANCE}, but frozen sources stay in their feeds, as in release 0.1.0. */
+    ADVANCE_V1,
     /** Like an advance to {@link Phase#PREPARED}, which in release 0.1.0 refused to move a rule. */
     PREPARE,
-    IMPORT_RULES
+    IMPORT_RULES,
+    ADVANCE
   }
 
   private ChangeCommands() {}

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The proofs of a partition's feeds.
@@ -31,6 +32,9 @@ import java.util.Set;
  * <p>A new owner does not know how old the proofs of its feeds are. It gives their rows no proof
  * until each has confirmed again or is logged as lost. It waits long enough that an ordinary
  * failover changes no value, but not until the proofs that readers retain have expired.
+ *
+ * <p>A transit feed (see {@link FeedTable}) keeps the proof that its feed had at the freeze. After
+ * an import it has none, like a new feed.
  */
 final class FeedMonitor {
 
@@ -94,8 +98,15 @@ final class FeedMonitor {
   private final List<TokenRange> formerRanges = new ArrayList<>();
   private long tokenOffset;
   private long firstTokenNs;
+
+  /**
+   * The newest {@link Feed#getReleaseVersion} that this owner has seen, first at {@link
+   * #releaseNs}.
+   */
+  private long releaseVersion;
+
+  private long releaseNs = Long.MIN_VALUE;
   private long importNumber;
-  private long newSourcesUntilNs = Long.MIN_VALUE;
   private long publicationNumber;
 
   /**
@@ -113,6 +124,7 @@ final class FeedMonitor {
     this.log = log;
     this.feeds = feeds;
     this.tokenOffset = tokenOffset;
+    importNumber = tokenOffset & FeedToken.IMPORT_MASK;
     firstTokenNs = log.getStartNs() - 2 * FeedToken.IMPORT_MASK;
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
@@ -136,10 +148,12 @@ final class FeedMonitor {
     tokenOffset = predecessor.tokenOffset;
     firstTokenNs = predecessor.firstTokenNs;
     importNumber = predecessor.importNumber;
-    newSourcesUntilNs = predecessor.newSourcesUntilNs;
+    releaseVersion = predecessor.releaseVersion;
+    releaseNs = predecessor.releaseNs;
     formerRanges.addAll(predecessor.formerRanges);
     predecessor.proofs.forEach((name, proof) -> {
-      if (feeds.findFeed(name) != null) {
+      Feed feed = feeds.findFeed(name);
+      if (feed == null || !feed.isTransitFeed()) {
         FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
         continued.confirmedNs = proof.confirmedNs;
         continued.validSinceNs = proof.validSinceNs;
@@ -148,6 +162,12 @@ final class FeedMonitor {
         proofs.put(name, continued);
       }
     });
+    for (int id = 0; id < feeds.getIdBound(); id++) {
+      Feed feed = feeds.findFeed(id);
+      if (feed != null && feed.isTransitFeed()) {
+        proofs.put(feed.getName(), createUnconfirmedProof());
+      }
+    }
   }
 
   TokenRange getTokenRange() {
@@ -173,26 +193,47 @@ final class FeedMonitor {
     return Proof.NO_TIME;
   }
 
-  /** Call this if the topology edit that created this owner has added sources. */
-  void onSourcesAdded() {
-    newSourcesUntilNs = log.getNowNs() + FeedToken.IMPORT_PERIOD_NS;
-    importNumber = importNumber % FeedToken.IMPORT_MASK + 1;
+  /**
+   * Returns whether sources of {@code feed} wait for a confirmation from after {@link #releaseNs}.
+   */
+  private boolean checkRelease(@Nullable Feed feed) {
+    long version = feed == null ? 0 : feed.getReleaseVersion();
+    if (version > releaseVersion) {
+      releaseVersion = version;
+      releaseNs = log.getNowNs();
+      importNumber = importNumber % FeedToken.IMPORT_MASK + 1;
+    }
+    return version != 0;
   }
 
   /** The import number replaces the lowest bits, and never makes the token later than now. */
-  long createToken() {
+  long createToken(String name) {
     long token = (log.getNowNs() + tokenOffset - FeedToken.IMPORT_MASK) & ~FeedToken.IMPORT_MASK;
-    return log.getNowNs() < newSourcesUntilNs ? token | importNumber : token;
+    return checkRelease(feeds.findTransitFeed(name))
+            || log.getNowNs() < releaseNs + FeedToken.IMPORT_PERIOD_NS
+        ? token | importNumber
+        : token;
   }
 
-  /** Records a confirmation, and returns whether it restores a feed that is logged as lost. */
+  boolean hasSources(String name) {
+    return feeds.findFeed(name) != null || feeds.findTransitFeed(name) != null;
+  }
+
+  /** Records a confirmation, and returns whether {@link #writeStatusChanges} is due. */
   boolean confirmFeed(String name, long token) {
     long timeNs = findIssueTimeNs(token);
     Feed feed = feeds.findFeed(name);
     if (timeNs == Proof.NO_TIME || (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT)) {
       return false;
     }
-    FeedProof proof = getFeedProof(name);
+    Feed transit = feeds.findTransitFeed(name);
+    if (transit == null) {
+      proofs.remove(FeedTable.getTransitName(name));
+    } else {
+      // A new transit feed must copy the proof from before this confirmation.
+      getFeedProof(transit);
+    }
+    FeedProof proof = proofs.computeIfAbsent(name, unused -> createUnconfirmedProof());
     proof.publishedNs = getPublishedNs(proof);
     proof.publicationNumber = publicationNumber;
     long nowNs = log.getNowNs();
@@ -204,7 +245,8 @@ final class FeedMonitor {
     proof.restorable |=
         nowNs - proof.confirmedNs <= scaleTimeoutNs(RESTORE_AGE_PERCENT)
             || nowNs - proof.validSinceNs >= scaleTimeoutNs(RESTORE_DELAY_PERCENT);
-    return feed != null && feed.isLost() && proof.restorable;
+    return (feed != null && feed.isLost() && proof.restorable)
+        || (transit != null && canMerge(transit));
   }
 
   /**
@@ -228,7 +270,7 @@ final class FeedMonitor {
     if (feed == null) {
       return new Proof(Proof.NO_TIME, 0, StaleReason.FEED_BEHIND);
     }
-    FeedProof proof = getFeedProof(feed.getName());
+    FeedProof proof = getFeedProof(feed);
     long publishedNs = getPublishedNs(proof);
     if (publishedNs != Proof.NO_TIME && (!feed.isLost() || log.isExpired(publishedNs))) {
       proof.provenNs = publishedNs;
@@ -238,13 +280,14 @@ final class FeedMonitor {
         referenceNs == Proof.NO_TIME
             ? Proof.NO_TIME
             : referenceNs + scaleTimeoutNs(MAX_LEAD_PERCENT);
-    // A new feed has no estimate, so that readers do not retain an earlier feed time for it.
+    // A new or transit feed has no estimate, so that readers retain no earlier feed time for it.
     long unconfirmedEstimateMs = proof.firstSeenNs == Proof.NO_TIME ? inheritedProofWallClockMs : 0;
+    long estimateMs = feed.isLost() ? feed.getProofWallClockMs() : unconfirmedEstimateMs;
     return new Proof(
         feed.isLost() && !unpublishedLosses.contains(feed.getName()) ? Long.MAX_VALUE : limitNs,
         proof.provenNs,
         true,
-        feed.isLost() ? feed.getProofWallClockMs() : unconfirmedEstimateMs,
+        feed.isTransitFeed() ? 0 : estimateMs,
         StaleReason.FEED_BEHIND);
   }
 
@@ -261,14 +304,18 @@ final class FeedMonitor {
 
   private FeedSummary summarizeFeed(Feed feed) {
     Proof proof = getProof(feed.getId());
-    boolean estimated = proof.estimatedWallClockMs() != 0;
+    long estimateMs =
+        feed.isLost() && !proof.hasFeedTime()
+            ? feed.getProofWallClockMs()
+            : proof.estimatedWallClockMs();
+    boolean estimated = estimateMs != 0;
     long ageMs =
         estimated
-            ? Math.max(0, log.convertToWallClockMs(log.getNowNs()) - proof.estimatedWallClockMs())
+            ? Math.max(0, log.convertToWallClockMs(log.getNowNs()) - estimateMs)
             : Freshness.computeAgeMs(proof.feedTimeNs(), log.getNowNs());
     State state = proof.hasFeedTime() ? State.LIVE : State.UNCONFIRMED;
     return new FeedSummary(
-        feed.getName(),
+        feed.getWriterName(),
         feed.isLost() ? State.LOST : state,
         ageMs,
         estimated,
@@ -286,7 +333,11 @@ final class FeedMonitor {
       if (feed == null) {
         continue;
       }
-      FeedProof proof = getFeedProof(feed.getName());
+      FeedProof proof = getFeedProof(feed);
+      if (canMerge(feed)) {
+        ActorGraph.writeFeedStatus(
+            output, feed.getName(), FeedStatus.MERGED, feed.getReleaseVersion());
+      }
       boolean lost = isExpired(proof) || (feed.isLost() && !proof.restorable);
       if (lost != feed.isLost()) {
         if (lost) {
@@ -301,9 +352,27 @@ final class FeedMonitor {
     }
   }
 
-  private FeedProof getFeedProof(String name) {
-    return proofs.computeIfAbsent(
-        name, unused -> new FeedProof(log.getNowNs(), log.getNowNs() + log.getStaleAfterNs()));
+  private boolean canMerge(Feed feed) {
+    FeedProof writerProof = checkRelease(feed) ? proofs.get(feed.getWriterName()) : null;
+    return writerProof != null && writerProof.confirmedNs > releaseNs;
+  }
+
+  private FeedProof getFeedProof(Feed feed) {
+    FeedProof proof = proofs.get(feed.getName());
+    if (proof == null) {
+      proof = createUnconfirmedProof();
+      FeedProof writerProof = proofs.get(feed.getWriterName());
+      if (writerProof != null) {
+        proof.confirmedNs = getPublishedNs(writerProof);
+        proof.provenNs = writerProof.provenNs;
+      }
+      proofs.put(feed.getName(), proof);
+    }
+    return proof;
+  }
+
+  private FeedProof createUnconfirmedProof() {
+    return new FeedProof(log.getNowNs(), log.getNowNs() + log.getStaleAfterNs());
   }
 
   private boolean isExpired(FeedProof proof) {

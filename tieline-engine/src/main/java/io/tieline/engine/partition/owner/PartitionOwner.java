@@ -65,7 +65,7 @@ public final class PartitionOwner implements IngestTarget {
   private final ActorGraph graph;
   private final ChangeState change;
   private final OwnerLog log;
-  private final int sourceHandleCount;
+
   private final FeedMonitor feeds;
   private final FeedRemovals feedRemovals;
   private final RemoteInputs inputs;
@@ -111,7 +111,7 @@ public final class PartitionOwner implements IngestTarget {
             loop, replica, graph.getEntries(), graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
-    sourceHandleCount = graph.getSources().getCount();
+
     feedRemovals = new FeedRemovals(log);
     inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
@@ -137,9 +137,6 @@ public final class PartitionOwner implements IngestTarget {
   /** Keeps the feeds' proofs of the owner that this leader closed for a topology edit. */
   public void continueFeedsFrom(PartitionOwner predecessor) {
     feeds.continueFrom(predecessor.feeds);
-    if (sourceHandleCount > predecessor.sourceHandleCount) {
-      feeds.onSourcesAdded();
-    }
   }
 
   /** Returns whether the first tick is applied and published, so that rows may be served. */
@@ -233,8 +230,8 @@ public final class PartitionOwner implements IngestTarget {
   }
 
   @Override
-  public long createFeedToken() {
-    return feeds.createToken();
+  public long createFeedToken(String feed) {
+    return feeds.createToken(feed);
   }
 
   @Override
@@ -248,12 +245,12 @@ public final class PartitionOwner implements IngestTarget {
   @Override
   public boolean hasFeed(String feed) {
     // A feed asks when the map has the new topology version, which can be before the activation.
-    return graph.getFeeds().findFeed(feed) != null || change.importsFeed(feed);
+    return feeds.hasSources(feed) || change.importsFeed(feed);
   }
 
   @Override
   public void closeFeed(String feed) {
-    if (graph.getFeeds().findFeed(feed) != null) {
+    if (feeds.hasSources(feed)) {
       feedRemovals.removeFeed(feed, FeedStatus.CLOSED, committed -> {});
     }
   }

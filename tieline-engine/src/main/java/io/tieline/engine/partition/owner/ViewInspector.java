@@ -172,10 +172,12 @@ final class ViewInspector {
         causes.add(
             createFinding(
                 Kind.FEED,
-                feed.getName(),
+                feed.getWriterName(),
                 ViewStatus.STALE,
                 getAgeMs(feedTimeNs),
-                "cut off or behind; it last wrote "
+                (feed.isTransitFeed()
+                        ? "a topology change is moving "
+                        : "cut off or behind; it last wrote ")
                     + written.size()
                     + " of the "
                     + handles.size()

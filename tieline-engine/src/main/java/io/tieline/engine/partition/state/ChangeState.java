@@ -91,7 +91,7 @@ public final class ChangeState {
   }
 
   /** Applies one of {@link ChangeCommands}, or throws and changes nothing. */
-  void applyCommand(WireReader input, ActorGraph graph, RuleBook rules) {
+  void applyCommand(long index, WireReader input, ActorGraph graph, RuleBook rules) {
     ChangeCommands.Operation operation = input.readEnum(ChangeCommands.Operation.values());
     ChangeStatus change = ChangeStatus.read(input);
     if (!status.isSameChange(change)) {
@@ -114,9 +114,11 @@ public final class ChangeState {
       rules.importRules(input, getEdit().listArrivingActors(), graph.getTimeMs());
     } else if (operation == ChangeCommands.Operation.PREPARE && status.phase() == Phase.LOCKED) {
       prepareEdit(graph, rules, PartitionEdit::listRemovedActors);
-    } else if (operation == ChangeCommands.Operation.ADVANCE
+    } else if ((operation == ChangeCommands.Operation.ADVANCE
+            || operation == ChangeCommands.Operation.ADVANCE_V1)
         && status.phase().isBefore(change.phase())) {
-      enterPhase(change.phase(), graph, rules);
+      graph.getEntries().skipTo(index);
+      enterPhase(change.phase(), graph, rules, operation == ChangeCommands.Operation.ADVANCE);
       rules.freezeRules(listFrozenActors());
     }
   }
@@ -177,20 +179,22 @@ public final class ChangeState {
 
   /** Returns whether a source of {@code feed} arrives at the activation. */
   public boolean importsFeed(String feed) {
-    return importedFeeds.contains(feed);
+    return importedFeeds.contains(feed) || importedFeeds.contains(FeedTable.getTransitName(feed));
   }
 
-  private void enterPhase(Phase phase, ActorGraph graph, RuleBook rules) {
+  private void enterPhase(Phase phase, ActorGraph graph, RuleBook rules, boolean startsTransit) {
     switch (phase) {
       case PREPARED -> prepareEdit(graph, rules, PartitionEdit::listDepartingActors);
       case COMMITTED -> requirePhase(Phase.PREPARED, Phase.PREPARED);
       case FROZEN -> {
         requirePhase(Phase.PREPARED, Phase.COMMITTED);
-        GraphEditor.freezeSources(graph, getEdit().selectActors(getEdit().departures(), true));
+        GraphEditor.freezeSources(
+            graph, getEdit().selectActors(getEdit().departures(), true), startsTransit);
       }
       case DELEGATED -> {
         requirePhase(Phase.FROZEN, Phase.FROZEN);
-        GraphEditor.freezeSources(graph, getEdit().selectActors(getEdit().departures(), false));
+        GraphEditor.freezeSources(
+            graph, getEdit().selectActors(getEdit().departures(), false), startsTransit);
       }
       case SEALED -> {
         requirePhase(Phase.DELEGATED, Phase.DELEGATED);
@@ -205,14 +209,12 @@ public final class ChangeState {
       }
       case SITE_RELEASED -> {
         requirePhase(Phase.ACTIVATED, Phase.ACTIVATED);
-        graph.getSources().unfreezeSources();
-        getEdit().selectActors(getEdit().arrivals(), true).stream()
-            .filter(actor -> graph.getViews().findOwnedView(actor) < 0)
-            .forEach(source -> graph.getSources().freezeSource(graph.findHandle(source)));
+        GraphEditor.releaseSources(
+            graph, new HashSet<>(getEdit().selectActors(getEdit().arrivals(), true)));
       }
       case RELEASED, FINISHED -> {
         requirePhase(Phase.SITE_RELEASED, Phase.RELEASED);
-        graph.getSources().unfreezeSources();
+        GraphEditor.releaseSources(graph, Set.of());
         if (phase == Phase.FINISHED) {
           discardEdit();
         }

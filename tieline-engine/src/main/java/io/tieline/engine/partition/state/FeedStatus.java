@@ -12,7 +12,12 @@ public enum FeedStatus {
    * The feed's writer has closed. Its sources have no feed, and become silent after the timeout.
    * For a lost feed this equals {@link #RETIRED}.
    */
-  CLOSED;
+  CLOSED,
+  /**
+   * The released sources of a transit feed return to their feed. The record has the release version
+   * instead of a time, and has no effect after a later release.
+   */
+  MERGED;
 
   static final FeedStatus[] VALUES = values();
 }

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -8,7 +9,13 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The feeds that wrote the last current event of some source, under small ids that are reused. */
+/**
+ * The feeds that wrote the last current event of some source, under small ids that are reused.
+ *
+ * <p>A source that is frozen for a move refuses events while its feed keeps confirming. It
+ * therefore changes to that feed's <em>transit feed</em>, which is never confirmed and so expires
+ * like any other. It returns once its feed has confirmed a token from after its release.
+ */
 public final class FeedTable {
   /** The id that stands for events without a feed. */
   public static final int NO_FEED = 0;
@@ -32,6 +39,7 @@ public final class FeedTable {
     private int sourceCount;
     private boolean lost;
     private long proofWallClockMs;
+    long releaseVersion;
 
     private Feed(int id, String name) {
       this.id = id;
@@ -44,6 +52,20 @@ public final class FeedTable {
 
     public String getName() {
       return name;
+    }
+
+    public boolean isTransitFeed() {
+      return name.startsWith(FeedToken.TRANSIT_FEED_PREFIX);
+    }
+
+    /** Returns the name that the gateway uses, also for a transit feed. */
+    public String getWriterName() {
+      return isTransitFeed() ? name.substring(FeedToken.TRANSIT_FEED_PREFIX.length()) : name;
+    }
+
+    /** Returns the version of a transit feed's last release; 0 if no source waits to return. */
+    public long getReleaseVersion() {
+      return releaseVersion;
     }
 
     /** Returns the number of this partition's sources that are behind the feed. */
@@ -74,6 +96,14 @@ public final class FeedTable {
 
   FeedTable() {
     feedsById.add(null);
+  }
+
+  public static String getTransitName(String name) {
+    return FeedToken.TRANSIT_FEED_PREFIX + name;
+  }
+
+  public @Nullable Feed findTransitFeed(String name) {
+    return feedsByName.get(getTransitName(name));
   }
 
   public @Nullable Feed findFeed(String name) {
@@ -173,6 +203,7 @@ public final class FeedTable {
       if (feed != null) {
         output.writeVarLong(feed.id).writeString(feed.name).writeVarLong(feed.sourceCount);
         output.writeBoolean(feed.lost).writeVarLong(feed.proofWallClockMs);
+        output.writeVarLong(feed.releaseVersion);
       }
     }
   }
@@ -183,6 +214,7 @@ public final class FeedTable {
       Feed feed = addFeed(input.readIndex(ID_LIMIT), input.readString());
       feed.sourceCount = input.readVarInt();
       feed.setStatus(input.readBoolean(), input.readVarLong());
+      feed.releaseVersion = formatVersion > 1 ? input.readVarLong() : 0;
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -120,14 +121,42 @@ final class GraphEditor {
     }
   }
 
-  /** Freezes the sources that move, and those that could change the fields of a view that moves. */
-  static void freezeSources(ActorGraph graph, List<ActorAddress> movingActors) {
+  /**
+   * Freezes the sources that move, and those that could change the fields of a view that moves.
+   *
+   * @param startsTransit false for a command of release 0.1.0, which had no transit feeds
+   */
+  static void freezeSources(
+      ActorGraph graph, List<ActorAddress> movingActors, boolean startsTransit) {
+    IntConsumer freezer =
+        handle -> {
+          graph.getSources().freezeSource(handle);
+          if (startsTransit) {
+            graph.statuses.startTransit(handle, graph.getNewestVersion());
+          }
+        };
     for (ActorAddress actor : movingActors) {
       int view = graph.getViews().findOwnedView(actor);
       if (view >= 0) {
-        graph.getViews().getNode(view).sources().forEachInt(graph.getSources()::freezeSource);
+        graph.getViews().getNode(view).sources().forEachInt(freezer);
       } else {
-        graph.getSources().freezeSource(graph.findHandle(actor));
+        freezer.accept(graph.findHandle(actor));
+      }
+    }
+  }
+
+  /** Lets every frozen source accept events again, except those in {@code excludedActors}. */
+  static void releaseSources(ActorGraph graph, Set<ActorAddress> excludedActors) {
+    SourceTable sources = graph.getSources();
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      if ((sources.getMetadata(handle) & (SourceTable.FROZEN | SourceTable.REMOVED))
+              == SourceTable.FROZEN
+          && !excludedActors.contains(graph.getSourceAddress(handle))) {
+        sources.unfreezeSource(handle);
+        FeedTable.Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
+        if (feed != null && feed.isTransitFeed()) {
+          feed.releaseVersion = graph.getNewestVersion();
+        }
       }
     }
   }

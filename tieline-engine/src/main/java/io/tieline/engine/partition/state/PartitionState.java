@@ -129,7 +129,7 @@ public final class PartitionState {
           rules.editRules(
               index, input, 2, graph, change.listRemovedActors(), change.listFrozenActors());
         } else {
-          change.applyCommand(input, graph, rules);
+          change.applyCommand(index, input, graph, rules);
         }
       } catch (MalformedDataException | IllegalArgumentException exception) {
         return REFUSAL_PREFIX + exception.getMessage();

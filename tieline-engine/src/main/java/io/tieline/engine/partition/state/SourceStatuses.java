@@ -126,13 +126,69 @@ final class SourceStatuses {
   /** Applies the records of a {@link EntryType#TICK} entry. */
   void applyFeedStatuses(WireReader input, long version) {
     while (input.hasRemaining()) {
-      Feed feed = graph.getFeeds().findFeed(input.readString());
+      String name = input.readString();
       FeedStatus status = input.readEnum(FeedStatus.VALUES);
-      long proofWallClockMs = input.readVarLong();
-      if (feed != null) {
-        applyFeedStatus(feed, status, proofWallClockMs, version);
+      long argument = input.readVarLong();
+      Feed feed = graph.getFeeds().findFeed(name);
+      if (feed != null && status == FeedStatus.MERGED) {
+        mergeTransitFeed(feed, argument, version);
+      } else if (feed != null) {
+        applyFeedStatus(feed, status, argument, version);
+      }
+      Feed transit = graph.getFeeds().findTransitFeed(name);
+      if (transit != null && (status == FeedStatus.RETIRED || status == FeedStatus.CLOSED)) {
+        applyFeedStatus(transit, status, argument, version);
       }
     }
+  }
+
+  /** Changes a frozen source to the transit feed of its feed. */
+  void startTransit(int handle, long version) {
+    FeedTable feeds = graph.getFeeds();
+    Feed feed = feeds.findFeed(sources.getFeedId(handle));
+    if (feed == null || feed.isTransitFeed() || feed.getName().equals(FeedTable.EVICTED_FEEDS)) {
+      return;
+    }
+    Feed transit = findOrAddFeed(FeedTable.getTransitName(feed.getName()));
+    if (feed.isLost()) {
+      applyFeedStatus(transit, FeedStatus.LOST, feed.getProofWallClockMs(), version);
+    }
+    changeStatus(handle, FEED_MASK | FEED_LOST, createActiveStatus(transit), version);
+  }
+
+  /**
+   * Returns the status that a current event gives to a source. An event of its own feed does not
+   * end its transit, because a later one that was refused may still be in flight.
+   */
+  long selectActiveStatus(int handle, long eventStatus) {
+    Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
+    Feed writer = graph.getFeeds().findFeed(SourceTable.extractFeedId(eventStatus));
+    return feed != null
+            && writer != null
+            && feed != writer
+            && feed.getWriterName().equals(writer.getName())
+        ? createActiveStatus(feed)
+        : eventStatus;
+  }
+
+  private void mergeTransitFeed(Feed transit, long releaseVersion, long version) {
+    if (transit.releaseVersion != releaseVersion) {
+      return;
+    }
+    transit.releaseVersion = 0;
+    String name = transit.getWriterName();
+    for (int handle : graph.getFeeds().members.listSources(transit.getId())) {
+      if ((sources.getMetadata(handle) & SourceTable.FROZEN) == 0) {
+        changeStatus(
+            handle, FEED_MASK | FEED_LOST, createActiveStatus(findOrAddFeed(name)), version);
+      }
+    }
+  }
+
+  /** In a full table, the result is {@link FeedTable#EVICTED_FEEDS}. */
+  private Feed findOrAddFeed(String name) {
+    Feed feed = graph.getFeeds().findOrAddFeed(name);
+    return feed != null ? feed : graph.getFeeds().findOrAddEvictedFeeds(graph.getWallClockMs());
   }
 
   private void applyFeedStatus(Feed feed, FeedStatus status, long proofWallClockMs, long version) {
@@ -162,6 +218,9 @@ final class SourceStatuses {
 
   /** Changes the feed's sources in the order of their handles. */
   private void replaceFeedStatus(Feed feed, long status, long version) {
+    if (feed.getSourceCount() == 0) {
+      return;
+    }
     if (feed.getSourceCount() < sources.getCount() / MAX_SCANNED_ROWS_PER_MEMBER) {
       for (int handle : graph.getFeeds().members.listSources(feed.getId())) {
         changeStatus(handle, FEED_MASK | FEED_LOST, status, version);

@@ -223,12 +223,8 @@ public final class SourceTable {
     rows[handle * stride + METADATA] |= FROZEN;
   }
 
-  void unfreezeSources() {
-    for (int handle = 0; handle < count; handle++) {
-      if (!isRemoved(handle)) {
-        rows[handle * stride + METADATA] &= ~FROZEN;
-      }
-    }
+  void unfreezeSource(int handle) {
+    rows[handle * stride + METADATA] &= ~FROZEN;
   }
 
   void ensureCapacity(int sourceCount) {

@@ -251,7 +251,7 @@ final class SourceUpdater {
     }
     long flags = clocks.recordEvent(handle, source, event, previousTimestampMs);
     if ((flags & SourceTable.NOT_CURRENT) == 0) {
-      return status | flags;
+      return graph.statuses.selectActiveStatus(handle, status) | flags;
     }
     // The event ends no silence, and takes the source from no feed. A feed that is catching up
     // gets the sources without one, but no feed confirms backfill.

@@ -209,9 +209,8 @@ public final class MeterHistory implements ReadingHistory {
     return acknowledgedCount;
   }
 
-  /** A reading of a meter that is frozen for a move holds back no confirmation. */
-  boolean isInFeedProof(int number) {
-    return !feedDependencies.isEmpty() && getSendTimeNs(number) > moveEndNs;
+  boolean hasFeed() {
+    return !feedDependencies.isEmpty();
   }
 
   int decodeNumber(long powerW, long energyWh) {

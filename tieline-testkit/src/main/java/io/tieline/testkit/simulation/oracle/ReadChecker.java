@@ -135,7 +135,7 @@ public final class ReadChecker {
       }
       int unheldNumber = meter.findNextCurrentNumber(heldNumber);
       long arrivalNs = meter.getArrivalTimeNs(unheldNumber);
-      if (meter.isInFeedProof(unheldNumber)
+      if (meter.hasFeed()
           && arrivalNs < feedClaimedNs
           && !mayBeSilent(meter, requiredNumber, claimedNs + freshness.ageMs() * NS_PER_MS)) {
         throw createViolation(

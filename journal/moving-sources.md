@@ -1,0 +1,19 @@
+# Feed proofs of moving sources
+
+**Problem.** A source that was frozen for a move refused readings while its feed kept confirming. Its views read `fresh` with old
+values for up to 6 s. Ground-truth seed 20699 and `verify cluster` with `split_partition` both showed it.
+
+| Option | Result |
+|---|---|
+| Refused readings hold back the whole feed | Correct, but a move that waits for a cut site makes every view of that gateway stale |
+| Count a frozen source as unreachable at once | Every move changes values, and the feed age is still understated |
+| A transit feed for each feed (chosen) | Proof groups, expiry, counts and rules apply unchanged, and the common reading's path is untouched |
+
+A transit feed starts with its feed's proof and is never confirmed. Its sources return when the feed confirms a token from after their
+release. Such tokens carry an import number, on which a router discards all that it knew about routes, refusals and absences.
+
+**Wrong guesses**, both found by reasoning. Ending the transit at the source's first saved reading fails if a later refused reading is
+still in flight. Waiting until the gateway has no pending event at all never ends while it is cut off from any site.
+
+A transit feed reports no wall-clock estimate, because a reader replaces an estimate with the feed time that it retains, which is from
+before the import.
