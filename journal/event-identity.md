@@ -65,3 +65,12 @@ Over six simulated hours with jitter, the snapshot was 112, 165, 176, 177, 177 a
   leave a ring at a time: 200 to 370 ns, with compaction at the budget.
 - Irregular explicit sequences got slower and larger, because each step may hide a reading and is now kept up to the budget. Their
   timestamps could tell which steps are usual, at the price of a second ring.
+
+## Contradictions that one event does not show
+
+- A clock that counts from boot repeats its timestamps within the bounds of a range, so after a reset only the range's ends were
+  conflicts, and the readings between them got `duplicate`. A timestamp per event is unbounded state. Instead the header keeps the
+  lowest conflicting timestamp and the head at that time; the common event invalidates it by advancing the head. A plain flag would
+  also have refused every resend after an ordinary reset, whose timestamps are lower.
+- The ground-truth simulation sent an old reading with a far-future sequence as backfill, and it replaced newer ones. It is now a
+  conflict. A fixed distance alone would refuse a sequence in microseconds after a clock step, so the limit follows the source's rate.

@@ -1,6 +1,7 @@
 package io.tieline.engine.sequence;
 
 import io.tieline.engine.sequence.StepList.Membership;
+import io.tieline.engine.sequence.TimestampBounds.Range;
 
 /**
  * Classifies and records the events that are not the common one, on one loaded source at a time.
@@ -20,6 +21,7 @@ final class HistoryEditor {
   private final StepList page = new StepList();
   private final StepList inactiveTail = new StepList();
   private long wallClockMs;
+  private boolean backfill;
   private int stamp;
 
   HistoryEditor(TailTable tails, SourceHeader source, PageList pages) {
@@ -30,11 +32,12 @@ final class HistoryEditor {
 
   void startBatch(long batchWallClockMs, boolean backfill) {
     wallClockMs = batchWallClockMs;
+    this.backfill = backfill;
     stamp = GapRetention.createStamp(batchWallClockMs);
     order.startBatch(batchWallClockMs, backfill);
   }
 
-  /** Changes the source's state only if the outcome is {@code NEWEST} or {@code LATE}. */
+  /** Changes the source's histories only if the outcome is {@code NEWEST} or {@code LATE}. */
   SequenceOutcome recordEvent(
       long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
     source.loadHeader(handle);
@@ -45,6 +48,7 @@ final class HistoryEditor {
       outcome = SequenceOutcome.NEWEST;
     } else {
       tails.loadTail(row, offset, handle, source.getActiveHistory(), tail);
+      source.expireConflict();
       outcome = recordInSource(generation, sequence, timestampMs);
     }
     if (outcome == SequenceOutcome.NEWEST || outcome == SequenceOutcome.LATE) {
@@ -68,7 +72,14 @@ final class HistoryEditor {
     }
     int index = source.findHistory(generation, sequence);
     if (index >= 0 && sequence <= source.getHistory(index).getHeadSequence()) {
-      return recordBelowHead(index, sequence, timestampMs);
+      boolean activeCounter = index == source.getActiveIndex() && sequence != timestampMs;
+      SequenceOutcome outcome =
+          recordBelowHead(
+              index, sequence, timestampMs, activeCounter && source.followsConflict(timestampMs));
+      if (activeCounter && outcome == SequenceOutcome.CONFLICT) {
+        source.storeConflict(timestampMs);
+      }
+      return outcome;
     }
     History active = source.getActiveHistory();
     if (generation == active.generation && order.contradictsHead(active, sequence, timestampMs)) {
@@ -81,7 +92,12 @@ final class HistoryEditor {
     return recordInactiveHead(index, generation, sequence, timestampMs);
   }
 
-  private SequenceOutcome recordBelowHead(int index, long sequence, long timestampMs) {
+  /**
+   * With {@code followsConflict}, the event can be a current reading of a restarted counter even if
+   * its timestamp is within the bounds of the saved events.
+   */
+  private SequenceOutcome recordBelowHead(
+      int index, long sequence, long timestampMs, boolean followsConflict) {
     History history = source.getHistory(index);
     pages.selectHistory(index);
     boolean inTail =
@@ -91,16 +107,15 @@ final class HistoryEditor {
     int pageIndex = inTail ? 0 : pages.readPageOf(sequence, page);
     Membership membership = steps.findSequence(sequence);
     if (membership == Membership.SAVED) {
-      if (history
-          .bounds
-          .getRange(history.bounds.findRange(sequence))
-          .admitsEvent(sequence, timestampMs)) {
+      Range range = history.bounds.getRange(history.bounds.findRange(sequence));
+      if (range.admitsEvent(sequence, timestampMs)
+          && (!followsConflict || range.hasExactTimestamp(sequence))) {
         return SequenceOutcome.DUPLICATE;
       }
       return SequenceOutcome.CONFLICT;
     }
     boolean missing = membership == Membership.MISSING;
-    if (order.contradictsHistory(
+    if ((followsConflict && !backfill) || order.contradictsHistory(
         history, sequence, timestampMs, missing ? steps.getFoundStep() : 0)) {
       return SequenceOutcome.CONFLICT;
     }

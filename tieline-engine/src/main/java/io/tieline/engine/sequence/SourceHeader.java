@@ -15,6 +15,7 @@ final class SourceHeader {
 
   private static final int MAX_HISTORY_COUNT = 2 * MAX_GENERATION_COUNT;
   private static final int COUNT_BITS = 4;
+  private static final long NO_CONFLICT = -1;
 
   private final RecordStore headers;
   private final History[] histories = new History[MAX_HISTORY_COUNT + 1];
@@ -22,6 +23,12 @@ final class SourceHeader {
   private int handle;
   private int count;
   private int activeIndex;
+
+  /** The head sequence of the active history at its last conflict, or {@link #NO_CONFLICT}. */
+  private long conflictHeadSequence;
+
+  /** The lowest timestamp of the conflicts below that head. */
+  private long conflictTimestampMs;
 
   /** The generations below this one were dropped. */
   long lowestGeneration;
@@ -37,6 +44,7 @@ final class SourceHeader {
     count = 0;
     activeIndex = 0;
     lowestGeneration = 0;
+    conflictHeadSequence = NO_CONFLICT;
     int length = headers.getLength(handle);
     if (length == 0) {
       return;
@@ -53,6 +61,10 @@ final class SourceHeader {
       histories[index].decode(index == activeIndex, input);
     }
     lowestGeneration = input.hasRemaining() ? input.readVarLong() : 0;
+    if (input.hasRemaining()) {
+      conflictHeadSequence = input.readVarLong();
+      conflictTimestampMs = input.readVarLong();
+    }
   }
 
   void storeHeader() {
@@ -60,10 +72,41 @@ final class SourceHeader {
     for (int index = 0; index < count; index++) {
       histories[index].encode(index == activeIndex, encoded);
     }
-    if (lowestGeneration != 0) {
+    if (lowestGeneration != 0 || hasConflict()) {
       encoded.writeVarLong(lowestGeneration);
     }
+    if (hasConflict()) {
+      encoded.writeVarLong(conflictHeadSequence).writeVarLong(conflictTimestampMs);
+    }
     headers.writeRecord(handle, encoded.getArray(), 0, encoded.getLength());
+  }
+
+  private boolean hasConflict() {
+    return conflictHeadSequence != NO_CONFLICT;
+  }
+
+  /** Removes the conflict if the head has advanced since. The head must be loaded. */
+  void expireConflict() {
+    if (conflictHeadSequence != getActiveHistory().getHeadSequence()) {
+      conflictHeadSequence = NO_CONFLICT;
+    }
+  }
+
+  /** Stores that an event at or below the head of the active history was a conflict. */
+  void storeConflict(long timestampMs) {
+    if (!followsConflict(timestampMs)) {
+      conflictHeadSequence = getActiveHistory().getHeadSequence();
+      conflictTimestampMs = timestampMs;
+      storeHeader();
+    }
+  }
+
+  /** Returns whether an event with {@code timestampMs} can be a successor of a conflicting one. */
+  boolean followsConflict(long timestampMs) {
+    // A timestamp of a set clock does not continue one that counts from an epoch.
+    return hasConflict()
+        && timestampMs >= conflictTimestampMs
+        && History.isInTimeDomain(timestampMs) == History.isInTimeDomain(conflictTimestampMs);
   }
 
   int getHandle() {
@@ -88,6 +131,7 @@ final class SourceHeader {
 
   void setActiveIndex(int index) {
     activeIndex = index;
+    conflictHeadSequence = NO_CONFLICT;
   }
 
   /** Returns the index of the history to which an event belongs, or -1. */

@@ -34,10 +34,14 @@ final class TimestampBounds {
 
     /** Returns whether a saved event with {@code sequence} can have {@code timestampMs}. */
     boolean admitsEvent(long sequence, long timestampMs) {
-      if (exactEnds && (sequence == first || sequence == last)) {
+      if (hasExactTimestamp(sequence)) {
         return timestampMs == (sequence == first ? minMs : maxMs);
       }
       return timestampMs >= minMs && timestampMs <= maxMs;
+    }
+
+    boolean hasExactTimestamp(long sequence) {
+      return exactEnds && (sequence == first || sequence == last);
     }
 
     private boolean hasTimestampSequences() {

@@ -154,6 +154,8 @@ class SequencePropertyTest {
     int spread = 1 << random.nextInt(1, 12);
     int anomalyInterval = 1 << random.nextInt(1, 9);
     long firstSequence = 0;
+    // By handle, the lowest timestamp of the conflicts since the last newest event.
+    Map<Integer, Long> conflictTimestampsMs = new HashMap<>();
     for (int index = 0; index < 3000; index++) {
       sources.wallClockMs +=
           random.nextInt(500) == 0 ? random.nextLong(1L << 30) : random.nextInt(900, 1100);
@@ -183,9 +185,18 @@ class SequencePropertyTest {
       if (savedMs == null) {
         assertThat(outcome).as("%s", event).isNotEqualTo(DUPLICATE);
       } else {
+        boolean mayConflict =
+            savedMs != event.timestampMs
+                || (event.sequence != event.timestampMs
+                    && savedMs >= conflictTimestampsMs.getOrDefault(handle, Long.MAX_VALUE));
         assertThat(outcome)
             .as("%s", event)
-            .isIn(DUPLICATE, EXPIRED, savedMs == event.timestampMs ? DUPLICATE : CONFLICT);
+            .isIn(DUPLICATE, EXPIRED, mayConflict ? CONFLICT : DUPLICATE);
+      }
+      if (outcome == NEWEST) {
+        conflictTimestampsMs.remove(handle);
+      } else if (outcome == CONFLICT && event.sequence != event.timestampMs) {
+        conflictTimestampsMs.merge(handle, event.timestampMs, Math::min);
       }
       if (outcome == NEWEST || outcome == LATE) {
         savedTimestampsMs.put(identity, event.timestampMs);

@@ -67,6 +67,41 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void reportsEveryReadingAfterAResetWithABootRelativeClockAsAConflict() {
+    for (long sequence = 1; sequence <= 12; sequence++) {
+      if (sequence != 5) {
+        recordEvent(0, sequence, 2000 * sequence + 7);
+      }
+    }
+    for (long sequence = 1; sequence <= 12; sequence++) {
+      assertThat(recordEvent(0, sequence, 2000 * sequence + 31)).isEqualTo(CONFLICT);
+    }
+    assertThat(sources.restoreCopy().recordEvent(3, 0, 2, 4031)).isEqualTo(CONFLICT);
+    assertThat(recordEvent(0, 1, 2007)).isEqualTo(DUPLICATE);
+    assertThat(recordEvent(0, 12, 24_007)).isEqualTo(DUPLICATE);
+    sources.backfill = true;
+    assertThat(recordEvent(0, 5, 10_007)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 2, 4031)).isEqualTo(CONFLICT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 13", "1, 12"})
+  void acceptsResendsAgainAfterTheNextNewestEvent(long generation, long sequence) {
+    assertCurrentReadings(1, 12, -START_MS, NEWEST);
+    assertThat(recordEvent(0, 1, 2031)).isEqualTo(CONFLICT);
+    assertThat(recordEvent(generation, sequence, 26_000)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 2, 4000)).isEqualTo(DUPLICATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -START_MS})
+  void acceptsResendsThatCannotFollowAConflict(long clockErrorMs) {
+    assertCurrentReadings(1, 12, 0, NEWEST);
+    assertCurrentReadings(1, 3, clockErrorMs, CONFLICT);
+    assertThat(recordEvent(0, 2, START_MS + 4000)).isEqualTo(DUPLICATE);
+  }
+
+  @Test
   void keepsThePreviousGenerations() {
     recordEvent(2, 7, 10);
     assertThat(recordEvent(3, 1, 20)).isEqualTo(NEWEST);
