@@ -259,7 +259,8 @@ final class Leader {
   void stop() {
     replicators.forEach(Replicator::stopSnapshotTransfer);
     if (serving) {
-      group.follower.setLeaderContactNs(proofNs);
+      // After a pause, a leader may propose a command long after its last proof.
+      group.follower.setLeaderContactNs(Math.max(proofNs, lastCommandNs));
       group.applier.getStateMachine().onLeadershipLost();
     }
   }

@@ -24,6 +24,18 @@ class FailoverTest extends ThreeVoterFixture {
   }
 
   @Test
+  void formerLeaderCountsItsLastCommandAsAContact() {
+    b.getLoop().pause();
+    c.getLoop().pause();
+    cluster.world.runFor(150 * MS);
+    long commandNs = cluster.world.getTimeNs();
+    assertThat(a.getMachine(GROUP).proposeCommand()).isPositive();
+    cluster.waitUntil("a to step down", () -> !a.isLeader(GROUP));
+    assertThat(a.toTrueTimeNs(a.getMachine(GROUP).replica.getPreviousLeaderContactNs()))
+        .isBetween(commandNs - MS, commandNs + MS);
+  }
+
+  @Test
   void closedConnectionStartsAnElectionWithoutATimeout() {
     a.kill();
     assertThat(measureNextCommitNs()).isLessThan(50 * MS);
