@@ -27,12 +27,24 @@ that hid a backlog's delay, so it now advances by the median wall clock if that 
 10 s, in a tenth of the ground-truth simulation's seeds, so the baselines now move by the excess. Accepting every timestamp near
 the wall clock would also have cured that, but accepts a fast clock's backlog.
 
+**Wrong guess:** that the baseline need follow a slow clock only beyond a lag of 3 s, at 1/512. Every slow clock then ends at the
+3 s that a held source must return to: in the cluster verifier, clocks 1% slow stayed held for 20 s after a site's restart. The
+baseline now follows from 1 s on, by 1/16 of the elapsed time minus the event's own rise, so a growing backlog does not move it.
+That adds a few arithmetic operations to the common event (not measured). Rejected by reasoning: following from 0, which puts early
+events of a source with jitter on the rare path, and following only on the rare path, where a short stall would send every source at once.
+
+**Wrong guess:** that any event within 3 s can be the reference of the 10 s wait. The last events of a backlog are up to 3 s late,
+so the 1/16 test failed and the wait doubled, in 7 of 2,500 ground-truth seeds. A fall of the offset now replaces the reference at once.
+
 ## No-data values
 
 Holding such a value would leave 2 GW in the sums and count an overload, so the reading is rejected. A list of codes alone misses
 scaled ones and refuses a real 65,535 W. A multiple of the rating alone misses unrated transformers, and loses readings when the
 rating has the wrong unit. The grid combines both, with floors of 1 MW for codes and 10 MW otherwise. The check is a separate pass
 over the decoded columns, which reads a row only for a large value.
+
+That row lacks the batch's earlier events, so a register that passed through a code within one backlog was rejected. Applying every
+event to a copy would double the owner's work. Only a rejection that has read the row causes a second pass, with copies of those rows.
 
 ## Feeds
 

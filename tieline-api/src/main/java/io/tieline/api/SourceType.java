@@ -2,7 +2,7 @@ package io.tieline.api;
 
 /**
  * An actor type that folds events into its row. The engine validates events, removes duplicates and
- * detects silence, so each saved event causes exactly one call on each replica.
+ * detects silence, so each saved event is applied to the row exactly once on each replica.
  */
 public non-sealed interface SourceType extends ActorType {
   /** Sets the row of a source without events. Every field starts as 0. */
@@ -13,7 +13,9 @@ public non-sealed interface SourceType extends ActorType {
    * such as a device's code for "no data". It is rejected as {@code implausible_value}. Only the
    * owner calls this, before it logs the event.
    *
-   * @param row the source's row, which may lack the preceding events that are not yet committed
+   * @param row the source's row, which may lack the preceding events that are not yet committed.
+   *     Before a rejection that depends on it is final, the owner repeats the call with a copy to
+   *     which {@link #applyEvent} has applied the preceding events of the same batch.
    * @param viewParameters {@link ViewDefinition#parameters} of the source's view
    */
   default boolean isPlausible(Event event, Row row, Row viewParameters) {

@@ -115,8 +115,9 @@ final class HistoryEditor {
       return SequenceOutcome.CONFLICT;
     }
     boolean missing = membership == Membership.MISSING;
-    if ((followsConflict && !backfill) || order.contradictsHistory(
-        history, sequence, timestampMs, missing ? steps.getFoundStep() : 0)) {
+    if ((followsConflict && !backfill)
+        || order.contradictsHistory(
+            history, sequence, timestampMs, missing ? steps.getFoundStep() : 0)) {
       return SequenceOutcome.CONFLICT;
     }
     if (!missing) {

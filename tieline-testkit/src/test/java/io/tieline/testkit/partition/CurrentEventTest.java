@@ -144,6 +144,17 @@ class CurrentEventTest {
     reportLive(5, clock);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {50, 100, 600})
+  void slowClockStaysLiveAndRecoversAtOnceFromABacklog(long driftDivisor) {
+    long startMs = getNowMs();
+    LongUnaryOperator clock = timeMs -> timeMs - (timeMs - startMs) / driftDivisor;
+    long timestampMs = reportLive(1_000, clock);
+    cluster.runForMs(20_000);
+    assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
+    reportLive(3, timeMs -> clock.applyAsLong(timeMs) - 800);
+  }
+
   @Test
   void coarseClockStaysLiveAfterMissingReadings() {
     LongUnaryOperator clock = timeMs -> timeMs - timeMs % 60_000;
@@ -169,6 +180,18 @@ class CurrentEventTest {
       cluster.runForMs(INTERVAL_MS);
     }
     reportLive(3, timeMs -> timeMs - 3_600_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void oneDelayedReadingDoesNotDoubleTheWaitForASteadyOffset(int delayedIndex) {
+    reportLive(3, timeMs -> timeMs);
+    for (int index = 0; index < 6; index++) {
+      long delayMs = index == delayedIndex ? 1_500 : 0;
+      assertThat(report(getNowMs() - DAY_MS - delayMs, false)).isEqualTo(DEGRADED);
+      cluster.runForMs(INTERVAL_MS);
+    }
+    reportLive(3, timeMs -> timeMs - DAY_MS);
   }
 
   @ParameterizedTest
@@ -219,6 +242,21 @@ class CurrentEventTest {
   void registerMayPassThroughCode() {
     assertThat(saveValues("U", 65_535, 6_600_000, Integer.MAX_VALUE - 40)).isEqualTo(SAVED);
     assertThat(saveValues("U", 80_000_000, 6_553_500, Integer.MAX_VALUE)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void registerMayPassThroughCodeWithinOneBatch() {
+    List<Reading> readings = new ArrayList<>();
+    List<EventResult> expected = new ArrayList<>();
+    for (int index = 1; index <= 600; index++) {
+      // Reading 512 has the value 2^31, which is a code.
+      boolean noData = index % 100 < 2;
+      long energyWh = noData ? 4_294_967_295L : (long) index << 22;
+      readings.add(new Reading("M", 0, index, getNowMs(), List.of(100L, 230_000L, energyWh)));
+      expected.add(noData ? EventResult.IMPLAUSIBLE_VALUE : SAVED);
+    }
+    assertThat(cluster.save("", readings)).isEqualTo(expected);
+    assertThat(cluster.read("meter/M").value()).containsEntry("reading_count", 588L);
   }
 
   /**

@@ -76,7 +76,16 @@ public final class EventApplier {
     if (!isSourceType(typeIndex)) {
       return;
     }
-    boolean valid = validators[typeIndex].acceptsByHeaders(submitted);
+    plausibility.startBatch();
+    filterBatch(submitted, implausibleEvents);
+    if (plausibility.startSecondPass()) {
+      implausibleEvents.clear();
+      filterBatch(submitted, implausibleEvents);
+    }
+  }
+
+  private void filterBatch(EventBatchReader submitted, BitSet implausibleEvents) {
+    boolean valid = validators[submitted.getTypeIndex()].acceptsByHeaders(submitted);
     for (int start = 0; start < submitted.getCount(); start += STAGE_EVENT_COUNT) {
       // The entry has no time yet, so no timestamp counts as future.
       decodeStage(submitted, start, valid, Long.MAX_VALUE - EventValidator.MAX_FUTURE_MS);

@@ -35,7 +35,7 @@ final class SourceClocks {
   /** The limit on the absolute lag of a current event. */
   private static final long MAX_LAG_MS = 6_000;
 
-  /** The range of ordinary jitter, in which the baseline does not move. */
+  /** The range of lags that {@link #recordCommonEvent} handles. */
   private static final long MIN_COMMON_LAG_MS = -250;
 
   private static final long MAX_COMMON_LAG_MS = MAX_LAG_MS / 2;
@@ -46,8 +46,11 @@ final class SourceClocks {
   /** An offset is steady if it changes by at most the elapsed time divided by this. */
   private static final long STEADY_RATE_DIVISOR = 16;
 
-  /** The baseline follows a slow clock by at most the elapsed time divided by this. */
-  private static final long DRIFT_RATE_DIVISOR = 512;
+  /** A lag up to this is jitter and does not raise the baseline. A slow clock stays at it. */
+  private static final long MAX_JITTER_MS = 1_000;
+
+  /** A clock that advances by at most the elapsed time divided by this counts as stopped. */
+  private static final long STOPPED_RATE_DIVISOR = 512;
 
   /** Events that arrive closer together than this can be parts of one backlog. */
   private static final long MIN_REPORT_INTERVAL_MS = 100;
@@ -107,8 +110,8 @@ final class SourceClocks {
   }
 
   /**
-   * Returns whether a newest event that is not backfill is current and moves no baseline. The
-   * source must have no record.
+   * Returns whether a newest event that is not backfill is current and has a common lag. The source
+   * must have no record.
    */
   boolean isCommonEvent(SourceCursor source, EventCursor event) {
     commonLagMs = source.computeLagMs(timeMs, event.getTimestampMs());
@@ -117,7 +120,10 @@ final class SourceClocks {
 
   /** Records the event that has just passed {@link #isCommonEvent}. */
   void recordCommonEvent(SourceCursor source) {
-    source.setActivity(timeMs, commonLagMs);
+    long driftMs =
+        computeUpwardDriftMs(
+            commonLagMs, commonLagMs - source.getLagMs(), timeMs - source.getActivityMs());
+    source.setActivity(timeMs, commonLagMs - driftMs);
   }
 
   /**
@@ -150,7 +156,10 @@ final class SourceClocks {
         || (lagMs < 0 && Math.abs(wallClockMs - timestampMs) <= MAX_COMMON_LAG_MS)) {
       baselineMs = offsetMs;
     } else if (lagMs >= -MAX_LAG_MS && lagMs <= (wasCurrent ? MAX_LAG_MS : MAX_COMMON_LAG_MS)) {
-      baselineMs += computeDriftMs(lagMs, elapsedMs);
+      baselineMs +=
+          lagMs < 0
+              ? Math.max(lagMs, -elapsedMs / STEADY_RATE_DIVISOR)
+              : computeUpwardDriftMs(lagMs, elapsedMs - stepMs, elapsedMs);
     } else if (wasCurrent && lagMs > 0) {
       // The baseline stays, because a coarse clock returns to it with its next step.
       current = isStopped(stepMs, elapsedMs) || isWithinCoarseTick(timestampMs, stepMs, lagMs);
@@ -165,10 +174,9 @@ final class SourceClocks {
         current = false;
       }
       current |= timestampMs >= wallClockMs;
-    } else if (elapsedMs >= STEADY_DURATION_MS
-        && isSteady(stepMs, elapsedMs, elapsedMs / STEADY_RATE_DIVISOR)) {
+    } else if (elapsedMs >= STEADY_DURATION_MS && isSteady(stepMs, elapsedMs)) {
       baselineMs = offsetMs;
-    } else if (elapsedMs < STEADY_DURATION_MS && isSteady(stepMs, elapsedMs, MAX_COMMON_LAG_MS)) {
+    } else if (keepsReference(stepMs, elapsedMs)) {
       return NOT_CURRENT | storeRecord(handle, baselineMs, referenceTimeMs, referenceTimestampMs);
     } else {
       current = false;
@@ -194,12 +202,14 @@ final class SourceClocks {
         : source.getActivityMs() - headTimestampMs - source.getLagMs();
   }
 
-  /** Returns how far the baseline follows a current event. A backlog changes the offset faster. */
-  private static long computeDriftMs(long lagMs, long elapsedMs) {
-    return lagMs < 0
-        ? Math.max(lagMs, -elapsedMs / STEADY_RATE_DIVISOR)
-        : Math.min(
-            Math.max(0, lagMs - MAX_COMMON_LAG_MS), Math.ceilDiv(elapsedMs, DRIFT_RATE_DIVISOR));
+  /**
+   * Returns how far the baseline follows a current event whose offset has risen by {@code riseMs}.
+   * It keeps up with half the steady rate, and does not move while the offset rises faster than
+   * that rate, as in a growing backlog.
+   */
+  private static long computeUpwardDriftMs(long lagMs, long riseMs, long elapsedMs) {
+    long maxDriftMs = elapsedMs / STEADY_RATE_DIVISOR - Math.max(0, riseMs);
+    return Math.max(0, Math.min(lagMs - MAX_JITTER_MS, maxDriftMs));
   }
 
   /**
@@ -210,7 +220,8 @@ final class SourceClocks {
   private static boolean isStopped(long stepMs, long elapsedMs) {
     return stepMs >= 0
         && stepMs
-            <= Math.min(MIN_STOPPED_STEP_MS + elapsedMs / DRIFT_RATE_DIVISOR, MAX_STOPPED_STEP_MS);
+            <= Math.min(
+                MIN_STOPPED_STEP_MS + elapsedMs / STOPPED_RATE_DIVISOR, MAX_STOPPED_STEP_MS);
   }
 
   /** Returns whether a clock counts in long ticks, and can still be in the tick that it shows. */
@@ -223,9 +234,23 @@ final class SourceClocks {
     return false;
   }
 
-  private static boolean isSteady(long stepMs, long elapsedMs, long toleranceMs) {
-    return Math.abs(stepMs - elapsedMs) <= Math.min(toleranceMs, MAX_COMMON_LAG_MS)
+  private static boolean isSteady(long stepMs, long elapsedMs) {
+    return Math.abs(stepMs - elapsedMs) <= computeToleranceMs(elapsedMs)
         || isStopped(stepMs, elapsedMs);
+  }
+
+  /**
+   * Returns whether a later event can still be steady relative to the reference event. A rise of
+   * the offset can be one event's delay, but a fall shows that the reference itself was delayed.
+   */
+  private static boolean keepsReference(long stepMs, long elapsedMs) {
+    return isSteady(stepMs, elapsedMs)
+        || (stepMs < elapsedMs && elapsedMs - stepMs <= MAX_COMMON_LAG_MS);
+  }
+
+  private static long computeToleranceMs(long elapsedMs) {
+    return Math.min(
+        Math.max(elapsedMs, STEADY_DURATION_MS) / STEADY_RATE_DIVISOR, MAX_COMMON_LAG_MS);
   }
 
   private boolean hasRecord(int handle) {
