@@ -87,6 +87,17 @@ final class EventOrder {
   }
 
   /**
+   * Returns whether a missing event is backfill into a short gap whose timestamp is too far in the
+   * future to show the event's order.
+   */
+  boolean isBackfillWithWrongTimestamp(History history, long timestampMs, long step) {
+    return backfill
+        && step > 0
+        && step <= MAX_REORDER_DISTANCE
+        && timestampMs - Math.max(wallClockMs, history.getHeadTimestampMs()) > MAX_ZONE_ERROR_MS;
+  }
+
+  /**
    * Returns whether an event of the {@code active} history's generation is older than the head,
    * although its sequence is far above it.
    */
@@ -137,7 +148,9 @@ final class EventOrder {
     } else {
       contradiction = hasUnsetClock(sequence, timestampMs, lowest);
     }
-    return contradiction ? SequenceOutcome.CONFLICT : SequenceOutcome.LATE;
+    return contradiction || precedesJumpToFuture(active, timestampMs)
+        ? SequenceOutcome.CONFLICT
+        : SequenceOutcome.LATE;
   }
 
   private boolean followsOtherDomain(
@@ -164,9 +177,25 @@ final class EventOrder {
    * future.
    */
   private boolean precedesFutureRange(long timestampMs, Range range) {
-    return isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS)
-        && range.minMs - wallClockMs
-            > (range.first == range.last ? MAX_DRIFT_MS : MAX_ZONE_ERROR_MS);
+    return isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS) && isFarInFuture(range);
+  }
+
+  /**
+   * Returns whether an event is later than all events of the {@code active} history but those since
+   * its clock jumped far into the future.
+   */
+  private boolean precedesJumpToFuture(History active, long timestampMs) {
+    int index = active.bounds.findRange(active.getHeadSequence());
+    Range last = active.bounds.getRange(index);
+    return index > 0
+        && isFarInFuture(last)
+        && timestampMs > active.bounds.getRange(index - 1).maxMs
+        && last.minMs - timestampMs > MAX_DRIFT_MS;
+  }
+
+  private boolean isFarInFuture(Range range) {
+    return range.minMs - wallClockMs
+        > (range.first == range.last ? MAX_DRIFT_MS : MAX_ZONE_ERROR_MS);
   }
 
   /**

@@ -115,9 +115,11 @@ final class HistoryEditor {
       return SequenceOutcome.CONFLICT;
     }
     boolean missing = membership == Membership.MISSING;
-    if ((followsConflict && !backfill)
-        || order.contradictsHistory(
-            history, sequence, timestampMs, missing ? steps.getFoundStep() : 0)) {
+    long step = missing ? steps.getFoundStep() : 0;
+    boolean contradiction = order.contradictsHistory(history, sequence, timestampMs, step);
+    if (followsConflict
+        ? contradiction || !backfill
+        : contradiction && !order.isBackfillWithWrongTimestamp(history, timestampMs, step)) {
       return SequenceOutcome.CONFLICT;
     }
     if (!missing) {

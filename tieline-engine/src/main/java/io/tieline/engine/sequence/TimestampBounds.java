@@ -44,12 +44,20 @@ final class TimestampBounds {
       return exactEnds && (sequence == first || sequence == last);
     }
 
+    private void setEvent(long sequence, long timestampMs) {
+      first = sequence;
+      last = sequence;
+      minMs = timestampMs;
+      maxMs = timestampMs;
+      exactEnds = true;
+    }
+
     private boolean hasTimestampSequences() {
       return first == minMs && last == maxMs;
     }
   }
 
-  private final Range[] ranges = new Range[MAX_RANGE_COUNT + 1];
+  private final Range[] ranges = new Range[MAX_RANGE_COUNT + 2];
   private int count;
 
   TimestampBounds() {
@@ -95,11 +103,15 @@ final class TimestampBounds {
     return 0;
   }
 
-  /** Adds a new event. Inside the last range, its timestamp must not be above the head's. */
+  /** Adds a new event. */
   void addEvent(long sequence, long timestampMs) {
     int index = findRange(sequence);
     Range range = ranges[index];
     if (index < count && range.first <= sequence) {
+      if (timestampMs > Math.max(range.maxMs, getLastRange().maxMs)) {
+        splitRange(index, sequence, timestampMs);
+        return;
+      }
       range.exactEnds &= range.admitsEvent(sequence, timestampMs);
       range.minMs = Math.min(range.minMs, timestampMs);
       range.maxMs = Math.max(range.maxMs, timestampMs);
@@ -112,7 +124,31 @@ final class TimestampBounds {
     if (index > 0 && isContinuedByNext(index - 1)) {
       mergeWithNext(index - 1);
     }
-    if (count > MAX_RANGE_COUNT) {
+    limitRangeCount();
+  }
+
+  /** Gives an event inside the range at {@code index} a range of its own. */
+  private void splitRange(int index, long sequence, long timestampMs) {
+    Range range = ranges[index];
+    if (sequence < range.last) {
+      insertSubrange(index + 1, range, sequence + 1, range.last);
+    }
+    if (sequence > range.first) {
+      insertSubrange(index, range, range.first, sequence - 1);
+    }
+    range.setEvent(sequence, timestampMs);
+    limitRangeCount();
+  }
+
+  private void insertSubrange(int index, Range range, long first, long last) {
+    Range subrange = insertRange(index, first, range.minMs);
+    subrange.last = last;
+    subrange.maxMs = range.maxMs;
+    subrange.exactEnds = false;
+  }
+
+  private void limitRangeCount() {
+    while (count > MAX_RANGE_COUNT) {
       mergeWithNext(findClosestPair());
     }
   }
@@ -146,11 +182,7 @@ final class TimestampBounds {
       ranges[index] = range;
     }
     count++;
-    range.first = sequence;
-    range.last = sequence;
-    range.minMs = timestampMs;
-    range.maxMs = timestampMs;
-    range.exactEnds = true;
+    range.setEvent(sequence, timestampMs);
     return range;
   }
 

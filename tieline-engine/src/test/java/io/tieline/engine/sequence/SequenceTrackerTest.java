@@ -193,6 +193,33 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void reportsAReadingWithoutASequenceAfterAFutureTimestampAsAConflict() {
+    assertCurrentReadings(1, 5, -HOUR_MS, NEWEST);
+    assertCurrentReadings(6, 6, YEAR_MS, NEWEST);
+    assertThat(recordTimestamp(advanceClock() - HOUR_MS)).isEqualTo(CONFLICT);
+    assertThat(recordTimestamp(START_MS - HOUR_MS)).isEqualTo(LATE);
+    assertCurrentReadings(8, 10, -HOUR_MS, NEWEST);
+  }
+
+  @Test
+  void savesBackfillWithAFutureTimestampInAnyOrder() {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    sources.wallClockMs += 8000;
+    assertCurrentReadings(10, 10, 0, NEWEST);
+    sources.backfill = true;
+    for (SequenceOutcome expected : new SequenceOutcome[] {LATE, DUPLICATE}) {
+      for (long sequence : new long[] {7, 9, 8, 6}) {
+        long clockErrorMs = sequence == 7 || sequence == 8 ? YEAR_MS : 0;
+        assertThat(recordEvent(0, sequence, START_MS + 2000 * sequence + clockErrorMs))
+            .isEqualTo(expected);
+      }
+    }
+    sources.backfill = false;
+    assertCurrentReadings(1, 10, 0, CONFLICT);
+    assertCurrentReadings(11, 12, 0, NEWEST);
+  }
+
+  @Test
   void showsReadingsAfterTheClockSteppedBackInALongOutage() {
     assertCurrentReadings(1, 5, 0, NEWEST);
     sources.wallClockMs += HOUR_MS;
