@@ -12,6 +12,10 @@ import java.util.ArrayDeque;
  * <p>A bottleneck releases answers one by one. Answers that arrive together were held up by a busy
  * processor or a retransmission, where a smaller window would only add delay, so they are allowed a
  * longer round trip.
+ *
+ * <p>A round trip that stays equally long for two intervals may be a longer path and no queue. The
+ * window then drops to a fifth, without growth, until that either shortens the round trip or shows
+ * that it is the new base.
  */
 final class CreditWindow {
   private static final int MIN_WINDOW_BYTES = 4 << 10;
@@ -22,6 +26,7 @@ final class CreditWindow {
   private static final long INTERVAL_NS = 300_000_000L;
   private static final long BURST_GAP_NS = 1_000_000L;
   private static final long BURST_ALLOWANCE_NS = 120_000_000L;
+  private static final int PLATEAU_INTERVALS_BEFORE_PROBE = 2;
   private static final int MAX_CONGESTED_INTERVALS_AT_MINIMUM = 10;
 
   /** Without an answer for this long nothing is sent, so a one-way cut becomes silence. */
@@ -48,10 +53,12 @@ final class CreditWindow {
   private long intervalMinRoundTripNs = Long.MAX_VALUE;
   private long intervalMaxInFlightBytes;
 
-  // The first of the latest run of congested intervals with about the same round trip.
+  // The latest run of congested intervals with about the same round trip, and its peak in flight.
   private long plateauRoundTripNs;
   private long plateauInFlightBytes;
 
+  private int plateauIntervalCount;
+  private boolean probing;
   private int congestedIntervalsAtMinimum;
 
   CreditWindow(PublisherLimits limits) {
@@ -108,10 +115,16 @@ final class CreditWindow {
     }
     long roundTripNs = nowNs - answered.sentNs();
     baseRoundTripNs = Math.min(baseRoundTripNs, roundTripNs);
+    if (probing
+        && isOnPlateau(roundTripNs)
+        && answered.inFlightBytes() * 3 <= plateauInFlightBytes) {
+      adoptLongerPath(roundTripNs);
+    }
     boolean inBurst = nowNs - lastAnswerNs < BURST_GAP_NS;
     lastAnswerNs = nowNs;
     burstBalance += inBurst ? 1 : -1;
     if (roundTripNs < getQueuelessRoundTripNs(inBurst) + GROW_BELOW_DELAY_NS
+        && !probing
         && answered.inFlightBytes() >= windowBytes / 2) {
       setWindow(windowBytes + answered.endBytes() - creditedBytes);
     }
@@ -136,24 +149,43 @@ final class CreditWindow {
     windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(limits.maxWindowBytes(), bytes));
   }
 
+  private boolean isOnPlateau(long roundTripNs) {
+    return Math.abs(roundTripNs - plateauRoundTripNs) <= roundTripNs / 8;
+  }
+
+  /** Call this if sending less has not shortened the round trip. */
+  private void adoptLongerPath(long roundTripNs) {
+    baseRoundTripNs = roundTripNs;
+    setWindow(Math.max(windowBytes, plateauInFlightBytes));
+    probing = false;
+  }
+
   private void endInterval(long roundTripNs, long inFlightBytes) {
     long queuelessNs = getQueuelessRoundTripNs(burstBalance >= 0);
-    if (roundTripNs <= queuelessNs + SHRINK_ABOVE_DELAY_NS) {
+    if (roundTripNs <= baseRoundTripNs + SHRINK_ABOVE_DELAY_NS) {
       plateauRoundTripNs = 0;
+      probing = false;
       congestedIntervalsAtMinimum = 0;
       return;
     }
-    if (Math.abs(roundTripNs - plateauRoundTripNs) > roundTripNs / 8) {
+    if (!isOnPlateau(roundTripNs)) {
       plateauRoundTripNs = roundTripNs;
-      plateauInFlightBytes = inFlightBytes;
+      plateauInFlightBytes = 0;
+      plateauIntervalCount = 0;
+      probing = false;
     }
+    plateauIntervalCount++;
+    plateauInFlightBytes = Math.max(plateauInFlightBytes, inFlightBytes);
     congestedIntervalsAtMinimum += windowBytes == MIN_WINDOW_BYTES ? 1 : 0;
     if (inFlightBytes * 3 <= plateauInFlightBytes
         || congestedIntervalsAtMinimum >= MAX_CONGESTED_INTERVALS_AT_MINIMUM) {
-      // Sending less did not shorten the round trip: the path itself has become longer.
-      baseRoundTripNs = roundTripNs;
-      setWindow(Math.max(windowBytes, plateauInFlightBytes));
-    } else if (inFlightBytes >= windowBytes / 2) {
+      adoptLongerPath(roundTripNs);
+    } else if (plateauIntervalCount >= PLATEAU_INTERVALS_BEFORE_PROBE
+        && inFlightBytes >= windowBytes / 2) {
+      probing = true;
+      setWindow(Math.min(windowBytes, plateauInFlightBytes / 5));
+    } else if (roundTripNs > queuelessNs + SHRINK_ABOVE_DELAY_NS
+        && inFlightBytes >= windowBytes / 2) {
       long targetNs = queuelessNs + TARGET_DELAY_NS;
       setWindow(Math.min(windowBytes, inFlightBytes) * targetNs / roundTripNs);
     }

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Conflation, credit and resume. All times are simulated, so they do not depend on the machine. */
 class LinkFlowControlTest {
@@ -66,6 +68,19 @@ class LinkFlowControlTest {
     cluster.crossSite = PathConditions.withDelay(100 * MS);
     cluster.world.runFor(4 * SECOND);
     assertThat(measureMaximum(() -> getMaxLagMs(readers), SECOND)).isLessThan(100 + 25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 150, 160, 180})
+  void windowRecoversWhenTheRoundTripGrows(int addedMs) {
+    cluster.crossSite = PathConditions.LOCAL;
+    List<CheckedReader> readers = subscribeToTransformers(2_000);
+    startTraffic(readers, 50_000);
+    cluster.world.runFor(SECOND);
+    cluster.crossSite = new PathConditions(addedMs * MS / 2, 0, 0, 0);
+    cluster.world.runFor(4 * SECOND);
+
+    assertThat(measureMaximum(() -> getMaxLagMs(readers), SECOND)).isLessThan(addedMs / 2 + 25);
   }
 
   private void pauseRepeatedly(SimulatedLoop loop) {
