@@ -83,6 +83,10 @@ final class QuorumSelector {
           .sorted(
               Comparator.comparingLong(
                       (Replicator member) -> lateTimesNs.getOrDefault(member.name, Long.MIN_VALUE))
+
+                  // The names after the leader's come first, which spreads the rounds of several
+                  // leaders.
+                  .thenComparing(member -> member.name.compareTo(group.context.nodeName) < 0)
                   .thenComparing(member -> member.name))
           .skip(voterCount / 2)
           .forEach(member -> member.delayed = true);

@@ -18,7 +18,7 @@ final class RepairPlanner {
    * Replacing a dead node is not throttled per site, and a spare receives this many replicas at
    * once.
    */
-  private static final int MAX_REPLACEMENTS_PER_NODE = 4;
+  private static final int MAX_REPLACEMENTS_PER_NODE = 2;
 
   private final SiteObserver observer;
   private final MovePlan plan;
