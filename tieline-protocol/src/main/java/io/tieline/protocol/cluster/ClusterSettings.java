@@ -30,7 +30,7 @@ public record ClusterSettings(
     long inputChecksum) {
   public static final long DEFAULT_STALE_AFTER_MS = 1_000;
   public static final long DEFAULT_SILENT_AFTER_MS = 6_000;
-  public static final long DEFAULT_REPLACE_AFTER_MS = 500;
+  public static final long DEFAULT_REPLACE_AFTER_MS = 5_000;
 
   /** The keys of {@link #withValues} that are not application settings. */
   public static final List<String> THRESHOLD_KEYS =

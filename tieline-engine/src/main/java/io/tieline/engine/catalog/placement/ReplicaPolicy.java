@@ -26,7 +26,7 @@ public final class ReplicaPolicy {
   public static final int MIN_REPLICA_COUNT = 3;
 
   /** The number in a larger site; journal/five-voters.md compares it with three. */
-  private static final int MAX_REPLICA_COUNT = 3;
+  private static final int MAX_REPLICA_COUNT = 5;
 
   private final Map<String, NodeInfo> nodesByName = new TreeMap<>();
   private final int replicaCount;
