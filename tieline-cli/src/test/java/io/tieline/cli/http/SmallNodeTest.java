@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -155,7 +156,12 @@ class SmallNodeTest {
             IntStream.range(firstId, firstId + 1_000)
                 .mapToObj(id -> "{\"type\":\"subscribe\",\"id\":" + id + ",\"view\":\"region/R1\"}")
                 .collect(Collectors.joining(",", "[", "]"));
-        sockets.getLast().sendText(frame, true).join();
+        try {
+          sockets.getLast().sendText(frame, true).join();
+        } catch (CompletionException exception) {
+          // The node closes a socket after its refusal, and for no other reason.
+          await("a refusal before " + exception).atMost(TIMEOUT).untilTrue(refused);
+        }
       }
     }
     await().atMost(TIMEOUT).untilTrue(refused);

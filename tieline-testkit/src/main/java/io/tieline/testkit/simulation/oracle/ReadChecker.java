@@ -24,6 +24,9 @@ public final class ReadChecker {
   private @Nullable Version version;
   private long provenTimeNs = Long.MIN_VALUE;
 
+  /** Whether the previous read had the same version and a feed age. */
+  private boolean versionHadFeedAge;
+
   /** Checks a subscription of the process on {@code host}, which is in {@code site}. */
   public ReadChecker(
       ViewHistory view, String host, String site, Disruptions disruptions, long silentAfterMs) {
@@ -48,6 +51,7 @@ public final class ReadChecker {
           "P3", "version " + snapshot.getVersion() + " arrived after " + lastSnapshot.getVersion());
     }
     lastSnapshot = snapshot;
+    versionHadFeedAge = false;
     version = view.recordVersion(snapshot);
     return version;
   }
@@ -73,6 +77,7 @@ public final class ReadChecker {
       provenTimeNs = claimedNs;
       checkAge(current, claimedNs, freshness);
     }
+    versionHadFeedAge = freshness.feedAgeMs() != Freshness.UNKNOWN;
     if (freshness.status() == ViewStatus.STALE) {
       checkStaleIsExempt("the copy is stale: " + freshness, nowNs);
       provenTimeNs = Long.MIN_VALUE;
@@ -107,9 +112,7 @@ public final class ReadChecker {
     long acknowledgedCount = 0;
     long feedAgeMs = Math.max(freshness.ageMs(), freshness.feedAgeMs());
     long feedClaimedNs =
-        freshness.estimatedAgeMs() == Freshness.UNKNOWN
-                && (freshness.feedAgeMs() != Freshness.UNKNOWN
-                    || freshness.degradedReason() != DegradedReason.FEED_BEHIND)
+        claimsFeedAge(freshness)
             ? claimedNs - (feedAgeMs - freshness.ageMs()) * NS_PER_MS
             : Long.MIN_VALUE;
     for (int index = 0; index < current.numbers().length; index++) {
@@ -162,6 +165,18 @@ public final class ReadChecker {
               + acknowledgedCount
               + " readings were acknowledged by then");
     }
+  }
+
+  /**
+   * A copy behind an unconfirmed feed is degraded without a feed age, and a cut can then make it
+   * stale. In any other copy without a feed age, {@code ageMs} must cover the feeds too.
+   */
+  private boolean claimsFeedAge(Freshness freshness) {
+    boolean mayAwaitConfirmation =
+        freshness.degradedReason() == DegradedReason.FEED_BEHIND
+            || (freshness.status() == ViewStatus.STALE && !versionHadFeedAge);
+    return freshness.estimatedAgeMs() == Freshness.UNKNOWN
+        && (freshness.feedAgeMs() != Freshness.UNKNOWN || !mayAwaitConfirmation);
   }
 
   private void checkSilence(Version current, long claimedNs, long nowNs) {
