@@ -61,3 +61,10 @@ A rule stops deciding when its view is frozen for export, and starts again at th
 partition its whole list. That would delete a rule which had just arrived, with its shed state, so it now names the rules to remove.
 
 A sequence is the highest of the entry's version, the median clock in 2^-20 s, and the last sequence plus 1. An id ends with 64 random bits.
+
+## Held sources behind a slow link
+
+A scan subtracted a held source only from the samples before it turned held at its owner. Behind a link with 364 ms of delay, the
+view counted it as live for longer than a hold of 500 ms, and that margin covered two other frozen spikes: a false command in the
+ground-truth simulation. The subtraction now extends to the last version within the staleness timeout that changed the held
+sources. Extending it by the whole timeout would always subtract the source twice, and restart holds that are justified without it.

@@ -6,6 +6,8 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The time for which a rule's condition has been met, with the margins by which it was met
@@ -46,6 +48,10 @@ final class Hold {
 
   final Action action;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+  /** For each version that changed the held sources, the start of its sample. It is not logged. */
+  private final TreeMap<Long, Long> sampleStartsByChangeMs = new TreeMap<>();
+
   private long startMs;
 
   /** The time of the view's last proof, or of the start or resumption if that is later. */
@@ -106,7 +112,7 @@ final class Hold {
       resumedMs = nowMs;
       recordProof(nowMs);
     }
-    if (last != null && nowMs - last.startMs < resolutionMs) {
+    if (last != null && last.heldCount == 0 && nowMs - last.startMs < resolutionMs) {
       last.extendTo(nowMs, weightMargin, countMargin);
       return;
     }
@@ -114,6 +120,12 @@ final class Hold {
       last.endMs = nowMs;
     }
     samples.add(new Sample(nowMs, nowMs, weightMargin, countMargin));
+  }
+
+  /** Records that the version just passed to {@link #recordMargins} has other held sources. */
+  void recordHeldChange(long nowMs, long retentionMs) {
+    sampleStartsByChangeMs.headMap(nowMs - retentionMs).clear();
+    sampleStartsByChangeMs.put(nowMs, samples.getLast().startMs);
   }
 
   /** Sets the weight margin of the samples that end after {@code timeMs} to {@code margin}. */
@@ -144,17 +156,25 @@ final class Hold {
    * the end of the last sample that fails without them, or {@link Long#MIN_VALUE}.
    *
    * @param scanMs when the scan started
+   * @param maxDelayMs how long after an interval's end a version may still count its sources
    */
-  long subtractHeldSources(FrozenValues values, long scanMs) {
+  long subtractHeldSources(FrozenValues values, long scanMs, long maxDelayMs) {
+    List<Interval> intervals =
+        values.getIntervals().stream()
+            .filter(interval -> interval.heldAgeMs != FrozenValues.LIVE)
+            .toList();
+    long[] exclusionTimesMs =
+        intervals.stream()
+            .mapToLong(interval -> findExclusionMs(scanMs - interval.heldAgeMs, maxDelayMs))
+            .toArray();
     long failureMs = Long.MIN_VALUE;
     for (Sample sample : samples) {
       long weight = 0;
       long sourceCount = 0;
-      for (Interval interval : values.getIntervals()) {
-        // The sample in which a source turned held excludes it already.
-        if (interval.heldAgeMs != FrozenValues.LIVE
-            && scanMs - interval.frozenAgeMs < sample.endMs
-            && sample.endMs < scanMs - interval.heldAgeMs) {
+      for (int index = 0; index < intervals.size(); index++) {
+        Interval interval = intervals.get(index);
+        if (scanMs - interval.frozenAgeMs < sample.endMs
+            && sample.startMs < exclusionTimesMs[index]) {
           weight = FrozenValues.addWeights(weight, interval.weight);
           sourceCount += interval.sourceCount;
         }
@@ -166,6 +186,12 @@ final class Hold {
       }
     }
     return failureMs;
+  }
+
+  /** Returns the start of the first sample without a source that turned held at {@code heldMs}. */
+  private long findExclusionMs(long heldMs, long maxDelayMs) {
+    Map.Entry<Long, Long> change = sampleStartsByChangeMs.floorEntry(heldMs + maxDelayMs);
+    return change != null && change.getKey() >= heldMs ? change.getValue() : heldMs + maxDelayMs;
   }
 
   /**

@@ -208,16 +208,17 @@ final class RuleWatch {
           0,
           Math.max(0, weightMargin - newWeightMargin),
           0);
-      restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs));
+      restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs, 0));
     }
     topologyVersion = row[RowLayout.TOPOLOGY_VERSION];
+    boolean heldSourcesChanged = hold == null || row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue;
     if (hold == null) {
       hold = new Hold(action, nowMs);
       heldChange = null;
       confirmedNs = NEVER;
       lastLiveWeight = 0;
       scanFailed = false;
-    } else if (row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue) {
+    } else if (heldSourcesChanged) {
       heldChange =
           new HeldChange(nowMs, Math.max(0, weightMargin - newWeightMargin)).mergeWith(heldChange);
     }
@@ -229,6 +230,9 @@ final class RuleWatch {
         weightMargin,
         condition.computeCountMargin(row, state.rule.maxHeldPercent()),
         sampleMs);
+    if (heldSourcesChanged) {
+      hold.recordHeldChange(nowMs, SourceScan.getRetentionMs(settings));
+    }
     hold.discardSamplesBefore(nowMs - SourceScan.getRetentionMs(settings));
   }
 
@@ -301,7 +305,8 @@ final class RuleWatch {
       lastLiveWeight = liveWeight;
       lastScanMs = scanMs;
     }
-    long failureMs = current.subtractHeldSources(values, scanMs);
+    // Ages are measured at some time during the scan, and a fresh version can be delayed too.
+    long failureMs = current.subtractHeldSources(values, scanMs, nowMs - scanMs + settings.staleAfterMs());
     if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
       failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
     }
@@ -313,7 +318,7 @@ final class RuleWatch {
           (int) Math.max(0, scanMs - change.timeMs()),
           change.lostWeight(),
           1);
-      failureMs = Math.max(failureMs, current.subtractHeldSources(replaced, scanMs));
+      failureMs = Math.max(failureMs, current.subtractHeldSources(replaced, scanMs, 0));
     }
     restartAfterFailure(current, failureMs);
     if (current.isConfirmed(values, scanMs, holdMs)) {

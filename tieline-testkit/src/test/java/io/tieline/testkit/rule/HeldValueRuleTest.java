@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.rule.Action;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
+import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,6 +121,24 @@ class HeldValueRuleTest {
     second.stopAfterReading(2_000);
     fixture.runFor(15_000);
     assertThat(fixture.commands).isEmpty();
+  }
+
+  /** The region's copy counts the first spike as live for some time after it has turned held. */
+  @Test
+  void aFrozenSpikeBehindASlowLinkDoesNotConfirmAnother() {
+    fixture.startGateway(0, 38, 10, "");
+    Gateway first = fixture.startGateway(38, 39, 10, "");
+    Gateway second = fixture.startGateway(39, 40, 10, "");
+    fixture.applyPowerRule(REGION, 200);
+    fixture.cluster.getNetwork().addRule(
+        SimulatedNetwork.selectBoundary(List.of("b")), _ -> PathConditions.withDelay(250 * RuleFixture.MS));
+    first.stopAfterReading(2_000);
+    fixture.runFor(4_500);
+    second.stopAfterReading(2_000);
+    fixture.runFor(15_000);
+    assertThat(fixture.commands).isEmpty();
+    second.running = true;
+    assertThat(fixture.waitForCommand()).isLessThan(5_000);
   }
 
   @Test
