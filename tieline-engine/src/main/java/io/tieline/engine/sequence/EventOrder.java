@@ -143,7 +143,7 @@ final class EventOrder {
               && (timestampMs > active.getHeadTimestampMs()
                   || precedesFutureRange(timestampMs, lowest));
     } else if (followsOtherDomain(
-        active, history != null && history.deactivatedMs != 0, sequence, timestampMs)) {
+        active, history, sequence, timestampMs)) {
       return SequenceOutcome.NEWEST;
     } else {
       contradiction = hasUnsetClock(sequence, timestampMs, lowest);
@@ -154,7 +154,7 @@ final class EventOrder {
   }
 
   private boolean followsOtherDomain(
-      History active, boolean wasActive, long sequence, long timestampMs) {
+      History active, @Nullable History history, long sequence, long timestampMs) {
     long headTimestampMs = active.getHeadTimestampMs();
     if (timestampMs >= headTimestampMs
         || (headTimestampMs - wallClockMs > CLOCK_TOLERANCE_MS
@@ -167,9 +167,11 @@ final class EventOrder {
     }
     // The counter continues with a wrong clock, after a reading that a gateway stamped instead.
     return numbered
-        && wasActive
+        && history != null
+        && history.deactivatedMs != 0
         && !backfill
-        && headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS;
+        && (headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS
+            || timestampMs < history.getHeadTimestampMs());
   }
 
   /**

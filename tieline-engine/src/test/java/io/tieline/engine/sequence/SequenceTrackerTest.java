@@ -143,6 +143,13 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void showsACounterWhoseClockStepsBackAfterAReadingWithoutASequence() {
+    assertCurrentReadings(1, 10, 0, NEWEST);
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
+    assertCurrentReadings(12, 20, -9000, NEWEST);
+  }
+
+  @Test
   void ordersCountersAndTimestampsByTime() {
     assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
     assertThat(recordEvent(0, 1, START_MS - HOUR_MS)).isEqualTo(LATE);
