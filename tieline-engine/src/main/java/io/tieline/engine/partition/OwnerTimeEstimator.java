@@ -14,7 +14,7 @@ final class OwnerTimeEstimator {
   private final EventLoop loop;
   private final Replica replica;
 
-  /** When this process first and last applied an entry of an owner. */
+  /** When this process first and last applied an entry of an owner, since its last interruption. */
   private long firstApplyNs = Replica.NO_TIME;
 
   private long lastApplyNs = Replica.NO_TIME;
@@ -26,10 +26,13 @@ final class OwnerTimeEstimator {
 
   /** Call this after an entry with an owner time is applied. */
   void recordEntry() {
-    lastApplyNs = loop.getNowNs();
-    if (firstApplyNs == Replica.NO_TIME) {
-      firstApplyNs = lastApplyNs;
+    long nowNs = loop.getNowNs();
+    // After a pause, a process applies old entries that were queued in its connections.
+    if (firstApplyNs == Replica.NO_TIME
+        || nowNs - lastApplyNs > WALL_CLOCK_TOLERANCE_MS * NS_PER_MS) {
+      firstApplyNs = nowNs;
     }
+    lastApplyNs = nowNs;
   }
 
   /**

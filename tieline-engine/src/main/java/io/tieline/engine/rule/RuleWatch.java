@@ -211,7 +211,8 @@ final class RuleWatch {
       restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs, 0));
     }
     topologyVersion = row[RowLayout.TOPOLOGY_VERSION];
-    boolean heldSourcesChanged = hold == null || row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue;
+    boolean heldSourcesChanged =
+        hold == null || row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue;
     if (hold == null) {
       hold = new Hold(action, nowMs);
       heldChange = null;
@@ -306,7 +307,8 @@ final class RuleWatch {
       lastScanMs = scanMs;
     }
     // Ages are measured at some time during the scan, and a fresh version can be delayed too.
-    long failureMs = current.subtractHeldSources(values, scanMs, nowMs - scanMs + settings.staleAfterMs());
+    long failureMs =
+        current.subtractHeldSources(values, scanMs, nowMs - scanMs + settings.staleAfterMs());
     if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
       failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
     }

@@ -142,8 +142,7 @@ final class EventOrder {
           !precedesClockStep
               && (timestampMs > active.getHeadTimestampMs()
                   || precedesFutureRange(timestampMs, lowest));
-    } else if (followsOtherDomain(
-        active, history, sequence, timestampMs)) {
+    } else if (followsOtherDomain(active, history, sequence, timestampMs)) {
       return SequenceOutcome.NEWEST;
     } else {
       contradiction = hasUnsetClock(sequence, timestampMs, lowest);

@@ -66,6 +66,16 @@ class CurrentEventTest {
   }
 
   @Test
+  void backlogIsHeldIfTheNewOwnerAppliedTheLastEntryLate() {
+    long timestampMs = reportLive(5, timeMs -> timeMs);
+    cluster.submit(0, "", false, List.of(ScriptedCluster.createReading("U", 1, 100)));
+    partition.deposeLeaderWithDelayedCommit(() -> cluster.runForMs(20_000));
+    partition.electLeader();
+    cluster.runForMs(100);
+    assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
+  }
+
+  @Test
   void briefRestartOfAllReplicasDelaysNoReading() {
     reportLive(3, timeMs -> timeMs - DAY_MS);
     partition.deposeLeader();

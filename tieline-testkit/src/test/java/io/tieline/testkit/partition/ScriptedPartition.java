@@ -64,6 +64,15 @@ final class ScriptedPartition {
     follower = deposed;
   }
 
+  /** Ends the leader's term, and applies its proposals only after {@code delayTask} has run. */
+  void deposeLeaderWithDelayedCommit(Runnable delayTask) {
+    List<byte[]> commands = List.copyOf(leader.replica().proposals);
+    deposeLeader();
+    delayTask.run();
+    leader.replica().proposals.addAll(commands);
+    commitProposals();
+  }
+
   void electLeader() {
     leader.replica().leading = true;
     leader.replica().proofNs = Replica.NO_TIME;

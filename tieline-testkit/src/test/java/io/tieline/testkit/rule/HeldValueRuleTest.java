@@ -130,8 +130,12 @@ class HeldValueRuleTest {
     Gateway first = fixture.startGateway(38, 39, 10, "");
     Gateway second = fixture.startGateway(39, 40, 10, "");
     fixture.applyPowerRule(REGION, 200);
-    fixture.cluster.getNetwork().addRule(
-        SimulatedNetwork.selectBoundary(List.of("b")), _ -> PathConditions.withDelay(250 * RuleFixture.MS));
+    fixture
+        .cluster
+        .getNetwork()
+        .addRule(
+            SimulatedNetwork.selectBoundary(List.of("b")),
+            _ -> PathConditions.withDelay(250 * RuleFixture.MS));
     first.stopAfterReading(2_000);
     fixture.runFor(4_500);
     second.stopAfterReading(2_000);
