@@ -36,6 +36,16 @@ events of a source with jitter on the rare path, and following only on the rare 
 **Wrong guess:** that any event within 3 s can be the reference of the 10 s wait. The last events of a backlog are up to 3 s late,
 so the 1/16 test failed and the wait doubled, in 7 of 2,500 ground-truth seeds. A fall of the offset now replaces the reference at once.
 
+A reference that was 676 ms late survived that rule, because its successors' jitter kept the fall just under the tolerance of 625 ms
+for 5.6 s (seed 8110204). The meter was held for over 14 s. In the first 3 s, a fall of half the tolerance now replaces the reference.
+A wider tolerance would accept a backlog that drains faster, and replacing it at every fall lets jitter restart the wait.
+
+**Wrong guess:** that the last entry is as old as its arrival. A paused follower read a buffered entry, was elected, and continued the
+owner time from it: 15.5 s became 49 ms (seeds 8140234, 8080997, 8130583 and 8080567 of 15,000). Dark meters stayed live and a backlog
+counted as current. The median wall clock would show only pauses over its tolerance of 3 s, and one of the four lost 2.4 s. Each replica now
+keeps the highest owner time minus its monotonic time over recent entries. That bound decays by 1/16 of the time in which both clocks
+advance, so it follows a slower owner, and does not decay in a pause or in the backlog after it.
+
 ## No-data values
 
 Holding such a value would leave 2 GW in the sums and count an overload, so the reading is rejected. A list of codes alone misses

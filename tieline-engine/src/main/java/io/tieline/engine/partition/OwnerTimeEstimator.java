@@ -4,35 +4,64 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
 
-/** Lets a new owner continue the owner time of its predecessor. */
+/**
+ * Lets a new owner continue the owner time of its predecessor.
+ *
+ * <p>The last entry may have waited in a socket during a pause or a cut, so its arrival does not
+ * show its age. Each entry gives a lower bound on the current owner time, and the highest counts.
+ */
 final class OwnerTimeEstimator {
   private static final long NS_PER_MS = 1_000_000;
 
   /** The largest difference between two median wall clocks that is not taken for an outage. */
   private static final long WALL_CLOCK_TOLERANCE_MS = 3_000;
 
+  /**
+   * {@link #offsetNs} falls by the followed time divided by this, so that it follows an owner whose
+   * clock is slower than this node's.
+   */
+  private static final long OFFSET_DECAY_DIVISOR = 16;
+
+  private static final long NO_OFFSET = Long.MIN_VALUE;
+
   private final EventLoop loop;
   private final Replica replica;
 
-  /** When this process first and last applied an entry of an owner, since its last interruption. */
-  private long firstApplyNs = Replica.NO_TIME;
-
+  /** When this process last applied an entry of an owner, and that entry's owner time. */
   private long lastApplyNs = Replica.NO_TIME;
+
+  private long lastOwnerTimeNs;
+
+  /** The time during which entries have arrived as the owner time advanced. */
+  private long followedNs;
+
+  /** The owner time minus the monotonic time, by the least delayed recent entry. */
+  private long offsetNs = NO_OFFSET;
 
   OwnerTimeEstimator(EventLoop loop, Replica replica) {
     this.loop = loop;
     this.replica = replica;
   }
 
-  /** Call this after an entry with an owner time is applied. */
-  void recordEntry() {
+  /** Call this after an entry with the owner time {@code ownerTimeMs} is applied. */
+  void recordEntry(long ownerTimeMs) {
     long nowNs = loop.getNowNs();
-    // After a pause, a process applies old entries that were queued in its connections.
-    if (firstApplyNs == Replica.NO_TIME
-        || nowNs - lastApplyNs > WALL_CLOCK_TOLERANCE_MS * NS_PER_MS) {
-      firstApplyNs = nowNs;
+    long ownerTimeNs = ownerTimeMs * NS_PER_MS;
+    if (lastApplyNs != Replica.NO_TIME) {
+      // A pause advances only the monotonic time, and the backlog after it only the owner time.
+      long stepNs = Math.max(0, Math.min(nowNs - lastApplyNs, ownerTimeNs - lastOwnerTimeNs));
+      followedNs += stepNs;
+      offsetNs -= stepNs / OFFSET_DECAY_DIVISOR;
     }
+    offsetNs = Math.max(offsetNs, ownerTimeNs - nowNs);
     lastApplyNs = nowNs;
+    lastOwnerTimeNs = ownerTimeNs;
+  }
+
+  /** Call this after a snapshot, whose owner time has an unknown age, is restored. */
+  void recordSnapshot() {
+    lastApplyNs = Replica.NO_TIME;
+    followedNs = 0;
   }
 
   /**
@@ -53,9 +82,12 @@ final class OwnerTimeEstimator {
     }
     // The previous leader may have logged no time. If this process has not followed the owner time
     // for a while either, only the wall clock can show that the last entry is old.
-    boolean followed = lastApplyNs - firstApplyNs >= silentAfterMs * NS_PER_MS;
+    boolean followed = followedNs >= silentAfterMs * NS_PER_MS;
     long sinceNs = lastApplyNs == Replica.NO_TIME ? contactNs : Math.min(contactNs, lastApplyNs);
     long elapsedMs = (loop.getNowNs() - sinceNs) / NS_PER_MS;
+    if (offsetNs != NO_OFFSET) {
+      elapsedMs = Math.max(elapsedMs, (loop.getNowNs() + offsetNs) / NS_PER_MS - graph.getTimeMs());
+    }
     return !followed && wallClockElapsedMs > elapsedMs + WALL_CLOCK_TOLERANCE_MS
         ? wallClockElapsedMs
         : elapsedMs;

@@ -34,7 +34,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private final PartitionState state;
   private final ApplicationRunner runner;
   private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
-  private OwnerTimeEstimator ownerTime;
+  private final OwnerTimeEstimator ownerTime;
   private boolean leading;
   private @Nullable PartitionOwner owner;
   private @Nullable RuleEvaluator rules;
@@ -224,7 +224,10 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       completeCommand(index, refusal);
       return;
     }
-    ownerTime.recordEntry();
+    ActorGraph graph = state.getGraph();
+    if (graph != null) {
+      ownerTime.recordEntry(graph.getEntries().getLastOwnerTimeMs());
+    }
     if (owner != null) {
       owner.onApplied(index);
     }
@@ -257,7 +260,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   @Override
   public void restoreSnapshot(long index, WireReader input) {
     runner.versioned.restoreSnapshot(index, input);
-    ownerTime = new OwnerTimeEstimator(loop, replica);
+    ownerTime.recordSnapshot();
   }
 
   @Override

@@ -204,6 +204,16 @@ class CurrentEventTest {
     reportLive(3, timeMs -> timeMs - DAY_MS);
   }
 
+  @Test
+  void jitterAfterADelayedReadingDoesNotRestartTheWaitForASteadyOffset() {
+    reportLive(3, timeMs -> timeMs);
+    for (long delayMs : new long[] {700, 150, 150, 150, 0, 0}) {
+      assertThat(report(getNowMs() - DAY_MS - delayMs, false)).isEqualTo(DEGRADED);
+      cluster.runForMs(INTERVAL_MS);
+    }
+    reportLive(3, timeMs -> timeMs - DAY_MS);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "M, 2147483647, 230000, 5",

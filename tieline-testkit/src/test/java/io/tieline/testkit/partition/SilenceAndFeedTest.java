@@ -15,6 +15,8 @@ import io.tieline.protocol.link.StaleReason;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SilenceAndFeedTest {
   private final ScriptedCluster cluster =
@@ -89,6 +91,27 @@ class SilenceAndFeedTest {
     partition.deposeLeader();
     cluster.runForMs(7_000);
     electLeaderAndWait();
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(DEGRADED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 5_000})
+  void entryThatWaitedDuringAPauseDoesNotDelaySilence(long pauseMs) {
+    cluster.runForMs(10_000);
+    partition.defersFollower = true;
+    cluster.save(createReading("M1", 1, 100));
+    partition.stalled = true;
+    cluster.runForMs(pauseMs);
+    while (partition.applyNextEntryAtFollower()) {
+      partition.defersFollower = false;
+    }
+    partition.deposeLeader();
+    partition.getReplica().confirmRound();
+    partition.stalled = false;
+    partition.electLeader();
+    cluster.runForMs(5_800 - pauseMs);
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(FRESH);
+    cluster.runForMs(600);
     assertThat(cluster.read("transformer/T1").status()).isEqualTo(DEGRADED);
   }
 

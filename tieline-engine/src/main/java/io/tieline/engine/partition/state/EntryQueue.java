@@ -43,6 +43,7 @@ public final class EntryQueue {
   private int heldBytes;
   private int remainingFullEntryCount;
   private boolean owned;
+  private long lastOwnerTimeMs;
 
   /** The index through which the derived fields are exact. */
   private long appliedIndex;
@@ -55,6 +56,11 @@ public final class EntryQueue {
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns the owner time of the last committed entry, which may still be held. */
+  public long getLastOwnerTimeMs() {
+    return lastOwnerTimeMs;
   }
 
   /** Continues at {@code index}, to which a forced recovery has moved the log. */
@@ -91,6 +97,8 @@ public final class EntryQueue {
     long coveredIndex = baseIndex + input.readVarLong();
     int recordBytes = input.readVarInt();
     int recordOffset = input.skipBytes(recordBytes);
+    lastOwnerTimeMs =
+        new WireReader(input.getArray(), input.getPosition(), input.getRemaining()).readVarLong();
     if (owned || remainingFullEntryCount > 0) {
       remainingFullEntryCount = Math.max(0, remainingFullEntryCount - 1);
       applyEntry(type, index, input);

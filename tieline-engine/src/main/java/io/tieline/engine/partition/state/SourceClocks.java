@@ -241,9 +241,14 @@ final class SourceClocks {
 
   /**
    * Returns whether a later event can still be steady relative to the reference event. A rise of
-   * the offset can be one event's delay, but a fall shows that the reference itself was delayed.
+   * the offset can be one event's delay, but a fall shows that the reference itself was delayed. An
+   * early fall gets half the tolerance, because jitter could otherwise add the rest and restart the
+   * wait just before its end.
    */
   private static boolean keepsReference(long stepMs, long elapsedMs) {
+    if (elapsedMs <= MAX_COMMON_LAG_MS && stepMs - elapsedMs > computeToleranceMs(elapsedMs) / 2) {
+      return false;
+    }
     return isSteady(stepMs, elapsedMs)
         || (stepMs < elapsedMs && elapsedMs - stepMs <= MAX_COMMON_LAG_MS);
   }
