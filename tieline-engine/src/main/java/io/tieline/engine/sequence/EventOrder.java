@@ -49,14 +49,15 @@ final class EventOrder {
     long headLeadMs = history.getHeadTimestampMs() - wallClockMs;
     if (sequence == timestampMs && history.hasTimestampHead()) {
       // The clock was ahead and is correct again: the event falls into its jump, or between
-      // readings that are complete.
+      // readings that are complete. A jump is longer than the way back from the head.
       // Below several events there is no sign of a jump, so their clock may be constantly ahead.
       long first = history.bounds.getRange(0).first;
       return step > 0
           && (sequence > first || first == history.getHeadSequence())
           && headLeadMs > 2 * CLOCK_TOLERANCE_MS
           && isCurrent(timestampMs, CLOCK_TOLERANCE_MS)
-          && (step >= headLeadMs || step <= history.getMaxUsualStepMs());
+          && (step >= Math.max(headLeadMs, history.getHeadSequence() - sequence + 1)
+              || step <= history.getMaxUsualStepMs());
     }
     if (timestampMs == history.getHeadTimestampMs()
         && !backfill

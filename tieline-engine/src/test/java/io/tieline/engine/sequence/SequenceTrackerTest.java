@@ -300,6 +300,18 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void savesTheBacklogOfAMeterWhoseClockIsAheadByItsDelay() {
+    recordTimestamp(START_MS + 16_000);
+    sources.wallClockMs += 30_000;
+    for (int count = 0; count < 3; count++) {
+      recordTimestamp(advanceClock() + 16_000);
+    }
+    for (long elapsedMs = 2000; elapsedMs <= 30_000; elapsedMs += 2000) {
+      assertThat(recordTimestamp(START_MS + 16_000 + elapsedMs)).isEqualTo(LATE);
+    }
+  }
+
+  @Test
   void reportsAnOmittedGenerationAsAConflict() {
     assertCurrentReadings(1, 5, 0, NEWEST);
     assertThat(recordEvent(1, 6, advanceClock())).isEqualTo(NEWEST);
