@@ -69,7 +69,9 @@ final class LatencyMonitor {
   }
 
   void onNewTerm() {
-    if (leaderUnresponsive) {
+    if (leaderUnresponsive && leader != null) {
+      group.logInfo(
+          "replacing the leader " + leader.getName() + ", which answers no probe in time");
       moveBackoff.startPeriod(context.clock.getTimeNs());
     }
     leaderUnresponsive = false;

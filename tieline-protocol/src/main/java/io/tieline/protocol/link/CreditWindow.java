@@ -13,9 +13,9 @@ import java.util.ArrayDeque;
  * processor or a retransmission, where a smaller window would only add delay, so they are allowed a
  * longer round trip.
  *
- * <p>A round trip that stays equally long for two intervals may be a longer path and no queue. The
- * window then drops to a fifth, without growth, until that either shortens the round trip or shows
- * that it is the new base.
+ * <p>A round trip that stays equally long for three intervals may be a longer path and no queue.
+ * The window then drops to a fifth, without growth, until that either shortens the round trip or
+ * shows that it is the new base.
  */
 final class CreditWindow {
   private static final int MIN_WINDOW_BYTES = 4 << 10;
@@ -26,7 +26,7 @@ final class CreditWindow {
   private static final long INTERVAL_NS = 300_000_000L;
   private static final long BURST_GAP_NS = 1_000_000L;
   private static final long BURST_ALLOWANCE_NS = 120_000_000L;
-  private static final int PLATEAU_INTERVALS_BEFORE_PROBE = 2;
+  private static final int PLATEAU_INTERVALS_BEFORE_PROBE = 3;
   private static final int MAX_CONGESTED_INTERVALS_AT_MINIMUM = 10;
 
   /** Without an answer for this long nothing is sent, so a one-way cut becomes silence. */
