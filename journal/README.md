@@ -8,6 +8,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | Ownership | [Site-local ownership](site-local-ownership.md) | Why a partition's replicas are all in one site, and what that costs |
 | | [Consensus](consensus.md) | Raft without a library, the join barrier and failover |
 | | [The round rule](round-rule.md) | Two forks of the join barrier, reproduced and closed |
+| | [Five voters](five-voters.md) | Five against three with immediate replacement, and what five broke |
+| | [Slow nodes](slow-nodes.md) | Why 150 ms became seconds, and telling a slow leader from a busy one |
 | | [Version histories](version-histories.md) | One rule for every discontinuity, and the median clock |
 | | [Failover](failover.md) | A timeline of the slow failovers, and their three causes |
 | | [Storage](storage.md) | One log per node, and the cost of a commit |
