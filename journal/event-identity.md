@@ -74,3 +74,7 @@ Over six simulated hours with jitter, the snapshot was 112, 165, 176, 177, 177 a
   also have refused every resend after an ordinary reset, whose timestamps are lower.
 - The ground-truth simulation sent an old reading with a far-future sequence as backfill, and it replaced newer ones. It is now a
   conflict. A fixed distance alone would refuse a sequence in microseconds after a clock step, so the limit follows the source's rate.
+- Forgetting the conflict at the next head was wrong. A restarted counter passes the former head, the range then spans the rejected
+  timestamps, and a request that was retried after a failover got `duplicate` for readings that were never counted: 2 of 15,000
+  seeds. Splitting the range needs a rare event at that moment, and the limit of four ranges would merge the halves again. The
+  header now keeps the conflict with the former head's timestamp, which no saved event below that head exceeds.

@@ -85,3 +85,10 @@ core and only the ratios mean anything. One run each; "after" also has the new s
 
 A view's row grew from 22 to 29 values, and random batches copy and compare one for nearly every reading. A logged row takes 8.1 B
 instead of 7.1, because its mask is longer.
+
+## A clock that does not count milliseconds, after backfill
+
+In 2 of 15,000 seeds a meter with timely readings was held for 10 s after its gateway returned. Its clock counted readings, and
+the test for a stopped clock measured the step from the last current event, which by then was over 30 readings old. It now measures
+from the previous newest event, which includes backfill. Such a clock is still held for 10 s after an outage without backfill, if it
+advanced by more than 64 meanwhile: one event cannot show whether that step is a fast source's interval in a backlog.

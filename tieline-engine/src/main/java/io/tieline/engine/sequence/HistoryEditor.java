@@ -48,7 +48,6 @@ final class HistoryEditor {
       outcome = SequenceOutcome.NEWEST;
     } else {
       tails.loadTail(row, offset, handle, source.getActiveHistory(), tail);
-      source.expireConflict();
       outcome = recordInSource(generation, sequence, timestampMs);
     }
     if (outcome == SequenceOutcome.NEWEST || outcome == SequenceOutcome.LATE) {
@@ -75,9 +74,14 @@ final class HistoryEditor {
       boolean activeCounter = index == source.getActiveIndex() && sequence != timestampMs;
       SequenceOutcome outcome =
           recordBelowHead(
-              index, sequence, timestampMs, activeCounter && source.followsConflict(timestampMs));
+              index,
+              sequence,
+              timestampMs,
+              activeCounter && source.followsConflict(sequence, timestampMs));
       if (activeCounter && outcome == SequenceOutcome.CONFLICT) {
-        source.storeConflict(timestampMs);
+        source.storeConflict(sequence, timestampMs);
+      } else if (activeCounter && outcome == SequenceOutcome.LATE) {
+        source.recordLateEvent(sequence, timestampMs);
       }
       return outcome;
     }

@@ -30,6 +30,9 @@ final class SourceHeader {
   /** The lowest timestamp of the conflicts below that head. */
   private long conflictTimestampMs;
 
+  /** The timestamp of that head, or a higher one of a late event that was since saved below it. */
+  private long conflictHeadTimestampMs;
+
   /** The generations below this one were dropped. */
   long lowestGeneration;
 
@@ -64,6 +67,7 @@ final class SourceHeader {
     if (input.hasRemaining()) {
       conflictHeadSequence = input.readVarLong();
       conflictTimestampMs = input.readVarLong();
+      conflictHeadTimestampMs = input.readVarLong();
     }
   }
 
@@ -77,6 +81,7 @@ final class SourceHeader {
     }
     if (hasConflict()) {
       encoded.writeVarLong(conflictHeadSequence).writeVarLong(conflictTimestampMs);
+      encoded.writeVarLong(conflictHeadTimestampMs);
     }
     headers.writeRecord(handle, encoded.getArray(), 0, encoded.getLength());
   }
@@ -85,28 +90,47 @@ final class SourceHeader {
     return conflictHeadSequence != NO_CONFLICT;
   }
 
-  /** Removes the conflict if the head has advanced since. The head must be loaded. */
-  void expireConflict() {
-    if (conflictHeadSequence != getActiveHistory().getHeadSequence()) {
-      conflictHeadSequence = NO_CONFLICT;
-    }
-  }
-
   /** Stores that an event at or below the head of the active history was a conflict. */
-  void storeConflict(long timestampMs) {
-    if (!followsConflict(timestampMs)) {
-      conflictHeadSequence = getActiveHistory().getHeadSequence();
+  void storeConflict(long sequence, long timestampMs) {
+    History active = getActiveHistory();
+    boolean contradictsNewHead =
+        conflictHeadSequence != active.getHeadSequence()
+            && timestampMs > active.getHeadTimestampMs();
+    if (contradictsNewHead || !followsConflict(sequence, timestampMs)) {
+      conflictHeadSequence = active.getHeadSequence();
+      conflictHeadTimestampMs = active.getHeadTimestampMs();
       conflictTimestampMs = timestampMs;
       storeHeader();
     }
   }
 
-  /** Returns whether an event with {@code timestampMs} can be a successor of a conflicting one. */
-  boolean followsConflict(long timestampMs) {
+  /** Call this for each late event of the active history, so that its resends stay duplicates. */
+  void recordLateEvent(long sequence, long timestampMs) {
+    if (sequence <= conflictHeadSequence) {
+      conflictHeadTimestampMs = Math.max(conflictHeadTimestampMs, timestampMs);
+    }
+  }
+
+  /**
+   * Returns whether an event at or below the head of the active history can be a successor or a
+   * resend of a conflicting one. The head must be loaded.
+   */
+  boolean followsConflict(long sequence, long timestampMs) {
     // A timestamp of a set clock does not continue one that counts from an epoch.
-    return hasConflict()
-        && timestampMs >= conflictTimestampMs
-        && History.isInTimeDomain(timestampMs) == History.isInTimeDomain(conflictTimestampMs);
+    if (sequence > conflictHeadSequence
+        || timestampMs < conflictTimestampMs
+        || History.isInTimeDomain(timestampMs) != History.isInTimeDomain(conflictTimestampMs)) {
+      return false;
+    }
+    History active = getActiveHistory();
+    if (conflictHeadSequence == active.getHeadSequence()) {
+      return true;
+    }
+    // A restarted counter that passes the former head extends its range over the conflicts.
+    TimestampBounds.Range range = active.bounds.getRange(active.bounds.findRange(sequence));
+    return timestampMs > conflictHeadTimestampMs
+        && range.last >= conflictHeadSequence
+        && range.exactEnds;
   }
 
   int getHandle() {

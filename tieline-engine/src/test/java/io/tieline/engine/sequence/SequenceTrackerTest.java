@@ -102,6 +102,25 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void reportsResentConflictsAsConflictsAfterTheRestartedCounterHasPassedTheHead() {
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    for (long headSequence : new long[] {5, 8}) {
+      long resetMs = START_MS + 8000 * headSequence;
+      for (long sequence = 0; sequence <= headSequence + 3; sequence++) {
+        assertThat(recordEvent(0, sequence, resetMs + 2000 * sequence))
+            .isEqualTo(sequence <= headSequence ? CONFLICT : NEWEST);
+      }
+      TrackedSources restored = sources.restoreCopy();
+      for (long sequence = headSequence + 3; sequence >= 0; sequence--) {
+        assertThat(restored.recordEvent(3, 0, sequence, resetMs + 2000 * sequence))
+            .as("sequence %d", sequence)
+            .isEqualTo(sequence <= headSequence ? CONFLICT : DUPLICATE);
+      }
+      assertThat(restored.recordEvent(3, 0, 2, START_MS + 4000)).isEqualTo(DUPLICATE);
+    }
+  }
+
+  @Test
   void keepsThePreviousGenerations() {
     recordEvent(2, 7, 10);
     assertThat(recordEvent(3, 1, 20)).isEqualTo(NEWEST);

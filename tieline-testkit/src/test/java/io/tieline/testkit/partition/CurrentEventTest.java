@@ -55,6 +55,16 @@ class CurrentEventTest {
   }
 
   @Test
+  void clockInSecondsIsLiveAfterBackfillOfAnOutage() {
+    reportLive(3, timeMs -> timeMs / 1_000);
+    for (int index = 0; index < 40; index++) {
+      report(getNowMs() / 1_000, true);
+      cluster.runForMs(INTERVAL_MS);
+    }
+    reportLive(3, timeMs -> timeMs / 1_000);
+  }
+
+  @Test
   void backlogIsHeldAfterRestartOfAllReplicas() {
     long timestampMs = reportLive(3, timeMs -> timeMs);
     partition.deposeLeader();

@@ -162,7 +162,10 @@ final class SourceClocks {
               : computeUpwardDriftMs(lagMs, elapsedMs - stepMs, elapsedMs);
     } else if (wasCurrent && lagMs > 0) {
       // The baseline stays, because a coarse clock returns to it with its next step.
-      current = isStopped(stepMs, elapsedMs) || isWithinCoarseTick(timestampMs, stepMs, lagMs);
+      // The reference precedes any backfill, over which even a very slow clock advances far.
+      current =
+          isStopped(timestampMs - previousTimestampMs, elapsedMs)
+              || isWithinCoarseTick(timestampMs, stepMs, lagMs);
     } else if (wasCurrent) {
       // A clock that is set forward lowers the offset once, and a backlog with every event.
       long previousLagMs = lagMs + stepMs - elapsedMs;
