@@ -46,6 +46,7 @@ public record Scenario(
     long faultPhaseMs) {
   private static final int[] SITE_COUNTS = {1, 1, 1, 2, 2, 2, 3, 4};
   private static final int[] NODE_COUNTS = {3, 3, 3, 6, 4, 5};
+  private static final int RACK_COUNT = 3;
   private static final Set<FaultKind> CROSS_SITE_KINDS =
       EnumSet.range(FaultKind.SITE_SPLIT, FaultKind.DEGRADED_SITE_LINK);
 
@@ -152,8 +153,14 @@ public record Scenario(
             PathConditions.withDelay(crossSiteDelayMs * 1_000_000));
     List<String> sites = listSites();
     for (int index = 0; index < sites.size(); index++) {
-      for (SimulatedNode node : cluster.addNodes(sites.get(index), nodeCounts.get(index))) {
+      List<SimulatedNode> nodes = cluster.addNodes(sites.get(index), nodeCounts.get(index));
+      for (SimulatedNode node : nodes) {
         node.getDisk().setSyncLatency(maxSyncUs * 100, maxSyncUs * 1_000);
+        if (faultKinds.contains(FaultKind.RACK_CRASH)) {
+          node.setInfo(node.getInfo().withRack("rack-" + nodes.indexOf(node) % RACK_COUNT));
+          node.kill();
+          node.start();
+        }
       }
     }
     return cluster;

@@ -18,11 +18,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,8 @@ final class ModelHistory {
 
   private final Workload workload;
 
-  ModelHistory() {
+  /** A node's site is the first letter of its name. */
+  ModelHistory(String... extraNodes) {
     Topology topology =
         new Topology(
             IntStream.range(0, 8)
@@ -51,7 +53,8 @@ final class ModelHistory {
         new History(
             History.FORMAT_VERSION,
             topology,
-            Map.of("a1", "a", "a2", "a", "a3", "a", "b1", "b", "b2", "b", "b3", "b"),
+            Stream.concat(Stream.of("a1", "a2", "a3", "b1", "b2", "b3"), Stream.of(extraNodes))
+                .collect(Collectors.toMap(node -> node, node -> node.substring(0, 1))),
             0,
             1_000,
             LOAD_END_MS,

@@ -148,7 +148,10 @@ final class ScenarioHistory {
   void addFault(String kind, int fromMs, int toMs, List<String> nodes, List<String> feeds) {
     history
         .faults()
-        .add(new Fault(kind, fromMs, fromMs, toMs, toMs, List.of(), nodes, feeds, false, false));
+        .add(
+            new Fault(
+                kind, fromMs, fromMs, toMs, toMs, List.of(), nodes, List.of(), feeds, false,
+                false));
   }
 
   /** Returns the sums of what is saved at {@code timeMs}, with {@code heldMeters} as held. */

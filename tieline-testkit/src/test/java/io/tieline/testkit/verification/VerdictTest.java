@@ -65,7 +65,8 @@ class VerdictTest {
         .faults()
         .add(
             new Fault(
-                "test", CUT_MS, CUT_MS, HEAL_MS, HEAL_MS, blocks, nodes, feeds, false, false));
+                "test", CUT_MS, CUT_MS, HEAL_MS, HEAL_MS, blocks, nodes, List.of(), feeds, false,
+                false));
   }
 
   /** Adds a change from 5 s to 5.1 s, which ends before the next read. */
@@ -74,7 +75,8 @@ class VerdictTest {
         .faults()
         .add(
             new Fault(
-                "move", 5_000, 5_000, 5_100, 5_100, List.of(), List.of(), List.of(), false, true));
+                "move", 5_000, 5_000, 5_100, 5_100, List.of(), List.of(), List.of(), List.of(),
+                false, true));
   }
 
   /** Returns a read that is flagged {@code topology_changing} and has no readings. */

@@ -34,7 +34,8 @@ final class FaultContext {
           FaultKind.ONE_WAY_NODE_ISOLATION,
           FaultKind.NODE_PAIR_CUT,
           FaultKind.FLAPPING_NODE,
-          FaultKind.DEGRADED_NODE_LINK);
+          FaultKind.DEGRADED_NODE_LINK,
+          FaultKind.SLOW_NODE);
 
   final SimulatedCluster cluster;
   final SimulatedWorld world;
@@ -42,6 +43,7 @@ final class FaultContext {
   final Disruptions disruptions;
 
   private final Map<String, Long> faultEndTimesNs = new HashMap<>();
+  private final Map<String, Integer> faultNumbers = new HashMap<>();
   private final Map<String, Long> clockSkewsMs = new HashMap<>();
   private final Set<String> sitesWithLateFrames = new HashSet<>();
   private final Set<String> sitesWithOperation = new HashSet<>();
@@ -62,6 +64,7 @@ final class FaultContext {
     } else if (isSettled(site)) {
       sitesWithLateFrames.remove(site);
     }
+    faultNumbers.merge(site, 1, Integer::sum);
     kind = newKind;
     durationNs = newDurationNs;
     exemptClockSkew(site);
@@ -85,6 +88,11 @@ final class FaultContext {
 
   int getFaultCount() {
     return faultCount;
+  }
+
+  /** Returns how many faults have been selected for {@code site}. */
+  int getFaultNumber(String site) {
+    return faultNumbers.getOrDefault(site, 0);
   }
 
   long getDurationNs() {
@@ -167,13 +175,18 @@ final class FaultContext {
    * For a fault that takes one node out cleanly: alone in its site, it exempts only the failover.
    */
   void exemptNodeOutage(SimulatedNode node) {
-    if (isSettled(node.getSite())) {
-      disruptions.exemptSite(node.getSite(), world.getTimeNs() + FAILOVER_NS);
-      faultEndTimesNs.merge(node.getSite(), getEndNs(), Math::max);
-    } else {
-      exemptSite(node.getSite());
-    }
+    exemptOutage(node.getSite(), isSettled(node.getSite()));
     exemptHost(node);
+  }
+
+  /** Exempts only the failover if the fault is {@code tolerated}, and otherwise all of it. */
+  void exemptOutage(String site, boolean tolerated) {
+    if (tolerated) {
+      disruptions.exemptSite(site, world.getTimeNs() + FAILOVER_NS);
+      faultEndTimesNs.merge(site, getEndNs(), Math::max);
+    } else {
+      exemptSite(site);
+    }
   }
 
   /** Exempts the site until it must have recovered from this fault and from those it overlaps. */

@@ -94,6 +94,10 @@ public final class FaultInjector {
       case KILL -> nodeFaults.crashNode(node, SimulatedNode::kill);
       case POWER_LOSS -> nodeFaults.crashNode(node, SimulatedNode::losePower);
       case SITE_POWER_LOSS -> nodeFaults.cutSitePower(site);
+      case SITE_POWER_LOSS_WITH_ABSENT_NODE -> new FiveVoterFaults(context).cutSitePower(node);
+      case TWO_NODE_CRASH -> new FiveVoterFaults(context).crashTwoNodes(node);
+      case RACK_CRASH -> new FiveVoterFaults(context).crashRack(node);
+      case RESTART_BESIDE_DEAD_NODE -> new FiveVoterFaults(context).restartBesideDeadNode(node);
       case PAUSE -> nodeFaults.pauseNode(node);
       case EMPTY_DISK -> nodeFaults.damageDisk(node, target -> target.getDisk().erase());
       case OLD_DISK -> nodeFaults.damageDisk(node, nodeFaults::restoreOldDisk);
@@ -133,6 +137,7 @@ public final class FaultInjector {
         context.exemptSite(site);
         networkFaults.degradeBoundary(node.getName());
       }
+      case SLOW_NODE -> networkFaults.slowDownNode(node);
       case CONNECTION_RESET -> {
         context.exemptNodeOutage(node);
         context.beginFault(node, () -> {});

@@ -16,6 +16,13 @@ import java.util.function.BiPredicate;
 
 /** Partitions and poor links, between sites and around single hosts. */
 final class NetworkFaults {
+  /** The cap is per path, and scaled to the few meters of a simulation. */
+  private static final List<PathConditions> SLOW_NODE_CONDITIONS =
+      List.of(
+          new PathConditions(150_000_000, 0, 0, 0),
+          new PathConditions(0, 0, 0.2, 0),
+          new PathConditions(0, 0, 0, 30_000));
+
   private final FaultContext context;
   private final SimulatedNetwork network;
 
@@ -46,7 +53,12 @@ final class NetworkFaults {
 
   void cutSitePair() {
     context.exemptCrossSiteLinks();
-    cutPair(shuffleSites().subList(0, 2));
+    List<String> pair = shuffleSites().subList(0, 2);
+    if (context.random.nextBoolean()) {
+      cutPair(pair);
+    } else {
+      block(pair + " one way", selectPaths(pair.subList(0, 1), pair.subList(1, 2)));
+    }
   }
 
   void cutNodePair(SimulatedNode node) {
@@ -85,13 +97,34 @@ final class NetworkFaults {
     long jitterNs = (choices & 2) == 0 ? 0 : context.random.nextLong(300_000_000);
     double loss = (choices & 4) == 0 ? 0 : context.random.nextDouble(0.3);
     long bitsPerSecond = (choices & 8) == 0 ? 0 : context.random.nextLong(10_000, 200_000);
-    PathConditions extra = new PathConditions(delayNs, jitterNs, loss, bitsPerSecond);
+    degradePaths(
+        name,
+        selectBoundary(List.of(name)),
+        new PathConditions(delayNs, jitterNs, loss, bitsPerSecond));
+  }
+
+  /** Delays, loses or caps what the node sends. */
+  void slowDownNode(SimulatedNode node) {
+    PathConditions conditions = context.pickElement(SLOW_NODE_CONDITIONS);
+    context.exemptNodeOutage(node);
+    if (conditions.delayNs() == 0) {
+      // Ownership leaves a lossy or capped node, but links that it relays can stay on it.
+      context.exemptSite(node.getSite());
+    }
+    degradePaths(node.getName(), (from, to) -> from.getHost().equals(node.getName()), conditions);
+  }
+
+  private void degradePaths(
+      String name, BiPredicate<SimulatedLoop, SimulatedLoop> direction, PathConditions extra) {
     SimulatedNetwork.Rule rule =
         network.addRule(
-            selectBoundary(List.of(name)),
+            direction,
             base ->
                 new PathConditions(
-                    base.delayNs() + delayNs, base.jitterNs() + jitterNs, loss, bitsPerSecond));
+                    base.delayNs() + extra.delayNs(),
+                    base.jitterNs() + extra.jitterNs(),
+                    extra.lossProbability(),
+                    extra.bitsPerSecond()));
     context.beginFault(name + " " + extra, rule::remove);
   }
 

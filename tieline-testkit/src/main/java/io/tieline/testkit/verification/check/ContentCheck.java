@@ -127,11 +127,8 @@ final class ContentCheck {
   private void checkTopologyFlag(Copy copy, Read read) {
     boolean isInChange =
         read.startMs() < history.readyMs()
-            || history.faults().stream()
-                .anyMatch(fault ->
-                    fault.topologyChange()
-                        && fault.overlaps(
-                            read.computeProofMs() - FaultModel.HEAL_TIMEOUT_MS, read.endMs()));
+            || model.hasTopologyChange(
+                read.computeProofMs() - FaultModel.HEAL_TIMEOUT_MS, read.endMs());
     if (read.status() != ViewStatus.STALE || !isInChange) {
       findings.addViolation(
           Check.WRONG_STATUS, copy, read, "must be stale, and within a topology change");

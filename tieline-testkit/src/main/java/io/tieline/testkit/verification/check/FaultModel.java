@@ -80,6 +80,7 @@ final class FaultModel {
   private boolean affectsSites(Fault fault, Set<String> sites) {
     return (fault.slowNetwork() && sites.size() > 1)
         || fault.stoppedNodes().stream().anyMatch(node -> sites.contains(findSite(node)))
+        || fault.slowNodes().stream().anyMatch(node -> sites.contains(findSite(node)))
         || fault.blocks().stream()
             .anyMatch(block ->
                 sites.contains(findSite(block.from())) && sites.contains(findSite(block.to())));
@@ -96,24 +97,53 @@ final class FaultModel {
   }
 
   /**
-   * Returns whether {@code fault} hits a single node, and no other of {@code faults} is in force
-   * from its start until {@code deadlineMs}.
+   * Returns whether the cluster must tolerate {@code fault}, together with those of {@code faults}
+   * that are in force between its start and {@code deadlineMs}.
    */
   boolean requiresFailover(Fault fault, List<Fault> faults, long deadlineMs) {
-    boolean hitsOneNode =
-        fault.blocks().isEmpty()
-            ? fault.stoppedNodes().size() == 1
-            : fault.stoppedNodes().isEmpty()
-                && history.nodeSites().keySet().stream().anyMatch(node -> hasEndpoint(fault, node));
-    return hitsOneNode
-        && deadlineMs <= history.loadEndMs()
-        && faults.stream()
-            .allMatch(other -> other.equals(fault) || !other.overlaps(fault.startMs(), deadlineMs));
+    List<Fault> others =
+        faults.stream()
+            .filter(other -> !other.equals(fault) && other.overlaps(fault.startMs(), deadlineMs))
+            .toList();
+    boolean followsDeadNode =
+        others.size() == 1
+            && others.getFirst().startMs() < fault.startMs()
+            && stopsOneOfFiveVoters(others.getFirst())
+            && stopsOneOfFiveVoters(fault);
+    return deadlineMs <= history.loadEndMs()
+        && (followsDeadNode || (others.isEmpty() && isTolerated(fault)));
+  }
+
+  private boolean isTolerated(Fault fault) {
+    int nodeCount = fault.stoppedNodes().size() + fault.slowNodes().size();
+    if (!fault.blocks().isEmpty()) {
+      return nodeCount == 0
+          && history.nodeSites().keySet().stream().anyMatch(node -> hasEndpoint(fault, node));
+    }
+    return nodeCount == 1
+        || ((fault.stoppedNodes().size() == 2 || fault.kind().equals(Fault.KILL_RACK))
+            && fault.stoppedNodes().stream().allMatch(this::hasFiveVoters));
+  }
+
+  /** Such a fault does not delay the recovery from another one. */
+  boolean stopsOneOfFiveVoters(Fault fault) {
+    return fault.blocks().isEmpty()
+        && fault.stoppedNodes().size() == 1
+        && hasFiveVoters(fault.stoppedNodes().getFirst());
+  }
+
+  private boolean hasFiveVoters(String node) {
+    return listNodes(findSite(node)).size() >= Fault.FIVE_VOTER_NODE_COUNT;
   }
 
   private static boolean hasEndpoint(Fault fault, String node) {
     return fault.blocks().stream()
         .allMatch(block -> block.from().equals(node) || block.to().equals(node));
+  }
+
+  boolean hasTopologyChange(long fromMs, long toMs) {
+    return history.faults().stream()
+        .anyMatch(fault -> fault.topologyChange() && fault.overlaps(fromMs, toMs));
   }
 
   boolean wasStopped(String node, long fromMs, long toMs) {

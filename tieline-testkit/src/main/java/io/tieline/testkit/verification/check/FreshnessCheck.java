@@ -1,6 +1,7 @@
 package io.tieline.testkit.verification.check;
 
 import io.tieline.protocol.link.DegradedReason;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.History;
@@ -17,12 +18,15 @@ import java.util.TreeMap;
 /**
  * Checks each copy's status against the faults: a cut is flagged within 2 s (P4), a copy that no
  * fault affects is fresh (P4, P6), and every copy is fresh again within 10 s of a heal (P5) and 3 s
- * after the fault of a single node. A copy that is cut off keeps its last version (P4).
+ * after a fault that its site tolerates. A copy that is cut off keeps its last version (P4).
  */
 final class FreshnessCheck {
 
   /** P4 is stated for the 99th percentile. */
   private static final double MAX_STALE_FRACTION = 0.01;
+
+  /** The longest that a copy may be stale after a failover, while the fault lasts. */
+  private static final int MAX_STALE_SPELL_MS = 500;
 
   /** Counts time rather than reads, because updates add reads only while a copy is live. */
   static final class StaleTime {
@@ -106,6 +110,31 @@ final class FreshnessCheck {
     failoverMaxMs = Math.max(failoverMaxMs, freshMs - fault.activeMs());
     if (freshMs > deadlineMs) {
       addDelay(Check.SLOW_FAILOVER, copy, fault, deadlineMs, freshMs);
+    } else {
+      checkCopyStaysLive(copy, fault, faults, deadlineMs);
+    }
+  }
+
+  /** An HTTP feed keeps posting to the faulty nodes, so only the owners' proofs count. */
+  private void checkCopyStaysLive(Copy copy, Fault fault, List<Fault> faults, long fromMs) {
+    long liveMs = fromMs;
+    for (Read read : copy.listReadsFrom(fromMs)) {
+      if (read.endMs() >= fault.endMs()) {
+        return;
+      }
+      if (read.value() != null
+          && (read.status() != ViewStatus.STALE || read.reason() == StaleReason.FEED_BEHIND)) {
+        liveMs = read.endMs();
+      } else if (read.startMs() - liveMs > MAX_STALE_SPELL_MS
+          && !model.hasTopologyChange(fault.startMs(), read.endMs())
+          && model.requiresFailover(fault, faults, read.endMs())) {
+        findings.addViolation(
+            Check.SLOW_FAILOVER,
+            copy,
+            read,
+            "is stale again since " + liveMs + " ms: " + fault.formatSummary());
+        return;
+      }
     }
   }
 
@@ -186,6 +215,13 @@ final class FreshnessCheck {
     }
   }
 
+  /** Returns whether {@code other} only keeps one node down that the copy does not need. */
+  private boolean isAbsentNode(Fault other, Fault fault, Copy copy) {
+    return other.startMs() < fault.startMs()
+        && model.stopsOneOfFiveVoters(other)
+        && copy.reader().name().startsWith(History.Reader.JAVA_PREFIX);
+  }
+
   /** A copy has converged once it is fresh with a proof from after the fault. */
   private void checkHeal(Copy copy, Fault fault, List<Fault> faults) {
     long healedMs = findFreshMs(copy, fault.undoMs());
@@ -193,6 +229,7 @@ final class FreshnessCheck {
     long checkedUntilMs = Math.min(healedMs, deadlineMs);
     if (checkedUntilMs > history.loadEndMs()
         || faults.stream()
+            .filter(other -> !isAbsentNode(other, fault, copy))
             .anyMatch(
                 other -> other.endMs() > fault.endMs() && other.startMs() <= checkedUntilMs)) {
       return;

@@ -208,6 +208,7 @@ final class ScenarioRunner {
               Math.min(endMs, nowMs),
               List.of(),
               List.of(),
+              List.of(),
               List.of(gateway.name),
               false,
               false));

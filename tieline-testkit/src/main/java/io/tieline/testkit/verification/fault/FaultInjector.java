@@ -5,6 +5,7 @@ import static io.tieline.testkit.verification.fault.NetworkFaults.createBlocks;
 import io.tieline.admin.AdminSession;
 import io.tieline.devtools.emulator.NetworkState.Block;
 import io.tieline.devtools.emulator.NetworkState.Conditions;
+import io.tieline.devtools.emulator.NetworkState.NodeConditions;
 import io.tieline.devtools.local.LocalCluster;
 import io.tieline.devtools.local.LocalNode;
 import io.tieline.devtools.process.JavaProcess;
@@ -108,8 +109,8 @@ public final class FaultInjector implements AutoCloseable {
     List<String> sites = shuffleList(cluster.getOptions().sites());
     int sideSize = kind == FaultKind.SPLIT_SITES || kind == FaultKind.FLAP ? sites.size() / 2 : 1;
     List<String> side = sites.subList(0, sideSize);
-    List<String> others =
-        sites.subList(sideSize, kind == FaultKind.CUT_SITE_PAIR ? 2 : sites.size());
+    boolean isPair = kind == FaultKind.CUT_SITE_PAIR || kind == FaultKind.ONE_WAY_SITE_PAIR;
+    List<String> others = sites.subList(sideSize, isPair ? 2 : sites.size());
     double severity = random.nextDouble();
     switch (kind) {
       case LOSS ->
@@ -120,7 +121,8 @@ public final class FaultInjector implements AutoCloseable {
               name, old -> new Conditions(old.roundTripMs(), 0, 0.05 + severity), during);
       case DELAY ->
           network.runConditions(name, old -> new Conditions(200 + 2_000 * severity, 0, 0), during);
-      case ONE_WAY_SITE -> network.runPartition(name, createOneWayBlocks(side, others), during);
+      case ONE_WAY_SITE, ONE_WAY_SITE_PAIR ->
+          network.runPartition(name, createOneWayBlocks(side, others), during);
       default -> {
         List<Block> blocks = createBlocks(side, others, true);
         for (int count = kind == FaultKind.FLAP ? 8 : 0; count > 0; count--) {
@@ -148,6 +150,15 @@ public final class FaultInjector implements AutoCloseable {
       case TERMINATE -> nodes.runRestart(name, single, "TERM", wait, NO_STEP);
       case KILL_TWO -> nodes.runRestart(name, siteNodes.subList(0, 2), "KILL", wait, NO_STEP);
       case KILL_SITE -> nodes.runRestart(name, siteNodes, "KILL", wait, NO_STEP);
+      case KILL_RACK -> nodes.runRestart(name, listRackNodes(node), "KILL", wait, NO_STEP);
+      case KILL_SITE_WITH_ABSENT_NODE ->
+          restartBesideDeadNode(name, siteNodes, siteNodes.size() - 1, "KILL", wait);
+      case RESTART_BESIDE_DEAD_NODE -> restartBesideDeadNode(name, siteNodes, 1, "TERM", wait);
+      case NODE_DELAY -> slowDownNode(name, new NodeConditions(node, 150, 0, 0), wait);
+      case NODE_LOSS -> slowDownNode(name, new NodeConditions(node, 0, 20, 0), wait);
+      case NODE_BANDWIDTH_CAP ->
+          // 3 Mbit/s would not limit a node at the default load.
+          slowDownNode(name, new NodeConditions(node, 0, 0, 0.1), wait);
       case PAUSE -> nodes.runPause(node, wait);
       case EMPTY_DISK ->
           nodes.runRestart(name, single, "KILL", () -> nodes.deleteData(node), NO_STEP);
@@ -227,6 +238,40 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
+  /** Lasts for twice {@code wait}, so that part of the fault follows the failover. */
+  private void slowDownNode(String name, NodeConditions conditions, Step wait)
+      throws IOException, InterruptedException {
+    network.runSlowNode(
+        name,
+        conditions,
+        () -> {
+          wait.run();
+          wait.run();
+        });
+  }
+
+  /**
+   * Kills the first of {@code siteNodes}, and restarts the next {@code restartCount} while it is
+   * down. The whole site stops at once, and a single node after {@code wait}.
+   */
+  private void restartBesideDeadNode(
+      String name, List<String> siteNodes, int restartCount, String signal, Step wait)
+      throws IOException, InterruptedException {
+    if (siteNodes.size() < Fault.FIVE_VOTER_NODE_COUNT) {
+      return;
+    }
+    List<String> restarted = siteNodes.subList(1, 1 + restartCount);
+    Step restart =
+        () -> {
+          if (restartCount == 1) {
+            wait.run();
+          }
+          nodes.runRestart(name, restarted, signal, NO_STEP, NO_STEP);
+          Thread.sleep(HEAL_TIMEOUT);
+        };
+    nodes.runRestart(name, siteNodes.subList(0, 1), "KILL", restart, NO_STEP);
+  }
+
   /** Runs {@code steps}, which commit a move, and waits until that move is finished. */
   private void runMove(String name, Step steps) throws IOException, InterruptedException {
     scope.runFault(name, Target.TOPOLOGY, NO_STEP, steps, topology::waitForMove);
@@ -297,6 +342,14 @@ public final class FaultInjector implements AutoCloseable {
     return random.nextBoolean()
         ? createBlocks(side, otherSide, false)
         : createBlocks(otherSide, side, false);
+  }
+
+  private List<String> listRackNodes(String name) throws IOException {
+    LocalNode node = cluster.getNode(name);
+    return cluster.getNodes().stream()
+        .filter(other -> other.site().equals(node.site()) && other.rack().equals(node.rack()))
+        .map(LocalNode::name)
+        .toList();
   }
 
   private List<String> listOtherNodes(String name) throws IOException {

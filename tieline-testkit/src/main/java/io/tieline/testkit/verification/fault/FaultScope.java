@@ -19,23 +19,30 @@ record FaultScope(Recorder recorder, Consumer<String> log) {
   record Target(
       List<Block> blocks,
       List<String> stoppedNodes,
+      List<String> slowNodes,
       List<String> gateways,
       boolean slowNetwork,
       boolean topologyChange) {
-    static final Target NONE = new Target(List.of(), List.of(), List.of(), false, false);
-    static final Target SLOW_NETWORK = new Target(List.of(), List.of(), List.of(), true, false);
-    static final Target TOPOLOGY = new Target(List.of(), List.of(), List.of(), false, true);
+    static final Target NONE = new Target(List.of(), List.of(), List.of(), List.of(), false, false);
+    static final Target SLOW_NETWORK =
+        new Target(List.of(), List.of(), List.of(), List.of(), true, false);
+    static final Target TOPOLOGY =
+        new Target(List.of(), List.of(), List.of(), List.of(), false, true);
 
     static Target forBlocks(List<Block> blocks) {
-      return new Target(blocks, List.of(), List.of(), false, false);
+      return new Target(blocks, List.of(), List.of(), List.of(), false, false);
     }
 
     static Target forNodes(List<String> nodes) {
-      return new Target(List.of(), nodes, List.of(), false, false);
+      return new Target(List.of(), nodes, List.of(), List.of(), false, false);
+    }
+
+    static Target forSlowNode(String node) {
+      return new Target(List.of(), List.of(), List.of(node), List.of(), false, false);
     }
 
     static Target forGateway(String feed) {
-      return new Target(List.of(), List.of(), List.of(feed), false, false);
+      return new Target(List.of(), List.of(), List.of(), List.of(feed), false, false);
     }
   }
 
@@ -62,6 +69,7 @@ record FaultScope(Recorder recorder, Consumer<String> log) {
               Math.max(undoMs, recorder.readClockMs()),
               target.blocks(),
               target.stoppedNodes(),
+              target.slowNodes(),
               target.gateways(),
               target.slowNetwork(),
               target.topologyChange());

@@ -2,6 +2,7 @@ package io.tieline.testkit.verification.fault;
 
 import io.tieline.devtools.emulator.NetworkState.Block;
 import io.tieline.devtools.emulator.NetworkState.Conditions;
+import io.tieline.devtools.emulator.NetworkState.NodeConditions;
 import io.tieline.devtools.emulator.NetworkState.SitePair;
 import io.tieline.devtools.local.LocalNetwork;
 import io.tieline.testkit.verification.fault.FaultScope.Step;
@@ -45,6 +46,16 @@ record NetworkFaults(LocalNetwork network, FaultScope scope) {
       changed.forEach(blocks::remove);
     }
     network.setBlocks(blocks);
+  }
+
+  void runSlowNode(String kind, NodeConditions conditions, Step during)
+      throws IOException, InterruptedException {
+    scope.runFault(
+        kind,
+        Target.forSlowNode(conditions.node()),
+        () -> network.setNodeConditions(conditions),
+        during,
+        () -> network.setNodeConditions(NodeConditions.createEmpty(conditions.node())));
   }
 
   void runConditions(String kind, UnaryOperator<Conditions> change, Step during)

@@ -11,6 +11,7 @@ import java.util.Objects;
  *
  * @param blocks the dropped directions between sites or nodes
  * @param stoppedNodes the nodes that were dead or paused
+ * @param slowNodes the nodes whose packets were delayed, lost or capped
  * @param gateways the gateways that were stopped or behind
  * @param slowNetwork whether paths between sites had extra loss or delay, or a bandwidth cap
  * @param topologyChange whether actors moved, so that copies may be {@code topology_changing}
@@ -23,6 +24,7 @@ public record Fault(
     long endMs,
     List<Block> blocks,
     List<String> stoppedNodes,
+    List<String> slowNodes,
     List<String> gateways,
     Boolean slowNetwork,
     Boolean topologyChange) {
@@ -35,11 +37,18 @@ public record Fault(
   /** The kind in which all disks of a site return as copies from {@code startMs}. */
   public static final String SITE_ROLLBACK = "site_rollback";
 
+  /** The kind whose stopped nodes are those of one rack. */
+  public static final String KILL_RACK = "kill_rack";
+
+  /** From this number of nodes on, a site has five voters and survives the loss of two. */
+  public static final int FIVE_VOTER_NODE_COUNT = 5;
+
   public Fault {
     slowNetwork = Objects.requireNonNullElse(slowNetwork, false);
     topologyChange = Objects.requireNonNullElse(topologyChange, false);
     blocks = Objects.requireNonNullElse(blocks, List.of());
     stoppedNodes = Objects.requireNonNullElse(stoppedNodes, List.of());
+    slowNodes = Objects.requireNonNullElse(slowNodes, List.of());
     gateways = Objects.requireNonNullElse(gateways, List.of());
     if (startMs > activeMs || activeMs > undoMs || undoMs > endMs) {
       throw new IllegalArgumentException(
@@ -57,6 +66,7 @@ public record Fault(
         endMs + offsetMs,
         blocks,
         stoppedNodes,
+        slowNodes,
         gateways,
         slowNetwork,
         topologyChange);
@@ -73,8 +83,8 @@ public record Fault(
   public String formatSummary() {
     List<String> directions =
         blocks.stream().map(block -> block.from() + ":" + block.to()).toList();
-    return "%s %s%s%s from %d to %d ms"
-        .formatted(kind, directions, stoppedNodes, gateways, activeMs, undoMs)
+    return "%s %s%s%s%s from %d to %d ms"
+        .formatted(kind, directions, stoppedNodes, slowNodes, gateways, activeMs, undoMs)
         .replace("[]", "");
   }
 }

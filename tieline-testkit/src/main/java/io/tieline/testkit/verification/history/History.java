@@ -122,6 +122,7 @@ public record History(
     List<Fault> allFaults = new ArrayList<>(faults);
     for (Fault fault : JsonFiles.read(file, Fault[].class)) {
       List<String> names = new ArrayList<>(fault.stoppedNodes());
+      names.addAll(fault.slowNodes());
       fault.blocks().forEach(block -> names.addAll(List.of(block.from(), block.to())));
       names.removeIf(name -> nodeSites.containsKey(name) || nodeSites.containsValue(name));
       if (!names.isEmpty() || !fault.overlaps(startUnixMs, startUnixMs + endMs)) {
