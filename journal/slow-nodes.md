@@ -26,6 +26,7 @@ and too long for growth. The window stayed there. This was found in the simulato
 The test for a longer path now ignores that allowance, compares with the peak in flight instead of the first interval's, and after three
 intervals cuts the window to a fifth to decide. The age peaks at 1.3 s, and is 430 ms from the third second. With the first change alone,
 180 ms still gave 5.6 s. Without the peak, a connection that had been idle took 4 s to recover. Probing after two intervals gained nothing.
+With that variant, `bench partition` at 1M meters healed in 1,179, 1,222 and 1,639 ms, against 941, 1,296 and 1,434 ms before.
 
 ## Moving leadership
 
@@ -33,7 +34,7 @@ intervals cuts the window to a fifth to decide. The age peaks at 1.3 s, and is 4
 |---|---|
 | The leader compares its commit time with a threshold | Not built: it cannot tell its own fault from a slow site |
 | All voters probe each other all the time | Not built: 12 more pairs of frames per tick in a set of five |
-| Probes only after something was 75 ms late | Chosen. A delayed leader is replaced in about 0.7 s |
+| Probes only after something was 75 ms late | Chosen. A delayed leader is replaced in about 0.8 s |
 | Transfer leadership | Only for a slow disk. Over a slow link it needs two slow trips, and a lossy one can stall either. Stepping down needs one, or the leader timeout |
 
 A leader with 3 Mbit/s cannot act at all: its resignation would wait behind seconds of entries, which keep its followers from timing out. So
