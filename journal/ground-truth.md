@@ -67,6 +67,7 @@ stood in for the held ones, which 0.1.0 lacks. `FROZEN_HOLD` and `REJECTED_READI
 - **A last gasp** may or may not be in `held_meter_count` and `silent_meter_count`. Behind a confirmed feed it must not block a rule.
 - **A feed's first write to a partition** has no proof until one more round, so `degraded` is allowed for a second after it.
 - **A late reading whose delay equals its clock's lead** looks like a current one of a corrected clock, and may be a conflict.
+  A second attempt that is already in flight can still be saved, so the reading may count until every attempt is rejected.
 - **A reading that is also sent as backfill** ends no silence if that copy arrives first. The history workload missed this race.
 
 ## What it found in the new code

@@ -39,6 +39,7 @@ final class Measurement {
   boolean isSentAsBackfill;
   boolean isSaved;
   int attemptCount;
+  int rejectionCount;
   long sentNs = NEVER;
   long acknowledgedNs = NEVER;
   long rejectedNs = NEVER;
@@ -97,7 +98,10 @@ final class Measurement {
   }
 
   boolean mayBeSavedAt(long timeNs) {
-    return sentNs <= timeNs && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost);
+    // That conflict depends on the time of the attempt, so one that is in flight may be saved.
+    boolean hasUndecidedAttempt = rejectionCount < attemptCount && resemblesCorrectedClock();
+    return sentNs <= timeNs
+        && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost || hasUndecidedAttempt);
   }
 
   @Override

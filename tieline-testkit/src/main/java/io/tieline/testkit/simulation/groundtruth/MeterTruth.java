@@ -112,6 +112,7 @@ final class MeterTruth implements ReadingHistory {
         throw new Violation("REJECTED_READING", result + " for " + id + " " + reading);
       }
       reading.rejectedNs = Math.min(reading.rejectedNs, nowNs);
+      reading.rejectionCount++;
     }
   }
 
