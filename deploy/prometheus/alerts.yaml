@@ -84,6 +84,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over 1% of the timers on {{ $labels.node }} run more than 100 ms late. It lacks CPU or memory."
+      - alert: TielineDetour
+        expr: max by (site) (tieline_detours) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} reaches another site only through a third. GET /v1/sites shows the cut."
       - alert: TielineDiskStalled
         expr: tieline_log_sync_delay_seconds > 1
         labels: {severity: critical}

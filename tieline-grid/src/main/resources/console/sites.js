@@ -102,7 +102,7 @@ export function describeAlarm() {
       .map((otherSite) => `${site} and ${otherSite}`),
   );
   if (cutPairs.length)
-    return `No reply between ${cutPairs.join(", and between ")}. Views that need such a link turn stale.`;
+    return `No reply between ${cutPairs.join(", and between ")}. Views that need such a link take a detour through a third site, or turn stale without one.`;
   const lateSites = sites.filter((site) => readLocalViews(site).some((view) => view.status === "stale"));
   return lateSites.length ? `Some views of ${lateSites.join(" and ")} are stale. Open one to see why.` : "";
 }

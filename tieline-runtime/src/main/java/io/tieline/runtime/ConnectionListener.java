@@ -14,6 +14,12 @@ public interface ConnectionListener {
    */
   void onFrame(Connection connection, WireReader frame);
 
+  /**
+   * A new dial of the same target would take a better path. The connection stays open, so that the
+   * listener can replace it without a gap, and the call is repeated until it is closed.
+   */
+  default void onPathObsolete(Connection connection) {}
+
   /** The peer or the transport closed the connection, or the dial failed. */
   void onClose(Connection connection, String reason);
 }

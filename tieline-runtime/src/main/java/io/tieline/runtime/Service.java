@@ -8,5 +8,7 @@ public enum Service {
   REPLICATION,
   LINK,
   INGEST,
-  CONTROL
+  CONTROL,
+  /** Pings between sites, and connections that a node forwards to a third site. */
+  DETOUR
 }

@@ -95,7 +95,7 @@ final class HandshakePolicy {
   /** Returns null for the control service, whose methods have their own roles. */
   private static @Nullable Role findRequiredRole(Service service) {
     return switch (service) {
-      case REPLICATION -> Role.NODE;
+      case REPLICATION, DETOUR -> Role.NODE;
       case LINK -> Role.VIEWER;
       case INGEST -> Role.INGEST;
       case CONTROL -> null;

@@ -3,6 +3,7 @@ package io.tieline.engine.node;
 import io.tieline.api.Application;
 import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.detour.DetourRouter;
 import io.tieline.engine.ingest.IngestService;
 import io.tieline.engine.partition.FeedTokenExchange;
 import io.tieline.engine.partition.PartitionHost;
@@ -40,6 +41,7 @@ import java.util.Objects;
  */
 public final class Node {
   private final ControlServer controlServer;
+  private final DetourRouter detourRouter;
   private final ControlClient controlClient;
   private final NodeDirectory directory;
   private final PartitionHost partitionHost;
@@ -61,8 +63,11 @@ public final class Node {
   public Node(
       EventLoop loop, Disk disk, NodeInfo self, Application application, ReplicationLimits limits) {
     controlServer = new ControlServer(loop);
-    controlClient = new ControlClient(loop);
+    detourRouter = new DetourRouter(loop, self);
+    EventLoop detourLoop = detourRouter.createLoop();
+    controlClient = new ControlClient(detourLoop);
     directory = new NodeDirectory(loop, disk, self, application, controlServer, controlClient);
+    directory.addMapListener(() -> detourRouter.setMap(Objects.requireNonNull(directory.getMap())));
     directory.addMapListener(this::startReplication);
     partitionHost = new PartitionHost(loop, application);
     partitionHost.registerControlMethods(controlServer);
@@ -99,11 +104,11 @@ public final class Node {
             replicationHost,
             partitionHost,
             topologyService::splitPartition);
-    linkService = new LinkService(loop, self, directory, partitionHost);
+    linkService = new LinkService(detourLoop, self, directory, partitionHost);
     partitionHost.setRowTables(linkService);
 
     linkService.setFallbackSource(
-        new FallbackService(loop, directory, controlServer, partitionHost));
+        new FallbackService(detourLoop, directory, controlServer, partitionHost));
     linkService.setReadinessCheck(() -> getReadinessProblem().isEmpty());
     linkService.start();
 
@@ -151,6 +156,10 @@ public final class Node {
 
   public ControlClient getControlClient() {
     return controlClient;
+  }
+
+  public DetourRouter getDetourRouter() {
+    return detourRouter;
   }
 
   public NodeDirectory getDirectory() {

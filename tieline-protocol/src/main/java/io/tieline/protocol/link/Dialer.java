@@ -41,6 +41,7 @@ final class Dialer implements ConnectionListener {
   private final List<Attempt> attempts = new ArrayList<>();
   private @Nullable Connection connection;
   private boolean failed;
+  private boolean pathObsolete;
   private long roundTripNs;
   private long lastFrameNs;
   private long nextDialNs;
@@ -90,7 +91,7 @@ final class Dialer implements ConnectionListener {
     } else if (connection != null && silenceNs > timeoutNs) {
       setFailed(true);
     }
-    if ((connection == null || failed) && nowNs >= nextDialNs) {
+    if ((connection == null || failed || pathObsolete) && nowNs >= nextDialNs) {
       nextDialNs = nowNs + DIAL_INTERVAL_NS;
       if (attempts.size() == MAX_ATTEMPT_COUNT) {
         attempts.remove(0).connection().close();
@@ -131,6 +132,7 @@ final class Dialer implements ConnectionListener {
     attempts.removeIf(attempt -> attempt.connection() == opened);
     close();
     connection = opened;
+    pathObsolete = false;
     listener.onConnectionReset();
     setFailed(false);
   }
@@ -143,6 +145,14 @@ final class Dialer implements ConnectionListener {
       setFailed(false);
     }
     listener.onFrame(frame);
+  }
+
+  @Override
+  public void onPathObsolete(Connection source) {
+    if (source == connection && !pathObsolete) {
+      pathObsolete = true;
+      nextDialNs = 0;
+    }
   }
 
   @Override

@@ -33,7 +33,13 @@ public final class RelayLayout {
    */
   public static List<String> listRelays(ClusterMap map, PartitionInfo partition, SiteMap site) {
     String preferredOwner = partition.replicas().isEmpty() ? "" : partition.replicas().get(0);
-    int firstIndex = Math.max(0, map.getHomeSite(partition.id()).findNodeIndex(preferredOwner));
+    int ownerIndex = map.getHomeSite(partition.id()).findNodeIndex(preferredOwner);
+    return selectNodes(site, ownerIndex).stream().map(NodeInfo::name).toList();
+  }
+
+  /** Returns the counterparts in {@code site} of the node that has {@code nodeIndex} in its own. */
+  public static List<NodeInfo> selectNodes(SiteMap site, int nodeIndex) {
+    int firstIndex = Math.max(0, nodeIndex);
     List<NodeInfo> nodes = site.nodes();
     List<NodeInfo> relays = new ArrayList<>();
     // The second pass over the nodes ignores their racks.
@@ -45,6 +51,6 @@ public final class RelayLayout {
         relays.add(node);
       }
     }
-    return relays.stream().map(NodeInfo::name).toList();
+    return relays;
   }
 }

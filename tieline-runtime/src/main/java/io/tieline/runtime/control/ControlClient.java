@@ -97,6 +97,12 @@ public final class ControlClient {
     }
 
     @Override
+    public void onPathObsolete(Connection source) {
+      channels.remove(target, this);
+      timer.scheduleBy(loop.getNowNs());
+    }
+
+    @Override
     public void onClose(Connection source, String reason) {
       channels.remove(target, this);
       timer.cancel();

@@ -169,6 +169,10 @@ public final class ServerMetrics {
         "Nodes and clients that subscribe at this node",
         NodeSample::subscriberCount);
     addGauge(
+        "tieline.detours",
+        "Sites that this node reaches through a transit site",
+        NodeSample::detourCount);
+    addGauge(
         "tieline.client.connections",
         "Open client connections on the binary port",
         NodeSample::clientConnectionCount);

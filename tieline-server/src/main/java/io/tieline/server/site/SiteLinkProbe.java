@@ -44,6 +44,10 @@ public final class SiteLinkProbe {
   private final String ownSite;
   private final Directory directory;
   private final ControlClient client;
+
+  /** Takes no detour, which would hide a cut. */
+  private final ControlClient pingClient;
+
   private @Nullable CompletableFuture<List<Link>> ownLinks;
   private long measurementStartNs;
 
@@ -52,6 +56,7 @@ public final class SiteLinkProbe {
     this.ownSite = ownSite;
     this.directory = directory;
     this.client = client;
+    pingClient = new ControlClient(loop);
   }
 
   public void registerControlMethod(ControlServer server) {
@@ -68,6 +73,7 @@ public final class SiteLinkProbe {
         site.name().equals(ownSite)
             ? measureOwnLinks(map)
             : callSite(
+                client,
                 map,
                 site,
                 LINKS_METHOD,
@@ -108,6 +114,7 @@ public final class SiteLinkProbe {
   private CompletableFuture<Link> pingSite(ClusterMap map, SiteMap site) {
     long startNs = loop.getNowNs();
     return callSite(
+            pingClient,
             map,
             site,
             ControlServer.ROLE_METHOD,
@@ -118,7 +125,8 @@ public final class SiteLinkProbe {
   }
 
   /** Completes with the first reply of the site's catalog replicas, and fails if none replies. */
-  private <T> CompletableFuture<T> callSite(
+  private static <T> CompletableFuture<T> callSite(
+      ControlClient client,
       ClusterMap map,
       SiteMap site,
       String method,

@@ -113,13 +113,17 @@ final class RuleFixture {
 
   /** {@code application} must have the grid's type names and events. */
   RuleFixture(Application application) {
+    this(application, List.of("a", "b"));
+  }
+
+  RuleFixture(Application application, List<String> siteNames) {
     cluster =
         new SimulatedCluster(
             new SimulatedWorld(Long.getLong("rule.seed", 1)),
             application,
             16 << 10,
             ReplicationLimits.DEFAULT);
-    List.of("a", "b").forEach(site -> cluster.addNodes(site, 3));
+    siteNames.forEach(site -> cluster.addNodes(site, 3));
     cluster.initialize(buildGraph(), Map.of(), definition -> definition);
     cluster.addNodeStartListener(node ->
         node.getNode()

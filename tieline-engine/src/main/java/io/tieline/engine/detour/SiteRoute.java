@@ -1,0 +1,92 @@
+package io.tieline.engine.detour;
+
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.runtime.Connection;
+import io.tieline.runtime.ConnectionListener;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Service;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The path of new connections to one other site. A detour starts when the site is unreachable while
+ * a transit site offers it, and ends once the direct path has worked for 10 s.
+ */
+final class SiteRoute {
+  private static final long RETURN_DELAY_NS = 10_000_000_000L;
+
+  /**
+   * How long a transit must have been offered. After a start or a heal the paths appear in any
+   * order, and the direct one gets this long to follow.
+   */
+  private static final long MIN_OFFER_DURATION_NS = 700_000_000L;
+
+  private final EventLoop loop;
+  private final String siteName;
+  private final SiteMonitor monitor;
+  private final Set<RoutedConnection> connections = new LinkedHashSet<>();
+  private @Nullable NodeInfo transit;
+  private long offerStartNs;
+  private boolean detoured;
+
+  SiteRoute(EventLoop loop, String siteName) {
+    this.loop = loop;
+    this.siteName = siteName;
+    monitor = new SiteMonitor(loop);
+  }
+
+  SiteMonitor getMonitor() {
+    return monitor;
+  }
+
+  boolean isDetoured() {
+    return detoured && transit != null;
+  }
+
+  Connection connectNode(NodeInfo target, Service service, ConnectionListener listener) {
+    RoutedConnection connection =
+        new RoutedConnection(
+            loop, target, detoured ? transit : null, service, listener, connections::remove);
+    connections.add(connection);
+    return connection;
+  }
+
+  /** Re-evaluates the path. {@code transits} are the nodes that offer the site, best first. */
+  void updateRoute(List<NodeInfo> transits) {
+    NodeInfo bestTransit = transits.isEmpty() ? null : transits.getFirst();
+    if (transit == null) {
+      offerStartNs = loop.getNowNs();
+    }
+    transit = bestTransit;
+    if (bestTransit != null && monitor.isUnreachable()) {
+      if (!detoured && loop.getNowNs() - offerStartNs >= MIN_OFFER_DURATION_NS) {
+        detoured = true;
+        loop.getLog()
+            .logWarning(
+                "site "
+                    + siteName
+                    + " is unreachable; taking a detour through "
+                    + bestTransit.site());
+      }
+    } else if (detoured && monitor.getHealthyDurationNs() >= RETURN_DELAY_NS) {
+      detoured = false;
+      loop.getLog().logInfo("returning to the direct path to site " + siteName);
+    }
+    for (RoutedConnection connection : List.copyOf(connections)) {
+      if (isObsolete(connection.getTransit(), transits)) {
+        connection.reportObsoletePath();
+      }
+    }
+  }
+
+  /** After a one-way cut frames still arrive for a time, so the listener would notice it late. */
+  private boolean isObsolete(@Nullable NodeInfo usedTransit, List<NodeInfo> transits) {
+    if (usedTransit == null) {
+      // A direct connection that works again is kept: replacing it would gain nothing.
+      return isDetoured() && !monitor.isResponsive();
+    }
+    return !detoured || (isDetoured() && !transits.contains(usedTransit));
+  }
+}

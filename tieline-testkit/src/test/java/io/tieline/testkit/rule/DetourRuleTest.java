@@ -1,0 +1,23 @@
+package io.tieline.testkit.rule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.grid.GridApplication;
+import io.tieline.testkit.rule.RuleFixture.Gateway;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class DetourRuleTest {
+  @Test
+  void ruleShedsAnOverloadBehindACutPair() {
+    RuleFixture fixture = new RuleFixture(new GridApplication(), List.of("a", "b", "c"));
+    fixture.startGateway(0, 30, 10, "");
+    Gateway remoteGateway = fixture.startGateway(30, 40, 10, "");
+    fixture.applyPowerRule(RuleFixture.REGION, 2_000);
+    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(List.of("b"), List.of("a")));
+    fixture.runFor(2_000);
+    remoteGateway.powerW = 100;
+    assertThat(fixture.waitForCommand()).isBetween(2_000L, 3_200L);
+  }
+}
