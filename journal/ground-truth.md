@@ -97,3 +97,7 @@ Each of 21 bugs was caught by its check within 270 seeds, most by a tenth of the
 (`command_sequence_from_index`, 1 of 90; `versions_repeat_after_rollback`, 1 of 270) or a source that turns held in a hold
 (`hold_without_restart`, 2 of 90). One bug first counted as caught only because its seed failed without it too, so the script now
 checks that.
+
+Two more false alarms came from 15,000 seeds. In seed 8140363 a rollback took a feed's only source, so the feed was new again and
+degraded until its first confirmation; lost readings no longer count as joining a feed. In seed 8121239 every node was exempt, and an
+HTTP gateway posted to the paused one five times in a row; a feed may now be lost for 2 s after such a request.

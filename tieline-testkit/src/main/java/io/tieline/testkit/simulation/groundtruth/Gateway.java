@@ -237,7 +237,9 @@ final class Gateway {
         return isFeed;
       }
     }
-    return isFeed && disruptions.isSiteExempt(site, fromNs);
+    return isFeed
+        && (disruptions.isSiteExempt(site, fromNs)
+            || writer.hasPostedToFaultyNodeSince(fromNs - Disruptions.CLIENT_START_NS));
   }
 
   @Override

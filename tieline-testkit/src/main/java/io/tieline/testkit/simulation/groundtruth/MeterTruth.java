@@ -305,14 +305,16 @@ final class MeterTruth implements ReadingHistory {
     long usualDelayNs = -1;
     long settledNs = -1;
     Gateway gateway = null;
+    // A rollback can make the feed new again, so a lost reading does not count for later ones.
     long joinedNs = NEVER;
     for (Measurement reading : measurements) {
-      joinedNs =
-          Math.min(
-              reading.gateway == gateway ? joinedNs : NEVER,
-              reading.isSentAsCurrent && !reading.isWithheld ? reading.acknowledgedNs : NEVER);
+      joinedNs = reading.gateway == gateway ? joinedNs : NEVER;
       gateway = reading.gateway;
-      reading.joinedNs = joinedNs;
+      reading.joinedNs =
+          Math.min(
+              joinedNs,
+              reading.isSentAsCurrent && !reading.isWithheld ? reading.acknowledgedNs : NEVER);
+      joinedNs = reading.mayBeLost ? joinedNs : reading.joinedNs;
       reading.currentUntilNs = -1;
       if (reading.followsClockStep) {
         usualDelayNs = -1;

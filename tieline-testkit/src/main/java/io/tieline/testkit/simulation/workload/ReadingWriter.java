@@ -8,4 +8,9 @@ public interface ReadingWriter {
   void setBehind(boolean behind);
 
   void setStopped(boolean stopped);
+
+  /** Returns whether a request since {@code timeNs} went to a node whose fault had not ended. */
+  default boolean hasPostedToFaultyNodeSince(long timeNs) {
+    return false;
+  }
 }

@@ -30,6 +30,7 @@ public final class RequestWriter implements ReadingWriter {
   private final List<Reading> pendingReadings = new ArrayList<>();
   private @Nullable FeedToken feedToken;
   private long tokenRequestNs;
+  private long faultyNodeRequestNs = Long.MIN_VALUE;
   private boolean isBehind;
   private boolean isStopped;
 
@@ -67,6 +68,11 @@ public final class RequestWriter implements ReadingWriter {
     }
   }
 
+  @Override
+  public boolean hasPostedToFaultyNodeSince(long timeNs) {
+    return faultyNodeRequestNs >= timeNs;
+  }
+
   private void sendRequests() {
     long nowNs = world.getTimeNs();
     List<SimulatedNode> nodes = nodeSupplier.get();
@@ -82,6 +88,9 @@ public final class RequestWriter implements ReadingWriter {
     }
     candidates = candidates.isEmpty() ? nodes : candidates;
     SimulatedNode node = candidates.get(world.getRandom().nextInt(candidates.size()));
+    if (disruptions.isHostExempt(node.getName(), nowNs + Disruptions.RECOVERY_NS)) {
+      faultyNodeRequestNs = nowNs;
+    }
     if (!isStopped && node.isRunning() && node.getNode().getDirectory().getMap() != null) {
       sendRequest(node, false);
       sendRequest(node, true);
