@@ -29,3 +29,6 @@ cluster's highest version, so an edit every 8 s would have passed 2^53 within 20
   back in 19 of 400 seeds.
 - Reporting only versions that block a row. With correct clocks the jump already passes them, and the loss would go unreported.
   The owner now keeps the last version of 64 former histories, and nodes report each version that another history replaces.
+- Whole seconds in the clock's bound, and 2^20 on top of it. Each jump then ran up to 1.25 s ahead of the clock. In seed 8080501 a site
+  restarted and was rolled back 0.2 s later. Only a client held the lost version, and it stayed stale with correct clocks. The bound now
+  has milliseconds, and nothing is added to it while it is the highest.

@@ -29,11 +29,13 @@ public record Discontinuity(long historyId, long wallClockMs) {
   }
 
   /**
-   * Returns the Unix seconds times 2^20, at most 2^52. With correct clocks, this exceeds a counter
-   * of log entries that started at the floor of an earlier discontinuity.
+   * Returns the Unix time in seconds, with its milliseconds, times 2^20, at most 2^52. With correct
+   * clocks, this exceeds a counter of log entries that started at the floor of an earlier
+   * discontinuity.
    */
   public long getClockFloor() {
-    return getWallClockSeconds() << INDEXES_PER_SECOND_SHIFT;
+    return (Math.clamp(wallClockMs, 0, 1000 * MAX_WALL_CLOCK_SECONDS) << INDEXES_PER_SECOND_SHIFT)
+        / 1000;
   }
 
   long getWallClockSeconds() {

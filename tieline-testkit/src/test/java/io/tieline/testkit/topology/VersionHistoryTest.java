@@ -96,6 +96,28 @@ class VersionHistoryTest {
     assertThat(collectStatus().healthy()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void clientRecoversFromARollbackJustAfterRestarts(int restartCount) {
+    SimulatedClient reader = cluster.addClient("b");
+    // No running node holds the lost versions, so only the clock can pass the client's.
+    isolateSite("b");
+    ViewSubscription meter = subscribe(reader, ActorAddress.parse("meter/M12"));
+    world.runFor((2_000 - reader.getLoop().getWallClockMs() % 1_000) * MS);
+    List<Map<String, byte[]>> images = captureImages("b");
+
+    for (int count = 0; count <= restartCount; count++) {
+      long heldVersion = Objects.requireNonNull(meter.getSnapshot()).getVersion();
+      restartSite("b", count == restartCount ? images : captureImages("b"), 0);
+      cluster.waitUntil(
+          "a version above " + heldVersion,
+          10_000 * MS,
+          () -> Objects.requireNonNull(meter.getSnapshot()).getVersion() > heldVersion);
+    }
+
+    cluster.waitUntil("a proof", 5_000 * MS, () -> !isStale(reader, meter));
+  }
+
   @Test
   void rolledBackRowDoesNotInheritTheProofOfTheRowThatItReplaces() {
     String site =

@@ -274,11 +274,13 @@ public final class ActorGraph {
   }
 
   /**
-   * Starts a history at the log index {@code index}. Every version exceeds {@code minimumVersion}.
+   * Starts a history at the log index {@code index}. Every version exceeds {@code minimumVersion}
+   * and {@code clockFloor}.
    */
-  void startHistory(long index, long historyId, long minimumVersion) {
+  void startHistory(long index, long historyId, long minimumVersion, long clockFloor) {
     entries.catchUp();
-    versionOffset = history.startNext(historyId, getNewestVersion(), minimumVersion) - index;
+    versionOffset =
+        history.startNext(historyId, getNewestVersion(), minimumVersion, clockFloor) - index;
     resetVersions(index);
   }
 

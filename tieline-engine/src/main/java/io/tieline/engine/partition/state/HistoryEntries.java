@@ -43,18 +43,18 @@ public final class HistoryEntries {
   }
 
   public void applyDiscontinuity(long index, Discontinuity discontinuity) {
-    graph.startHistory(index, discontinuity.historyId(), getClockFloor(discontinuity, 0));
+    graph.startHistory(index, discontinuity.historyId(), 0, getClockFloor(discontinuity, 0));
   }
 
   /** {@code topologyVersion} is the newest one known, since the log may have lost changes. */
   public void applyForcedRecovery(long index, Discontinuity discontinuity, long topologyVersion) {
     graph.startHistory(
-        index, discontinuity.historyId(), getClockFloor(discontinuity, topologyVersion));
+        index, discontinuity.historyId(), 0, getClockFloor(discontinuity, topologyVersion));
     graph.getHistory().forgetFormerHistories();
   }
 
   void applyApplicationChange(long index, Discontinuity discontinuity) {
-    startLosslessHistory(index, discontinuity, getClockFloor(discontinuity, 0));
+    startLosslessHistory(index, discontinuity, 0, getClockFloor(discontinuity, 0));
   }
 
   void applyHeldVersion(long index, WireReader input, RuleBook rules) {
@@ -65,8 +65,8 @@ public final class HistoryEntries {
       rules.forgetActions(index, graph.getHistory().getId(), discontinuity.wallClockMs());
     }
     if (needsJump(held)) {
-      long minimumVersion = Math.max(held.version(), getClockFloor(discontinuity, 0));
-      graph.startHistory(index, discontinuity.historyId(), minimumVersion);
+      graph.startHistory(
+          index, discontinuity.historyId(), held.version(), getClockFloor(discontinuity, 0));
     }
   }
 
@@ -83,15 +83,16 @@ public final class HistoryEntries {
     long minimumVersion = change.getMinimumVersion(PartitionEdit.VERSION_MARGIN);
     if (minimumVersion > 0) {
       long clockFloor = VersionHistory.getClockFloor(discontinuity, change.getStatus().version());
-      startLosslessHistory(index, discontinuity, Math.max(minimumVersion, clockFloor));
+      startLosslessHistory(index, discontinuity, minimumVersion, clockFloor);
     }
   }
 
-  private void startLosslessHistory(long index, Discontinuity discontinuity, long minimumVersion) {
+  private void startLosslessHistory(
+      long index, Discontinuity discontinuity, long minimumVersion, long clockFloor) {
     long historyId =
         HeldVersion.createLosslessSuccessorId(
             graph.getHistory().getId(), discontinuity.historyId());
-    graph.startHistory(index, historyId, minimumVersion);
+    graph.startHistory(index, historyId, minimumVersion, clockFloor);
   }
 
   private boolean needsJump(HeldVersion held) {

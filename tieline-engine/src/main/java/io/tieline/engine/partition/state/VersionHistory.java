@@ -13,7 +13,7 @@ import java.util.SequencedMap;
  * Discontinuity} starts a history; the first has the id 0. See docs/versions.md.
  */
 public final class VersionHistory {
-  /** The least jump. It covers the loss of this many entries without any clock. */
+  /** The least jump without a usable clock. It covers the loss of this many entries. */
   private static final long MIN_JUMP = 1L << 20;
 
   /** These bits of the id are added to a jump, so that two jumps from one state differ. */
@@ -54,14 +54,20 @@ public final class VersionHistory {
     return lossWallClockMs;
   }
 
-  /** Ends this history at {@code lastVersion}, and returns the first version of the next. */
-  long startNext(long nextId, long lastVersion, long minimumVersion) {
+  /**
+   * Ends this history at {@code lastVersion}, and returns the first version of the next. With
+   * correct clocks that is not ahead of {@code clockFloor}, so that a discontinuity which loses
+   * this one passes it, however soon it follows.
+   */
+  long startNext(long nextId, long lastVersion, long minimumVersion, long clockFloor) {
     addFormerHistory(id, lastVersion);
     id = nextId;
+    long knownVersion = Math.max(lastVersion, Math.min(minimumVersion, MAX_JUMP_BASE));
+    long clockVersion = Math.min(clockFloor, MAX_JUMP_BASE);
     firstVersion =
-        Math.max(lastVersion, Math.min(minimumVersion, MAX_JUMP_BASE))
-            + MIN_JUMP
-            + (nextId & RANDOM_JUMP_MASK);
+        clockVersion > knownVersion
+            ? clockVersion + 1
+            : knownVersion + MIN_JUMP + (nextId & RANDOM_JUMP_MASK);
     return firstVersion;
   }
 
