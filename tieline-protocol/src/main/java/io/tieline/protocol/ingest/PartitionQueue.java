@@ -33,6 +33,14 @@ final class PartitionQueue {
   /** How long the search for an owner continues after the last use. */
   private static final long ACTIVE_NS = 2_000_000_000L;
 
+  /**
+   * A confirmation that was sent earlier than this is not resent. Later ones may have reached the
+   * former owner through other routers, and a new owner would take the old one for the feed's lag.
+   */
+  private static final long MAX_CONFIRMATION_RESEND_AGE_NS = 300_000_000L;
+
+  private record SentConfirmation(long token, long sendTimeNs) {}
+
   private static final EventResult[] RESULTS = EventResult.values();
   private static final byte[] ALL_SAVED = {(byte) EventResult.SAVED.ordinal()};
   private static final byte[] ALL_MOVED = {(byte) EventResult.MOVED.ordinal()};
@@ -48,7 +56,7 @@ final class PartitionQueue {
   private final Map<String, Long> unsentConfirmations = new LinkedHashMap<>();
 
   /** Sent again if the next answer comes from a new owner, whose token they may well hold. */
-  private final Map<String, Long> sentConfirmations = new LinkedHashMap<>();
+  private final Map<String, SentConfirmation> sentConfirmations = new LinkedHashMap<>();
 
   private final Set<String> unsentClosures = new LinkedHashSet<>();
   private final Set<String> unsentQueries = new LinkedHashSet<>();
@@ -198,7 +206,8 @@ final class PartitionQueue {
             .startMessage(IngestMessage.CONFIRM_FEED, partitionId)
             .writeString(feed)
             .writeLong(token));
-    sentConfirmations.putAll(unsentConfirmations);
+    unsentConfirmations.forEach((feed, token) ->
+        sentConfirmations.put(feed, new SentConfirmation(token, router.loop.getNowNs())));
     unsentConfirmations.clear();
     for (String feed : unsentClosures) {
       channel.startMessage(IngestMessage.CLOSE_FEED, partitionId).writeString(feed);
@@ -378,7 +387,9 @@ final class PartitionQueue {
     // A small first round gets the oldest events acknowledged while the new owner is still slow.
     window.onTimeout();
     requeueBatches();
-    sentConfirmations.forEach(unsentConfirmations::putIfAbsent);
+    long minSendTimeNs = router.loop.getNowNs() - MAX_CONFIRMATION_RESEND_AGE_NS;
+    sentConfirmations.values().removeIf(sent -> sent.sendTimeNs() < minSendTimeNs);
+    sentConfirmations.forEach((feed, sent) -> unsentConfirmations.putIfAbsent(feed, sent.token()));
   }
 
   void onChannelClosed(NodeChannel channel) {

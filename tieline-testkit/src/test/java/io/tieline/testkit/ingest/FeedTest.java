@@ -229,6 +229,21 @@ class FeedTest {
         .isGreaterThan(cluster.world.getTimeNs() - 70 * MS);
   }
 
+  /** The former owner has had later confirmations through other nodes, so this one shows no lag. */
+  @Test
+  void oldConfirmationIsNotResentToANewOwner() {
+    IngestRouter router = createRouter();
+    postEvents(router, postEvents(router, null, "b1"), "b1");
+    cluster.world.runFor(800 * MS);
+    List<Long> confirmedTokens = new ArrayList<>();
+    remote.confirmationListener = confirmedTokens::add;
+    remote.owner = "b-2";
+
+    postEvents(router, null, "b1");
+
+    assertThat(confirmedTokens).isEmpty();
+  }
+
   @Test
   void batchCarriesNoTokenWhileAnotherSourceOfTheRequestIsBeingLocated() {
     IngestRouter router = createRouter();
