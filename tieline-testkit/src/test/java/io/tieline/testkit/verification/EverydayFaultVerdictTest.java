@@ -4,6 +4,7 @@ import static io.tieline.testkit.verification.ModelHistory.AGE_MS;
 import static io.tieline.testkit.verification.ModelHistory.REGION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.devtools.emulator.NetworkState.Block;
 import io.tieline.testkit.verification.check.Verdict;
 import io.tieline.testkit.verification.history.Fault;
 import io.tieline.testkit.verification.history.Violation.Check;
@@ -36,6 +37,25 @@ class EverydayFaultVerdictTest {
                 false));
   }
 
+  private void cutSitePair() {
+    model
+        .history
+        .faults()
+        .add(
+            new Fault(
+                "test",
+                START_MS,
+                START_MS,
+                END_MS,
+                END_MS,
+                List.of(new Block("a", "b")),
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                false));
+  }
+
   /** Checks a history whose copy gets nothing from {@code stallMs} until {@code resumeMs}. */
   private void assertViolations(int stallMs, int resumeMs, Check... expected) {
     model.addCopy(
@@ -60,6 +80,18 @@ class EverydayFaultVerdictTest {
   void acceptsShortStaleSpellBehindSlowNode() {
     addFault(START_MS, END_MS, List.of(), List.of("a1"));
     assertViolations(30_000, 31_400);
+  }
+
+  @Test
+  void findsCopyThatTakesNoDetour() {
+    cutSitePair();
+    assertViolations(START_MS, START_MS + 2_100, Check.SLOW_FAILOVER);
+  }
+
+  @Test
+  void acceptsFreshCopyAcrossCutPair() {
+    cutSitePair();
+    assertViolations(START_MS, START_MS + 1_900);
   }
 
   @Test

@@ -52,7 +52,11 @@ final class NetworkFaults {
   }
 
   void cutSitePair() {
-    context.exemptCrossSiteLinks();
+    if (context.cluster.listSites().size() > 2) {
+      context.disruptions.recordPairCut(context.world.getTimeNs(), context.getEndNs());
+    } else {
+      context.exemptCrossSiteLinks();
+    }
     List<String> pair = shuffleSites().subList(0, 2);
     if (context.random.nextBoolean()) {
       cutPair(pair);

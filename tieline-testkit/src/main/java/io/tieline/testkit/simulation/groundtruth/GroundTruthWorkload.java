@@ -77,7 +77,12 @@ public final class GroundTruthWorkload {
     applyRules();
     for (String site : cluster.listSites()) {
       disruptions.exemptSite(site, world.getTimeNs() + Disruptions.CLIENT_START_NS);
-      addReader(cluster.addClient(site, random.nextInt(3) == 0));
+      boolean readsFromOwners = random.nextInt(3) == 0;
+      SimulatedClient client = cluster.addClient(site, readsFromOwners);
+      if (readsFromOwners) {
+        disruptions.addDirectReader(client.getName());
+      }
+      addReader(client);
     }
     devices.values().forEach(MeterDevice::startReporting);
     switchLoad(random.nextBoolean());
@@ -313,7 +318,7 @@ public final class GroundTruthWorkload {
                 snapshot,
                 snapshot.getFreshness(loop.getNowNs(), loop.getWallClockMs()),
                 nowNs);
-      } else if (!link.view().mayBeCutOff(link.reader().getSite(), nowNs)) {
+      } else if (!link.view().mayBeCutOff(link.reader(), nowNs)) {
         throw new Violation(
             "FALSE_STALE", link.reader() + " has no copy of " + link.view().getAddress());
       }

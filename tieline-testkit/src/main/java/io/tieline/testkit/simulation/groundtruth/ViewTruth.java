@@ -86,6 +86,10 @@ final class ViewTruth {
     return disruptions.isPathExempt(sites, readerSite, nowNs);
   }
 
+  boolean mayBeCutOff(SimulatedHost reader, long nowNs) {
+    return disruptions.isReaderPathExempt(sites, reader.getName(), reader.getSite(), nowNs);
+  }
+
   List<MeterBounds> computeBounds(long fromNs, long toNs) {
     List<MeterBounds> bounds = new ArrayList<>(meters.size());
     meters.forEach(meter -> bounds.add(meter.computeBounds(fromNs, toNs)));
@@ -111,7 +115,7 @@ final class ViewTruth {
 
   void checkRead(SimulatedHost reader, ViewSnapshot snapshot, Freshness freshness, long nowNs) {
     if (freshness.status() == ViewStatus.STALE) {
-      if (!mayBeCutOff(reader.getSite(), nowNs)) {
+      if (!mayBeCutOff(reader, nowNs)) {
         Read read =
             new Read(
                 reader.getName(),
@@ -143,7 +147,7 @@ final class ViewTruth {
       checkFeedAge(read, nowNs);
     }
     if (freshness.status() == ViewStatus.DEGRADED
-        && !mayBeCutOff(reader.getSite(), nowNs)
+        && !mayBeCutOff(reader, nowNs)
         && read.countMeters(meter -> meter.mayBeUnreachable || meter.mayHaveUnconfirmedFeed) == 0
         && !read.exceedsTenPercent(meter -> meter.mayBeHeld)) {
       reportViolation(

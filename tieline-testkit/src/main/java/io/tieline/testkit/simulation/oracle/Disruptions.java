@@ -25,6 +25,9 @@ public final class Disruptions {
   /** The time in which writers and readers must have found an actor that has moved. */
   public static final long RELOCATION_NS = 3_000_000_000L;
 
+  /** The time in which links must pass through a third site after a cut of one pair. */
+  private static final long DETOUR_NS = 2_000_000_000L;
+
   private record Cut(
       Set<String> sendingSites, Set<String> receivingSites, long startNs, long endNs) {}
 
@@ -32,9 +35,11 @@ public final class Disruptions {
   private final Map<String, Long> siteExemptionsNs = new HashMap<>();
   private final Map<String, Long> ownerTimeLossesNs = new HashMap<>();
   private final Map<String, Long> ownerTimeDelaysNs = new HashMap<>();
+  private final Set<String> directReaders = new HashSet<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
   private long crossSiteExemptionNs;
+  private long pairCutEndNs = -RECOVERY_NS;
 
   /** Exempts a reader on {@code host} from having fresh copies. */
   public void exemptHost(String host, long untilNs) {
@@ -50,6 +55,24 @@ public final class Disruptions {
   /** Exempts everything that crosses between sites, and nothing within a site. */
   public void exemptCrossSiteLinks(long untilNs) {
     crossSiteExemptionNs = Math.max(crossSiteExemptionNs, untilNs);
+  }
+
+  /**
+   * Records a cut between two sites that a third one connects. Only the links between nodes take a
+   * detour; writes and direct readers do not. Two such cuts can leave no path.
+   */
+  public void recordPairCut(long startNs, long endNs) {
+    boolean overlaps = startNs <= pairCutEndNs + RECOVERY_NS;
+    exemptCrossSiteLinks(startNs + DETOUR_NS);
+    if (overlaps) {
+      exemptCrossSiteLinks(Math.min(endNs, pairCutEndNs) + RECOVERY_NS);
+    }
+    pairCutEndNs = Math.max(pairCutEndNs, endNs);
+  }
+
+  /** Records that the client on {@code host} subscribes at the owners in all sites. */
+  public void addDirectReader(String host) {
+    directReaders.add(host);
   }
 
   /**
@@ -110,19 +133,25 @@ public final class Disruptions {
   /** Returns whether the readings that {@code meter} sends in its site may be acknowledged late. */
   public boolean mayDelayWrites(MeterHistory meter, long nowNs) {
     return nowNs - RELOCATION_NS <= meter.getMoveEndNs()
+        || mayCrossPairCut(meter.getSites(), meter.getSite(), nowNs)
         || isPathExempt(meter.getSites(), meter.getSite(), nowNs);
   }
 
-  boolean mayBeStale(ViewHistory view, String readerSite, long nowNs) {
-    if (isChanging(view, nowNs) || isPathExempt(view.getSites(), readerSite, nowNs)) {
+  private boolean mayCrossPairCut(Collection<String> sites, String localSite, long nowNs) {
+    return nowNs <= pairCutEndNs + RECOVERY_NS && !sites.stream().allMatch(localSite::equals);
+  }
+
+  boolean mayBeStale(ViewHistory view, String host, String readerSite, long nowNs) {
+    if (isChanging(view, nowNs) || isReaderPathExempt(view.getSites(), host, readerSite, nowNs)) {
       return true;
     }
     for (MeterHistory meter : view.getMeters()) {
-      if (view.isMeter() && isPathExempt(meter.getSites(), readerSite, nowNs)) {
+      if (view.isMeter() && isReaderPathExempt(meter.getSites(), host, readerSite, nowNs)) {
         return true;
       }
       for (MeterHistory peer : meter.getFeedDependencies()) {
-        if (isPathExempt(peer.getSites(), readerSite, nowNs)) {
+        if (isPathExempt(peer.getSites(), readerSite, nowNs)
+            || mayCrossPairCut(peer.getSites(), peer.getSite(), nowNs)) {
           return true;
         }
       }
@@ -141,6 +170,13 @@ public final class Disruptions {
     return sites.size() == 1 && sites.contains(localSite)
         ? isSiteExempt(localSite, nowNs)
         : nowNs <= crossSiteExemptionNs;
+  }
+
+  /** Like {@link #isPathExempt}, for the reader on {@code host}, which may take no detour. */
+  public boolean isReaderPathExempt(
+      Collection<String> sites, String host, String localSite, long nowNs) {
+    return isPathExempt(sites, localSite, nowNs)
+        || (directReaders.contains(host) && mayCrossPairCut(sites, localSite, nowNs));
   }
 
   boolean mustBeStale(ViewHistory view, String readerSite, long nowNs) {

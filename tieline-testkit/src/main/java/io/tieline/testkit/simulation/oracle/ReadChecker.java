@@ -218,7 +218,8 @@ public final class ReadChecker {
   }
 
   private void checkStaleIsExempt(String observation, long nowNs) {
-    if (!disruptions.isHostExempt(host, nowNs) && !disruptions.mayBeStale(view, site, nowNs)) {
+    if (!disruptions.isHostExempt(host, nowNs)
+        && !disruptions.mayBeStale(view, host, site, nowNs)) {
       boolean isLocal = view.getSites().size() == 1 && view.getSites().contains(site);
       throw createViolation(isLocal ? "P6" : "P4", "no fault explains that " + observation);
     }

@@ -51,7 +51,11 @@ public final class Workload {
     for (String site : cluster.listSites()) {
       disruptions.exemptSite(site, world.getTimeNs() + Disruptions.CLIENT_START_NS);
       addWriters(site, minReadingIntervalMs);
-      SimulatedClient client = cluster.addClient(site, random.nextInt(3) == 0);
+      boolean readsFromOwners = random.nextInt(3) == 0;
+      SimulatedClient client = cluster.addClient(site, readsFromOwners);
+      if (readsFromOwners) {
+        disruptions.addDirectReader(client.getName());
+      }
       readingClients.add(client);
       addReader(client, client::getLinkClient);
       SimulatedNode node = cluster.listNodes(site).get(random.nextInt(3));

@@ -28,6 +28,9 @@ final class FaultModel {
   /** The time within which a site must serve again after the fault of a single node. */
   static final int FAILOVER_TIMEOUT_MS = 3_000;
 
+  /** The time within which links must pass through a third site after the cut of one pair. */
+  static final int DETOUR_TIMEOUT_MS = 2_000;
+
   static final int STALE_AFTER_MS = 1_000;
 
   /** The most by which the nodes' wall clocks may differ from the verifier's. */
@@ -101,6 +104,9 @@ final class FaultModel {
    * that are in force between its start and {@code deadlineMs}.
    */
   boolean requiresFailover(Fault fault, List<Fault> faults, long deadlineMs) {
+    if (cutsOnePair(fault)) {
+      return requiresDetour(fault, faults, deadlineMs);
+    }
     List<Fault> others =
         faults.stream()
             .filter(other -> !other.equals(fault) && other.overlaps(fault.startMs(), deadlineMs))
@@ -112,6 +118,25 @@ final class FaultModel {
             && stopsOneOfFiveVoters(fault);
     return deadlineMs <= history.loadEndMs()
         && (followsDeadNode || (others.isEmpty() && isTolerated(fault)));
+  }
+
+  /**
+   * Returns whether {@code fault} cuts only one pair of three or more sites, and nothing but the
+   * gateways outside {@code faults} fails from its start until {@code deadlineMs}.
+   */
+  private boolean requiresDetour(Fault fault, List<Fault> faults, long deadlineMs) {
+    return cutsOnePair(fault)
+        && deadlineMs <= history.loadEndMs()
+        && history.faults().stream()
+            .filter(other -> !other.equals(fault) && other.overlaps(fault.startMs(), deadlineMs))
+            .noneMatch(other -> other.gateways().isEmpty() || faults.contains(other));
+  }
+
+  boolean cutsOnePair(Fault fault) {
+    Set<String> sites = Set.copyOf(history.nodeSites().values());
+    Set<String> ends = new HashSet<>();
+    fault.blocks().forEach(block -> ends.addAll(List.of(block.from(), block.to())));
+    return sites.size() > 2 && ends.size() == 2 && sites.containsAll(ends);
   }
 
   private boolean isTolerated(Fault fault) {

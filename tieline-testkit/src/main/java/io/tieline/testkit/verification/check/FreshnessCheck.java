@@ -102,7 +102,11 @@ final class FreshnessCheck {
   }
 
   private void checkFailover(Copy copy, Fault fault, List<Fault> faults) {
-    long deadlineMs = fault.activeMs() + FaultModel.FAILOVER_TIMEOUT_MS;
+    long deadlineMs =
+        fault.activeMs()
+            + (model.cutsOnePair(fault)
+                ? FaultModel.DETOUR_TIMEOUT_MS
+                : FaultModel.FAILOVER_TIMEOUT_MS);
     if (!model.requiresFailover(fault, faults, deadlineMs)) {
       return;
     }
