@@ -26,6 +26,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Queries](queries.md) | Listing outages, overloads and missing meters, and dating them |
 | | [Lost feeds](lost-feeds.md) | Two times in a proof, and a status by share |
 | | [Moving sources](moving-sources.md) | A transit feed holds the proof of a frozen source |
+| | [Edits in place](edits-in-place.md) | Deltas on a serving owner, and withheld mixed rows |
 | | [Broker sources](broker-sources.md) | What Kafka and MQTT let a feed prove |
 | | [Saved files](saved-files.md) | Column names, titles, line breaks and damaged ids |
 | | [HTTP](http-ingest.md) | Malformed rows, the reply deadline, overload, cost per reading, pages and the slowest interfaces |

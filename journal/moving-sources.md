@@ -15,5 +15,9 @@ release. Such tokens carry an import number, on which a router discards all that
 **Wrong guesses**, both found by reasoning. Ending the transit at the source's first saved reading fails if a later refused reading is
 still in flight. Waiting until the gateway has no pending event at all never ends while it is cut off from any site.
 
+At first an imported source had no proof, so each move degraded its views until the next confirmation. `verify cluster` found them not
+fresh for 1.2% of the healthy time, against a limit of 1%. The coordinator now carries the proof's age to a token of the new owner. That
+exposed another error: an old imported proof lowered the owners' time, so readers retained their earlier feed time too.
+
 A transit feed reports no wall-clock estimate, because a reader replaces an estimate with the feed time that it retains, which is from
 before the import.

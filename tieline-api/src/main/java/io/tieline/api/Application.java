@@ -1,6 +1,7 @@
 package io.tieline.api;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -56,4 +57,20 @@ public interface Application {
    */
   Graph readTopology(Path file, List<String> sites, Map<String, String> settings)
       throws IOException;
+
+  /**
+   * Reads the file of {@code topology apply --changes}, with the parameters of {@link
+   * #readTopology}.
+   */
+  default TopologyChanges readTopologyChanges(
+      Path file, List<String> sites, Map<String, String> settings) throws IOException {
+    throw new IllegalArgumentException(
+        "the application " + getName() + " has no format for topology changes");
+  }
+
+  /** Writes a file from which {@link #readTopology} builds the views of {@code graph}. */
+  default void writeTopology(Graph graph, Writer output) throws IOException {
+    throw new IllegalArgumentException(
+        "the application " + getName() + " cannot export its topology");
+  }
 }

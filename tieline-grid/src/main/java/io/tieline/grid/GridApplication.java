@@ -3,11 +3,15 @@ package io.tieline.grid;
 import io.tieline.api.ActorType;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
+import io.tieline.api.TopologyChanges;
 import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.MeterChanges;
 import io.tieline.grid.topology.RegionInputs;
 import io.tieline.grid.topology.TopologyReader;
+import io.tieline.grid.topology.TopologyWriter;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -40,5 +44,16 @@ public final class GridApplication implements Application {
   public Graph readTopology(Path file, List<String> sites, Map<String, String> settings)
       throws IOException {
     return GridGraph.build(TopologyReader.read(file, sites), settings);
+  }
+
+  @Override
+  public TopologyChanges readTopologyChanges(
+      Path file, List<String> sites, Map<String, String> settings) throws IOException {
+    return MeterChanges.read(file, sites, settings);
+  }
+
+  @Override
+  public void writeTopology(Graph graph, Writer output) throws IOException {
+    TopologyWriter.write(GridGraph.extractTopology(graph), output);
   }
 }

@@ -3,6 +3,7 @@ package io.tieline.cli.topology;
 import io.tieline.admin.AdminSession;
 import io.tieline.api.Application;
 import io.tieline.api.Graph;
+import io.tieline.api.TopologyChanges;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
 import io.tieline.cli.PositiveIntegerConverter;
@@ -18,6 +19,7 @@ import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -40,8 +42,13 @@ final class ApplyCommand implements Callable<Integer> {
   private static final long MIN_RETRY_DELAY_MS = 200;
   private static final long MAX_RETRY_DELAY_MS = 1_000;
 
-  @Parameters(paramLabel = "FILE", description = "The whole new topology.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The whole new topology, unless --changes is given.")
   private Path file;
+
+  @Option(names = "--changes", description = "FILE lists only the sources to add, move and remove.")
+  private boolean listsChanges;
 
   @Option(names = "--dry-run", description = "Print the diff and change nothing.")
   private boolean dryRun;
@@ -62,6 +69,10 @@ final class ApplyCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   private @Nullable ProgressBar clock;
 
+  private interface Planner {
+    TopologyPlan createPlan() throws IOException, InterruptedException;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
 
@@ -72,21 +83,34 @@ final class ApplyCommand implements Callable<Integer> {
       progress.startClock();
       AdminSession.Contact contact = session.fetchContact(connection.getUrls());
       ClusterMap map = contact.map();
-      Graph target =
-          Application.find(map.getSettings().application())
-              .readTopology(file, map.listSiteNames(), map.getSettings().applicationSettings());
+
       TopologyEditor editor =
           session.runOperation(admin ->
               CompletableFuture.completedFuture(
                   new TopologyEditor(admin, map, contact.node().site())));
-      return applyTarget(session, editor, target);
+      return applyPlans(session, editor, readFile(session, editor, map));
     }
+  }
+
+  private Planner readFile(AdminSession session, TopologyEditor editor, ClusterMap map)
+      throws IOException {
+    Application application = Application.find(map.getSettings().application());
+    Map<String, String> settings = map.getSettings().applicationSettings();
+    if (listsChanges) {
+      TopologyChanges changes =
+          application.readTopologyChanges(file, map.listSiteNames(), settings);
+      return () -> runRetryableStep(session, () -> editor.planChangesOnce(changes));
+    }
+    Graph target = application.readTopology(file, map.listSiteNames(), settings);
+    return () ->
+        TopologyPlanner.planChange(
+            runRetryableStep(session, () -> editor.readTopologyOnce(partitionId -> true)), target);
   }
 
   /**
    * Plans again whenever a site becomes reachable or unreachable, or another change comes first.
    */
-  private int applyTarget(AdminSession session, TopologyEditor editor, Graph target)
+  private int applyPlans(AdminSession session, TopologyEditor editor, Planner planner)
       throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
     TopologyPlan appliedPlan = null;
@@ -95,7 +119,7 @@ final class ApplyCommand implements Callable<Integer> {
       TopologyPlan plan = null;
       String problem;
       try {
-        plan = planAndApply(session, editor, target);
+        plan = planAndApply(session, editor, planner);
         appliedPlan = dryRun || plan.isEmpty() ? appliedPlan : plan;
         problem = describePendingSites(plan);
       } catch (AdminException exception) {
@@ -125,11 +149,9 @@ final class ApplyCommand implements Callable<Integer> {
   }
 
   /** Throws {@link AdminException} if another attempt may succeed. */
-  private TopologyPlan planAndApply(AdminSession session, TopologyEditor editor, Graph target)
+  private TopologyPlan planAndApply(AdminSession session, TopologyEditor editor, Planner planner)
       throws IOException, InterruptedException {
-    TopologyPlan plan =
-        TopologyPlanner.planChange(
-            runRetryableStep(session, () -> editor.readTopologyOnce(partitionId -> true)), target);
+    TopologyPlan plan = planner.createPlan();
     ApplyReport.printDiff(command.commandLine().getOut(), plan.diff());
     if (dryRun) {
       return plan;
@@ -144,7 +166,7 @@ final class ApplyCommand implements Callable<Integer> {
               + exception.getMessage(),
           exception);
     }
-    return plan;
+    return plan.diff().isPreliminary() ? planAndApply(session, editor, planner) : plan;
   }
 
   private static <T> T runRetryableStep(AdminSession session, Supplier<CompletableFuture<T>> step)

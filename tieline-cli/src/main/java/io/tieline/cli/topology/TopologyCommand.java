@@ -10,6 +10,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,8 +25,8 @@ import picocli.CommandLine.Parameters;
 /** Generates and checks topology files, which needs no cluster, and applies them. */
 @Command(
     name = "topology",
-    description = "Generate, check and apply topology files.",
-    subcommands = ApplyCommand.class)
+    description = "Generate, check, apply and export topology files.",
+    subcommands = {ApplyCommand.class, ExportCommand.class})
 public final class TopologyCommand {
   @Command(name = "generate", description = "Write the topology file of a skewed synthetic grid.")
   void generateFile(
@@ -39,21 +40,24 @@ public final class TopologyCommand {
       @Mixin OutputOptions output)
       throws IOException {
     Topology topology = TopologyGenerator.generate(shape.createShape());
+    TopologyWriter.write(topology, openOutput(file, force));
+    if (file != null) {
+      printSummary(topology, output);
+    }
+  }
+
+  /** Opens {@code file}, or standard output if that is null. */
+  static Writer openOutput(@Nullable Path file, boolean force) throws IOException {
     if (file == null) {
       // System.out hides write errors, such as a full disk.
-      TopologyWriter.write(
-          topology,
-          new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8));
-      return;
+      return new OutputStreamWriter(
+          new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8);
     }
     if (!force && Files.exists(file) && Files.size(file) > 0) {
       throw new IOException(file + " already exists; add --force to replace it");
     }
-    TopologyWriter.write(
-        topology,
-        Files.newBufferedWriter(
-            file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING));
-    printSummary(topology, output);
+    return Files.newBufferedWriter(
+        file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING);
   }
 
   @Command(name = "check", description = "Validate a topology file and print its counts.")

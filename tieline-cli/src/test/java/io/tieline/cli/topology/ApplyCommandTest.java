@@ -71,6 +71,24 @@ final class ApplyCommandTest {
       assertThat(runCommand("topology", "apply", smaller, "--url", url, "--yes").output())
           .contains("3000 meter removed", "30 transformer removed", "is in force");
       waitForField(client, "meter_count", METER_COUNT + 100 - 3_000);
+
+      Path changes =
+          Files.writeString(
+              directory.resolve("changes.csv"),
+              "meter_id,transformer_id\nM3000,T200\nM3001,\nN1,T40\nN2,T40");
+      assertThat(
+              runCommand("topology", "apply", "--changes", changes.toString(), "--url", url)
+                  .output())
+          .contains("1 meter moved", "1 meter removed", "2 meter added", "is in force");
+      waitForField(client, "meter_count", METER_COUNT + 101 - 3_000);
+      Path export = directory.resolve("export.csv");
+      assertThat(
+              runCommand("topology", "export", "--output", export.toString(), "--url", url)
+                  .exitCode())
+          .isZero();
+      assertThat(Files.readAllLines(export)).contains("M3000,T200,S2,R1,a,");
+      assertThat(runCommand("topology", "apply", export.toString(), "--url", url).output())
+          .contains("already has this topology");
     }
   }
 

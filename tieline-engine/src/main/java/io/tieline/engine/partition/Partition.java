@@ -46,6 +46,8 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   /** Whether this leader has proposed a held version that is not yet applied. */
   private boolean heldVersionPending;
 
+  private boolean inPlaceEditPending;
+
   /** Whether this leader closed its owner for an activation, and so knows the owner time. */
   private boolean resuming;
 
@@ -133,12 +135,18 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   }
 
   /**
-   * Proposes the activation of the sealed edit. The owner's entries and tables use view indexes,
-   * which the activation changes, so the owner is closed now and replaced afterward.
+   * Proposes the activation of the sealed edit. Unless it is in place, it changes the view indexes
+   * that the owner's entries and tables use, so the owner is closed now and replaced afterward.
    */
   void activateChange() {
-    if (serving) {
-      proposeActivation(HistoryEntries.encodeActivation(createDiscontinuity()));
+    if (!serving || inPlaceEditPending) {
+      return;
+    }
+    byte[] command = HistoryEntries.encodeActivation(createDiscontinuity());
+    if (state.getChange().isEditInPlace()) {
+      inPlaceEditPending = replica.propose(command) >= 0;
+    } else {
+      proposeActivation(command);
     }
   }
 
@@ -199,6 +207,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     }
     if (command[0] == EntryType.CHANGE_ACTIVATION.ordinal()) {
       activationIndex = 0;
+      inPlaceEditPending = false;
+      if (rules != null) {
+        runner.guard.runTask(rules::onRulesChanged);
+        host.notifyChangeListener();
+      }
       return;
     }
     if (command[0] == EntryType.HELD_VERSION.ordinal()) {
@@ -327,7 +340,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
               host.getRowTables(),
               estimateElapsedMs(graph));
       if (closedOwner != null) {
-        owner.continueFeedsFrom(closedOwner);
+        owner.continueFrom(closedOwner);
         closedOwner = null;
       } else if (host.tokenExchange != null && !graph.getFeeds().isEmpty()) {
         host.tokenExchange.fetchFormerRanges(replica, owner);
@@ -378,6 +391,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private void endOwnership(String reason) {
     activationIndex = 0;
     resuming = false;
+    inPlaceEditPending = false;
     heldVersionPending = false;
     closedOwner = null;
     closedRules = null;

@@ -161,7 +161,7 @@ final class QueryScan implements GraphWalk.Visitor {
       if (feed != null
           && feed.isLost()
           && (lostFeedName.isEmpty() || feed.getProofWallClockMs() < feedLossUnixMs)) {
-        lostFeedName = feed.getName();
+        lostFeedName = feed.getWriterName();
         feedLossUnixMs = feed.getProofWallClockMs();
       }
     }

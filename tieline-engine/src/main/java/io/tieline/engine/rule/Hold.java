@@ -112,7 +112,10 @@ final class Hold {
       resumedMs = nowMs;
       recordProof(nowMs);
     }
-    if (last != null && last.heldCount == 0 && nowMs - last.startMs < resolutionMs) {
+    if (last != null
+        && last.heldCount == 0
+        && last.heldWeight == 0
+        && nowMs - last.startMs < resolutionMs) {
       last.extendTo(nowMs, weightMargin, countMargin);
       return;
     }

@@ -54,6 +54,12 @@ final class RuleWatch {
   private Phase phase = Phase.IDLE;
   private long phaseStartMs;
   private boolean finished;
+
+  /**
+   * Whether the owner withholds a row of mixed topology, so that {@link #row} is the one before.
+   */
+  private boolean withheld;
+
   private boolean blockRecorded;
   private long nextBlockRecordMs;
 
@@ -106,6 +112,7 @@ final class RuleWatch {
     phaseStartMs = context.owner().getTimeMs();
     if (predecessor != null && predecessor.revision == revision) {
       proof = predecessor.proof;
+      System.arraycopy(predecessor.row, 0, row, 0, row.length);
       hold = predecessor.hold;
       phase = predecessor.phase;
       phaseStartMs = predecessor.phaseStartMs;
@@ -139,9 +146,12 @@ final class RuleWatch {
     if (hold != null && Freshness.computeAgeMs(proof.timeNs(), nowNs) > settings.staleAfterMs()) {
       hold.startPause(nowMs);
     }
-    table.readRow(slot, row);
-    // Like a reader, the rule keeps its proof while the owner after an edit has none.
-    proof = table.getProof(table.getProofGroup(slot)).retainTimes(proof);
+    withheld = proof.hasTime() && table.getState(slot) == RowTable.State.PENDING;
+    if (!withheld) {
+      table.readRow(slot, row);
+      // Like a reader, the rule keeps its proof while the owner after an edit has none.
+      proof = table.getProof(table.getProofGroup(slot)).retainTimes(proof);
+    }
     freshness =
         Freshness.compute(
             row, proof, nowNs, context.loop().getWallClockMs(), settings.staleAfterMs());
@@ -245,7 +255,7 @@ final class RuleWatch {
       hold.recordProof(nowMs - freshness.ageMs());
     }
     updatePhase(nowMs);
-    if (finished || action == Action.NONE || state.moving) {
+    if (finished || action == Action.NONE || state.moving || withheld) {
       return;
     }
     if (blockReason != Reason.NONE) {
@@ -289,7 +299,7 @@ final class RuleWatch {
             return;
           }
           scanFailed = failure != null;
-          if (failure == null && !scannedHold.isPaused()) {
+          if (failure == null && !scannedHold.isPaused() && !withheld) {
             applyScan(scannedHold, values, scanMs, change);
           } else if (change != null) {
             heldChange = change.mergeWith(heldChange);
@@ -329,6 +339,7 @@ final class RuleWatch {
   }
 
   private void restartAfterFailure(Hold current, long failureMs) {
+
     if (failureMs >= current.getStartMs()) {
       // The version that shows a source as held can arrive up to the staleness timeout later.
       current.restartAt(Math.min(context.owner().getTimeMs(), failureMs + settings.staleAfterMs()));

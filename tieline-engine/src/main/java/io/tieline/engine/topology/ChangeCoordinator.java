@@ -34,25 +34,26 @@ final class ChangeCoordinator {
     List<Integer> siteIndexes = schedule.listSiteIndexes();
     List<Transfer> transfers =
         schedule.transfers().stream().filter(Transfer::crossesSites).toList();
-    return AdminClient.runForEach(siteIndexes, index -> steps.updateSite(index, this::markUnstable))
-        .thenCompose(
-            ignored -> steps.waitForPhase(transfers.isEmpty() ? List.of() : ids, Phase.PREPARED))
-        .thenCompose(ignored -> steps.enterPhase(ids, Phase.FROZEN))
-        .thenCompose(ignored -> steps.transferStates(transfers))
+    List<Integer> firstIds =
+        siteIndexes.stream().map(index -> schedule.listPartitionIds(index).getFirst()).toList();
+    return ChangeSteps.waitForAll(
+            AdminClient.runForEach(
+                siteIndexes, index -> steps.updateSite(index, this::markUnstable)),
+            steps.waitForPhase(ids, Phase.PREPARED))
         .thenCompose(ignored ->
-            steps.enterPhase(
-                siteIndexes.stream()
-                    .map(index -> schedule.listPartitionIds(index).getFirst())
-                    .toList(),
-                Phase.DELEGATED))
-        .thenCompose(ignored -> steps.waitForPhase(ids, Phase.SITE_RELEASED))
+            ChangeSteps.waitForAll(
+                steps.enterPhase(ids, Phase.FROZEN), steps.transferStates(transfers)))
         .thenCompose(ignored ->
-            steps.enterPhase(
-                transfers.stream().map(Transfer::destinationId).distinct().toList(),
-                Phase.RELEASED))
+            ChangeSteps.waitForAll(
+                steps.enterPhase(firstIds, Phase.DELEGATED),
+                steps.waitForPhase(ids, Phase.SITE_RELEASED)))
         .thenCompose(ignored ->
-            AdminClient.runForEach(siteIndexes, index -> steps.updateSite(index, this::markStable)))
-        .thenCompose(ignored -> steps.enterLastPhase(ids, Phase.FINISHED));
+            ChangeSteps.waitForAll(
+                steps.enterPhase(ids.subList(0, 1), Phase.RELEASED),
+                steps.enterPhase(ids.subList(1, ids.size()), Phase.FINISHED),
+                AdminClient.runForEach(
+                    siteIndexes, index -> steps.updateSite(index, this::markStable))))
+        .thenCompose(ignored -> steps.enterPhase(ids.subList(0, 1), Phase.FINISHED));
   }
 
   /**

@@ -4,6 +4,7 @@ import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.owner.TransitAge;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteMap;
@@ -25,6 +26,11 @@ final class ChangeSteps {
     this.maps = maps;
     this.change = change;
     partitions = new PartitionClient(admin, maps);
+  }
+
+  /** Fails as soon as one of {@code steps} does. */
+  static CompletableFuture<?> waitForAll(CompletableFuture<?>... steps) {
+    return AdminClient.runForEach(List.of(steps), step -> step.thenApply(ignored -> true));
   }
 
   long getVersion() {
@@ -67,21 +73,35 @@ final class ChangeSteps {
     return admin
         .retryStep(
             "move actors from partition " + transfer.originId() + " to " + transfer.destinationId(),
-            attempt ->
-                partitions
-                    .callOwnerOnce(
-                        transfer.originId(),
-                        TopologyService.EXPORT_METHOD,
-                        request,
-                        reply ->
-                            new ExportChunk(
-                                reply.readVarInt() - 1, reply.readBytes(), reply.readBytes()))
-                    .thenCompose(chunk -> importChunk(transfer.destinationId(), frozen, chunk)))
+            attempt -> {
+              ProofTransfer proofs =
+                  new ProofTransfer(admin.getLoop(), partitions, change, transfer);
+              return partitions
+                  .callOwnerOnce(
+                      transfer.originId(),
+                      TopologyService.EXPORT_METHOD,
+                      request,
+                      reply ->
+                          new ExportChunk(
+                              reply.readVarInt() - 1,
+                              reply.readBytes(),
+                              reply.readBytes(),
+                              reply.readList(TransitAge::read)))
+                  .thenCompose(chunk ->
+                      importChunk(transfer.destinationId(), frozen, chunk)
+                          .thenCombine(
+                              // Without states, the origin may no longer have the transit feeds.
+                              chunk.states().length == 0
+                                  ? CompletableFuture.completedFuture(true)
+                                  : proofs.sendAges(chunk.ages()),
+                              (next, sent) -> next));
+            })
         .thenCompose(next ->
             next < 0 ? CompletableFuture.completedFuture(true) : transferChunks(transfer, next));
   }
 
-  private record ExportChunk(int nextPosition, byte[] states, byte[] rules) {}
+  private record ExportChunk(
+      int nextPosition, byte[] states, byte[] rules, List<TransitAge> ages) {}
 
   private CompletableFuture<Integer> importChunk(
       int partitionId, ChangeStatus frozen, ExportChunk chunk) {

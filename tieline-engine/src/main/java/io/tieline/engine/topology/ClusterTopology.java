@@ -7,6 +7,7 @@ import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
@@ -98,6 +99,16 @@ public record ClusterTopology(
             .toList());
   }
 
+  /** Like {@link #toGraph}, but throws {@link AdminException} if a site is unreachable. */
+  public Graph toCompleteGraph() {
+    if (!unreachableSites.isEmpty()) {
+      throw new AdminException(
+          "waiting for the unreachable sites "
+              + unreachableSites.stream().map(index -> map.getSites().get(index).name()).toList());
+    }
+    return toGraph();
+  }
+
   /** Returns the partition of each view. */
   public Map<ActorAddress, Integer> locateViews() {
     Map<ActorAddress, Integer> partitionIds = new HashMap<>();
@@ -112,6 +123,10 @@ public record ClusterTopology(
     return map.getSites().stream()
         .filter(site -> !unreachableSites.contains(site.getIndex()))
         .toList();
+  }
+
+  long countSources() {
+    return partitions.values().stream().mapToLong(part -> part.topology().sourceCount()).sum();
   }
 
   List<SiteLink> listSiteLinks() {

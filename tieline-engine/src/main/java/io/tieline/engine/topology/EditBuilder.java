@@ -32,6 +32,7 @@ final class EditBuilder {
   private final List<ActorAddress> unprovenViews = new ArrayList<>();
   private boolean changed;
   private boolean gainsActors;
+  private boolean rebuilds;
 
   EditBuilder(int partitionId, PartitionTopology topology) {
     this.partitionId = partitionId;
@@ -69,6 +70,12 @@ final class EditBuilder {
     views.add(view);
   }
 
+  /** Removes an actor that the topology of this builder does not list. */
+  void removeUnlistedActor(ActorAddress address) {
+    rebuilds = true;
+    addDeparture(address, Move.REMOVED);
+  }
+
   void markChanged() {
     changed = true;
   }
@@ -100,14 +107,48 @@ final class EditBuilder {
   }
 
   PartitionEdit createEdit(long minimumVersion, ChangeSchedule schedule) {
+    boolean inPlace =
+        !rebuilds
+            && unprovenViews.isEmpty()
+            && siteLinks.equals(oldSiteLinks)
+            && views.size() == oldViews.size()
+            && views.stream().allMatch(this::keepsLinks);
     return new PartitionEdit(
         partitionId,
-        views,
-        List.copyOf(siteLinks),
+        inPlace ? listChangedViews() : views,
+        inPlace ? List.of() : List.copyOf(siteLinks),
         departures,
         arrivals,
         unprovenViews,
         gainsActors ? minimumVersion : 0,
-        schedule);
+        schedule,
+        inPlace);
+  }
+
+  private boolean keepsLinks(ViewEntry view) {
+    ViewEntry old = findOldEntry(view.address());
+    return old != null
+        && old.remotePartitionId() == view.remotePartitionId()
+        && hasInputs(old, view.inputs().stream().map(input -> views.get(input).address()).toList());
+  }
+
+  private List<ViewEntry> listChangedViews() {
+    List<ViewEntry> changedViews = new ArrayList<>();
+    for (ViewEntry view : views) {
+      ViewEntry old = Objects.requireNonNull(findOldEntry(view.address()));
+      if (old.topologyVersion() != view.topologyVersion()
+          || !old.parameters().equals(view.parameters())) {
+        changedViews.add(
+            new ViewEntry(
+                view.address(),
+                view.remotePartitionId(),
+                view.topologyVersion(),
+                view.parameters(),
+                List.of(),
+                view.sourceType(),
+                view.sourceIds()));
+      }
+    }
+    return changedViews;
   }
 }

@@ -26,11 +26,24 @@ public final class PartitionClient {
   private final Supplier<ClusterMap> maps;
 
   /** Concurrent calls share one search. A failed call removes its entry. */
-  private final Map<Integer, CompletableFuture<NodeInfo>> owners = new HashMap<>();
+  private final Map<Integer, CompletableFuture<NodeInfo>> owners;
 
   public PartitionClient(AdminClient admin, Supplier<ClusterMap> maps) {
+    this(admin, maps, new HashMap<>());
+  }
+
+  private PartitionClient(
+      AdminClient admin,
+      Supplier<ClusterMap> maps,
+      Map<Integer, CompletableFuture<NodeInfo>> owners) {
     this.admin = admin;
     this.maps = maps;
+    this.owners = owners;
+  }
+
+  /** Returns a client that shares the owners which this one finds. */
+  PartitionClient withAdmin(AdminClient otherAdmin) {
+    return new PartitionClient(otherAdmin, maps, owners);
   }
 
   /** Fails with {@link IllegalArgumentException} if the partition refuses the command. */
@@ -49,19 +62,21 @@ public final class PartitionClient {
 
   CompletableFuture<ChangeStatus> readStatus(int partitionId) {
     return callOwner(
-        partitionId, TopologyService.STATUS_METHOD, new WireWriter(0), ChangeStatus::read);
+        partitionId,
+        TopologyService.STATUS_METHOD,
+        ChangeStatus.INITIAL.write(new WireWriter()),
+        ChangeStatus::read);
   }
 
-  /** Polls until the partition has reached {@code phase} of a committed change. */
+  /** Waits until the partition has reached {@code phase} of a committed change. */
   CompletableFuture<Boolean> waitForPhase(int partitionId, ChangeStatus change, Phase phase) {
     return callOwner(
         partitionId,
         TopologyService.STATUS_METHOD,
-        new WireWriter(0),
+        change.withPhase(phase).write(new WireWriter()),
         reply -> {
           ChangeStatus status = ChangeStatus.read(reply);
-          if (status.version() <= change.version()
-              && (!status.isSameChange(change) || status.phase().isBefore(phase))) {
+          if (!status.hasReached(change.withPhase(phase))) {
             throw new AdminException(
                 "topology change " + change.version() + " is in the phase " + status.phase());
           }

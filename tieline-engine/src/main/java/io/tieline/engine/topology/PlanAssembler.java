@@ -43,6 +43,12 @@ final class PlanAssembler {
     transfers.add(new Transfer(originId, destinationId));
   }
 
+  /** For a plan that moves no view, and may not list them all. */
+  void keepPinnedViews() {
+    pinnedViews.clear();
+    current.listReachableSites().forEach(site -> pinnedViews.addAll(site.pinnedViews()));
+  }
+
   void addPinnedView(PinnedView view) {
     pinnedViews.add(view);
   }

@@ -27,6 +27,7 @@ public final class TopologyDiff {
   private final Map<String, Group> groups = new TreeMap<>();
   private long sourceCount;
   private long removedSourceCount;
+  private boolean preliminary;
 
   TopologyDiff() {}
 
@@ -46,6 +47,15 @@ public final class TopologyDiff {
   /** Returns whether the change removes more than 5% of the sources. */
   public boolean needsConfirmation() {
     return 100 * removedSourceCount > CONFIRMATION_PERCENT * sourceCount;
+  }
+
+  /** Returns whether the plan only repairs a rollback, so that the target needs another plan. */
+  public boolean isPreliminary() {
+    return preliminary;
+  }
+
+  void markPreliminary() {
+    preliminary = true;
   }
 
   void setSourceCounts(long totalCount, long removedCount) {

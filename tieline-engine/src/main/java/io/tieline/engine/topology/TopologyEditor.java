@@ -1,5 +1,7 @@
 package io.tieline.engine.topology;
 
+import io.tieline.api.ActorAddress;
+import io.tieline.api.TopologyChanges;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -10,9 +12,11 @@ import io.tieline.protocol.cluster.ClusterMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * The initiator's side of a topology change. Use it on the loop of its {@link AdminClient}.
@@ -28,6 +32,9 @@ public final class TopologyEditor {
 
   /** The limit on the random delay that keeps two initiators from taking each other's locks. */
   static final long MAX_BACKOFF_NS = 1_000_000_000L;
+
+  /** Every partition gets each listed id, so a larger change reads the whole topology instead. */
+  private static final int MAX_ANCESTOR_LINK_COUNT = 2_000;
 
   private final AdminClient admin;
   private final AdminClient probingAdmin;
@@ -48,7 +55,7 @@ public final class TopologyEditor {
     this.map = map;
     probingAdmin = admin.withRetryTimeout(PROBE_TIMEOUT_NS);
     partitions = new PartitionClient(admin, () -> this.map);
-    probedPartitions = new PartitionClient(probingAdmin, () -> this.map);
+    probedPartitions = partitions.withAdmin(probingAdmin);
   }
 
   /** Reads every partition of the reachable sites. Waits for a change that is in progress. */
@@ -65,6 +72,42 @@ public final class TopologyEditor {
   public CompletableFuture<ClusterTopology> readTopologyOnce(IntPredicate listsSources) {
     ClusterReader reader = new ClusterReader(probingAdmin, map, listsSources);
     return reader.readTopology(homeSite).whenComplete((topology, failure) -> map = reader.getMap());
+  }
+
+  /**
+   * Plans {@code changes}, and reads only the views that they affect if that suffices. Fails with
+   * {@link AdminException} while another change is in progress, or they need an unreachable site.
+   */
+  public CompletableFuture<TopologyPlan> planChangesOnce(TopologyChanges changes) {
+    return readAncestors(changes.listLinks())
+        .thenCompose(ancestors ->
+            ancestors
+                .map(current -> TopologyPlanner.planLinks(current, changes))
+                .filter(plan -> plan.edits().values().stream().allMatch(PartitionEdit::inPlace))
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() ->
+                    readTopologyOnce(partitionId -> true)
+                        .thenApply(current -> planChanges(current, changes))));
+  }
+
+  private CompletableFuture<Optional<ClusterTopology>> readAncestors(
+      List<TopologyChanges.Link> links) {
+    if (links.size() > MAX_ANCESTOR_LINK_COUNT) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    List<ActorAddress> actors =
+        links.stream()
+            .flatMap(
+                link -> Stream.concat(Stream.of(link.source()), Stream.ofNullable(link.view())))
+            .toList();
+    return new AncestorReader(probingAdmin, probedPartitions, map, actors).readAncestors();
+  }
+
+  private static TopologyPlan planChanges(ClusterTopology current, TopologyChanges changes) {
+    TopologyPlan plan = TopologyPlanner.planLinks(current, changes);
+    return plan != null
+        ? plan
+        : TopologyPlanner.planChange(current, changes.applyTo(current.toCompleteGraph()));
   }
 
   /**

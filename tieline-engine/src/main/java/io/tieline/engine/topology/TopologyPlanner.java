@@ -2,6 +2,7 @@ package io.tieline.engine.topology;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
+import io.tieline.api.TopologyChanges;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.placement.GraphValidator;
 import io.tieline.engine.catalog.placement.SiteDigests;
@@ -12,6 +13,7 @@ import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.cluster.SiteMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +74,8 @@ public final class TopologyPlanner {
   }
 
   /**
-   * Plans the change to {@code target}. {@code current} must list all sources.
+   * Plans the change to {@code target}. {@code current} must list all sources. See {@link
+   * TopologyDiff#isPreliminary}.
    *
    * @throws IllegalArgumentException if the graph is invalid, or takes away the actor of a rule
    * @throws io.tieline.protocol.admin.AdminException if the change needs an unreachable site
@@ -80,8 +84,30 @@ public final class TopologyPlanner {
     GraphValidator.validateGraph(
         target, current.map().getSettings(), current.map().listSiteNames());
     ViewPlacer placer = new ViewPlacer(current, target);
-    return new TopologyPlanner(current, placer.getPartitionIds(), target)
-        .planTarget(target, placer);
+    TopologyPlanner planner = new TopologyPlanner(current, placer.getPartitionIds(), target);
+    return planner.sources.hasDuplicates()
+        ? planRemoval(new DuplicateActors(current))
+        : planner.planTarget(target, placer);
+  }
+
+  private static TopologyPlan planRemoval(DuplicateActors duplicates) {
+    ClusterTopology current = duplicates.remainder;
+    Graph target = current.toCompleteGraph();
+    TopologyPlanner planner = new TopologyPlanner(current, current.locateViews(), target);
+    planner.diff.markPreliminary();
+    planner.markerViews.addAll(duplicates.reducedViews);
+    planner.planViews(target.views(), List.of());
+    duplicates.obsoleteActorsByPartition.forEach((partitionId, actors) -> {
+      for (ActorAddress actor : actors) {
+        planner.getBuilder(partitionId).removeUnlistedActor(actor);
+        planner.diff.addActor(
+            actor,
+            TopologyDiff.Kind.REMOVED,
+            "as a duplicate in " + planner.getSiteName(partitionId));
+      }
+    });
+    return planner.assembler.createPlan(
+        index -> current.map().getSites().get(index).summary(), planner.diff);
   }
 
   /**
@@ -107,8 +133,35 @@ public final class TopologyPlanner {
         index -> current.map().getSites().get(index).summary(), planner.diff);
   }
 
+  /**
+   * Plans {@code changes} if they only relink sources; otherwise returns null. {@code current}
+   * needs only what {@link AncestorReader} reads.
+   */
+  static @Nullable TopologyPlan planLinks(ClusterTopology current, TopologyChanges changes) {
+    Graph graph = current.toGraph();
+    Graph target =
+        SourceRelinker.relinkSources(
+            graph, changes.listLinks(), current.unreachableSites().isEmpty());
+    if (target == null || !changes.keepsViews(graph)) {
+      return null;
+    }
+    Map<ActorAddress, Integer> partitionIds = current.locateViews();
+    TopologyPlanner planner = new TopologyPlanner(current, partitionIds, target);
+    planner.planViews(target.views(), planner.cutChecker.listCutLinks());
+    planner.diff.setSourceCounts(current.countSources(), planner.sources.countUnlisted());
+    planner.assembler.keepPinnedViews();
+    List<SiteMap> sites = current.map().getSites();
+    // The links of unreachable inputs are equal in both graphs, so their site does not matter.
+    ToIntFunction<ActorAddress> siteIndexes =
+        view -> PartitionInfo.getSiteIndex(partitionIds.getOrDefault(view, 0));
+    SiteDigests former = new SiteDigests(graph, sites.size(), siteIndexes);
+    SiteDigests digests = new SiteDigests(target, sites.size(), siteIndexes);
+    return planner.assembler.createPlan(
+        index -> digests.createUpdatedSummary(sites.get(index), former), planner.diff);
+  }
+
   private TopologyPlan planTarget(Graph target, ViewPlacer placer) {
-    long sourceCount = sources.getTotalCount();
+    long sourceCount = current.countSources();
     List<SiteLink> cutLinks = new ArrayList<>();
     for (ViewDefinition view : target.views()) {
       if (!partitionIds.containsKey(view.address())) {

@@ -6,9 +6,12 @@ import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.owner.TransitAge;
+import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
@@ -16,6 +19,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HashSet;
@@ -30,7 +34,7 @@ import java.util.function.Function;
  * repairs links after a cut.
  */
 public final class TopologyService {
-  /** Request: a partition id. Reply: its {@link ChangeStatus}. */
+  /** Request: a partition id, a status to wait for. Reply: its {@link ChangeStatus}. */
   static final String STATUS_METHOD = "topology.status";
 
   /**
@@ -44,19 +48,25 @@ public final class TopologyService {
    */
   static final String EXPORT_METHOD = "topology.export";
 
+  /**
+   * Request: a partition id, addresses. Reply: status, newest version, their ancestors, source
+   * count.
+   */
+  static final String ANCESTORS_METHOD = "topology.ancestors";
+
   /** Request: a partition id, a site index. Succeeds if this node reaches that site. */
   static final String PROBE_METHOD = "topology.probe";
 
   private static final long RETRY_DELAY_NS = 100_000_000;
 
   /**
-   * An activation rebuilds a partition on the event loop. This is longer than its commit, so that a
-   * node's other partitions are served between two of them.
+   * An edit that is not in place rebuilds a partition on the event loop. This is longer than its
+   * commit, so that a node's other partitions are served between two of them.
    */
   private static final long ACTIVATION_INTERVAL_NS = 30_000_000;
 
   private interface OwnerHandler {
-    void writeReply(PartitionState state, WireReader request, WireWriter reply);
+    void writeReply(int partitionId, PartitionState state, WireReader request, WireWriter reply);
   }
 
   private final EventLoop loop;
@@ -65,6 +75,7 @@ public final class TopologyService {
   private final AdminClient admin;
   private final Timer checkTimer;
   private final LinkRepairer repairer;
+  private final PhaseWaiter phaseWaiter;
 
   // The ids of the changes for which a coordinator is running.
   private final Set<Long> coordinatedChangeIds = new HashSet<>();
@@ -91,12 +102,15 @@ public final class TopologyService {
     directory.addMapListener(requestCheck);
     host.addOwnershipListener(partitionId -> requestCheck.run());
     host.setChangeListener(requestCheck);
-    registerMethod(
+    phaseWaiter = new PhaseWaiter(loop, host);
+    registerWaitingMethod(
         server,
         STATUS_METHOD,
-        (state, request, reply) -> state.getChange().getStatus().write(reply));
+        (partitionId, state, request, reply) -> state.getChange().getStatus().write(reply));
+    registerWaitingMethod(server, EXPORT_METHOD, this::writeExport);
     registerMethod(server, READ_METHOD, TopologyService::writeTopology);
-    registerMethod(server, EXPORT_METHOD, TopologyService::writeExport);
+    registerMethod(server, ANCESTORS_METHOD, TopologyService::writeAncestors);
+    ProofTransfer.registerMethods(server, host);
     server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
   }
 
@@ -149,25 +163,50 @@ public final class TopologyService {
     server.register(
         method,
         Role.ADMIN,
+        (request, reply) -> handleRequest(request.readVarInt(), request, reply, handler));
+  }
+
+  /** Registers a method whose arguments start with the status for which it waits. */
+  private void registerWaitingMethod(ControlServer server, String method, OwnerHandler handler) {
+    server.register(
+        method,
+        Role.ADMIN,
         (request, reply) -> {
           int partitionId = request.readVarInt();
-          PartitionState state = host.findOwnedState(partitionId);
-          if (state == null) {
-            reply.onFailure("this node does not own partition " + partitionId);
-            return;
-          }
-          WireWriter body = new WireWriter();
-          try {
-            handler.writeReply(state, request, body);
-          } catch (IllegalArgumentException exception) {
-            reply.onFailure(String.valueOf(exception.getMessage()));
-            return;
-          }
-          reply.onSuccess(body);
+          byte[] arguments = request.readRaw(request.getRemaining());
+          phaseWaiter.waitForPhase(
+              partitionId,
+              ChangeStatus.read(new WireReader(arguments)),
+              () -> handleRequest(partitionId, new WireReader(arguments), reply, handler));
         });
   }
 
-  private static void writeTopology(PartitionState state, WireReader request, WireWriter reply) {
+  private void handleRequest(
+      int partitionId, WireReader request, ControlCallback reply, OwnerHandler handler) {
+    PartitionState state = host.findOwnedState(partitionId);
+    if (state == null) {
+      reply.onFailure("this node does not own partition " + partitionId);
+      return;
+    }
+    WireWriter body = new WireWriter();
+    try {
+      handler.writeReply(partitionId, state, request, body);
+    } catch (IllegalArgumentException | MalformedDataException exception) {
+      reply.onFailure(String.valueOf(exception.getMessage()));
+      return;
+    }
+    reply.onSuccess(body);
+  }
+
+  private static void writeAncestors(
+      int partitionId, PartitionState state, WireReader request, WireWriter reply) {
+    ActorGraph graph = Objects.requireNonNull(state.getGraph());
+    state.getChange().getStatus().write(reply).writeVarLong(graph.getNewestVersion());
+    state.describeAncestors(request.readList(MapCodec::readAddress)).write(reply);
+  }
+
+  private static void writeTopology(
+      int partitionId, PartitionState state, WireReader request, WireWriter reply) {
     WireWriter topology = state.describeTopology(request.readBoolean()).write(new WireWriter());
     int offset = Math.min(request.readVarInt(), topology.getLength());
     state
@@ -182,7 +221,8 @@ public final class TopologyService {
             Math.min(2 * ChangeCommands.CHUNK_BYTES, topology.getLength() - offset));
   }
 
-  private static void writeExport(PartitionState state, WireReader request, WireWriter reply) {
+  private void writeExport(
+      int partitionId, PartitionState state, WireReader request, WireWriter reply) {
     WireWriter states = new WireWriter();
     WireWriter rules = new WireWriter();
     int nextPosition =
@@ -199,11 +239,15 @@ public final class TopologyService {
     reply
         .writeVarLong(nextPosition + 1)
         .writeBytes(states.toByteArray())
-        .writeBytes(rules.toByteArray());
+        .writeBytes(rules.toByteArray())
+        .writeList(
+            Objects.requireNonNull(host.findOwner(partitionId)).listTransitAges(),
+            TransitAge::write);
   }
 
   private void checkPartitions() {
     repairer.requestProbe();
+    phaseWaiter.checkRequests();
     SiteMap site = directory.getOwnSite();
     for (int partitionId : host.listPartitionIds()) {
       PartitionState state = host.findOwnedState(partitionId);
@@ -228,13 +272,15 @@ public final class TopologyService {
             steps -> new SiteCoordinator(steps, schedule, site.getIndex()).completeSite());
       }
       if (status.phase() == Phase.SEALED && site.topologyVersion() >= status.version()) {
-        activateChange(partitionId);
+        activateChange(partitionId, state.getChange().isEditInPlace());
       }
     }
   }
 
-  private void activateChange(int partitionId) {
-    if (loop.getNowNs() >= nextActivationNs) {
+  private void activateChange(int partitionId, boolean inPlace) {
+    if (inPlace) {
+      host.activateChange(partitionId);
+    } else if (loop.getNowNs() >= nextActivationNs) {
       nextActivationNs = loop.getNowNs() + ACTIVATION_INTERVAL_NS;
       host.activateChange(partitionId);
     } else {

@@ -16,17 +16,19 @@ import java.util.Set;
 final class UnlistedSources {
   private final Set<ActorAddress> unchangedViews = new HashSet<>();
   private final Map<String, Map<String, ActorAddress>> viewsByType = new HashMap<>();
-  private long totalCount;
+  private boolean hasDuplicates;
 
   /** {@code partitionIds} has the target's partitions. */
   UnlistedSources(ClusterTopology current, Graph target, Map<ActorAddress, Integer> partitionIds) {
+    Set<ActorAddress> ownedViews = new HashSet<>();
     Map<ActorAddress, ViewDefinition> targetViews = new HashMap<>();
     target.views().forEach(view -> targetViews.put(view.address(), view));
     current
         .partitions()
         .forEach((partitionId, part) -> {
           for (ViewEntry view : part.topology().views()) {
-            totalCount += view.sourceIds().size();
+
+            hasDuplicates |= !view.isRemote() && !ownedViews.add(view.address());
             ViewDefinition targetView = targetViews.get(view.address());
             if (!view.isRemote()
                 && targetView != null
@@ -36,10 +38,16 @@ final class UnlistedSources {
               unchangedViews.add(view.address());
             } else {
               Map<String, ActorAddress> views = getViews(view.sourceType());
-              view.sourceIds().forEach(id -> views.put(id, view.address()));
+              view.sourceIds()
+                  .forEach(id -> hasDuplicates |= views.put(id, view.address()) != null);
             }
           }
         });
+  }
+
+  /** Returns whether the planner would meet {@link DuplicateActors}. */
+  boolean hasDuplicates() {
+    return hasDuplicates;
   }
 
   boolean isUnchanged(ActorAddress view) {
@@ -53,10 +61,5 @@ final class UnlistedSources {
 
   long countUnlisted() {
     return viewsByType.values().stream().mapToLong(Map::size).sum();
-  }
-
-  /** Returns the number of sources in the reachable sites. */
-  long getTotalCount() {
-    return totalCount;
   }
 }

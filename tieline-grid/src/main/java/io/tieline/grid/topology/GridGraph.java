@@ -14,6 +14,7 @@ import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,35 @@ public final class GridGraph {
     GridGraph graph = new GridGraph(RegionInputs.fromSettings(settings));
     groupTransformers(topology.transformers(), Transformer::regionId).forEach(graph::addRegion);
     return new Graph(graph.views);
+  }
+
+  /**
+   * The inverse of {@link #build}. A substation or region that {@code graph} lacks has an empty id.
+   */
+  public static Topology extractTopology(Graph graph) {
+    Map<ActorAddress, ActorAddress> substations = new HashMap<>();
+    Map<ActorAddress, String> regionIds = new HashMap<>();
+    for (ViewDefinition view : graph.views()) {
+      if (view.address().type().equals(SUBSTATION)) {
+        view.inputs().forEach(input -> substations.put(input, view.address()));
+      } else if (view.address().type().equals(REGION)) {
+        view.inputs().forEach(input -> regionIds.put(input, view.address().id()));
+      }
+    }
+    return new Topology(
+        graph.views().stream()
+            .filter(view -> view.address().type().equals(TRANSFORMER))
+            .map(view -> {
+              ActorAddress substation = substations.get(view.address());
+              return new Transformer(
+                  view.address().id(),
+                  substation == null ? "" : substation.id(),
+                  regionIds.getOrDefault(view.address(), regionIds.getOrDefault(substation, "")),
+                  view.site(),
+                  view.parameters().isEmpty() ? 0 : view.parameters().getFirst(),
+                  view.sourceIds());
+            })
+            .toList());
   }
 
   public static ActorAddress createLocalRegionAddress(String regionId, String site) {

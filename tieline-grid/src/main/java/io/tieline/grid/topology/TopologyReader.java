@@ -26,12 +26,12 @@ public final class TopologyReader {
       List.of("meter_id", "transformer_id", "substation_id", "region_id", "site");
   static final String RATING_COLUMN = "rating_kva";
 
-  private static final int METER = 0;
-  private static final int TRANSFORMER = 1;
-  private static final int SUBSTATION = 2;
-  private static final int REGION = 3;
-  private static final int SITE = 4;
-  private static final int RATING = 5;
+  static final int METER = 0;
+  static final int TRANSFORMER = 1;
+  static final int SUBSTATION = 2;
+  static final int REGION = 3;
+  static final int SITE = 4;
+  static final int RATING = 5;
   private static final BigDecimal MAX_RATING_KVA = BigDecimal.valueOf(1_000_000_000);
 
   /** The value of a column, and the line that first gave it. */
@@ -119,11 +119,11 @@ public final class TopologyReader {
 
   private void addRow() {
     long lineNumber = table.getLineNumber();
-    String meterId = readId(METER);
-    String transformerId = readId(TRANSFORMER);
-    String substationId = readId(SUBSTATION);
-    String regionId = readId(REGION);
-    String site = readId(SITE);
+    String meterId = readId(table, METER);
+    String transformerId = readId(table, TRANSFORMER);
+    String substationId = readId(table, SUBSTATION);
+    String regionId = readId(table, REGION);
+    String site = readId(table, SITE);
     Long firstLineNumber = meterLineNumbers.putIfAbsent(meterId, lineNumber);
     if (firstLineNumber != null) {
       throw new IllegalArgumentException(
@@ -133,7 +133,7 @@ public final class TopologyReader {
         substationRegions.computeIfAbsent(substationId, id -> new Assignment(regionId, lineNumber));
     PendingTransformer transformer = transformers.get(transformerId);
     if (transformer == null) {
-      checkSite(site);
+      checkSite(sites, site);
       transformer =
           new PendingTransformer(
               new Assignment(substationId, lineNumber),
@@ -149,7 +149,7 @@ public final class TopologyReader {
     transformer.meterIds.add(meterId);
   }
 
-  private String readId(int columnIndex) {
+  static String readId(CsvTable table, int columnIndex) {
     String id = table.getId(columnIndex);
     if (!ActorAddress.isValidId(id)) {
       throw new IllegalArgumentException(
@@ -165,7 +165,7 @@ public final class TopologyReader {
     return id;
   }
 
-  private void checkSite(String site) {
+  static void checkSite(List<String> sites, String site) {
     if (!sites.isEmpty() && !sites.contains(site)) {
       throw new IllegalArgumentException(
           "unknown site " + quoteText(site) + "; the cluster's sites are " + sites);
@@ -188,12 +188,7 @@ public final class TopologyReader {
     if (text.isEmpty() || text.equals(transformer.ratingText)) {
       return;
     }
-    BigDecimal ratingKva = table.getDecimal(RATING);
-    if (ratingKva.signum() < 0 || ratingKva.compareTo(MAX_RATING_KVA) > 0) {
-      throw new IllegalArgumentException(
-          RATING_COLUMN + " " + quoteText(text) + " is outside the range 0 to " + MAX_RATING_KVA);
-    }
-    long ratingVa = ratingKva.movePointRight(3).setScale(0, RoundingMode.UP).longValueExact();
+    long ratingVa = readRatingVa(table);
     if (transformer.ratingText.isEmpty()) {
       transformer.ratingText = text;
       transformer.ratingVa = ratingVa;
@@ -206,6 +201,16 @@ public final class TopologyReader {
           new Assignment(transformer.ratingText, transformer.ratingLineNumber),
           text);
     }
+  }
+
+  static long readRatingVa(CsvTable table) {
+    String text = table.getText(RATING);
+    BigDecimal ratingKva = table.getDecimal(RATING);
+    if (ratingKva.signum() < 0 || ratingKva.compareTo(MAX_RATING_KVA) > 0) {
+      throw new IllegalArgumentException(
+          RATING_COLUMN + " " + quoteText(text) + " is outside the range 0 to " + MAX_RATING_KVA);
+    }
+    return ratingKva.movePointRight(3).setScale(0, RoundingMode.UP).longValueExact();
   }
 
   private static void checkSameValue(

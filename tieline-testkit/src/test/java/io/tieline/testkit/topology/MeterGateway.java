@@ -32,6 +32,7 @@ final class MeterGateway {
   private final int[] sentCounts = new int[GridDraft.MAX_METER_COUNT];
   private final long[] rejectionTimesNs = new long[GridDraft.MAX_METER_COUNT];
   private boolean stopped;
+  boolean repeatsReadings = true;
 
   /** {@code activeMeters} gives the mask of the meters that report. */
   MeterGateway(SimulatedCluster cluster, String site, String feed, LongSupplier activeMeters) {
@@ -86,7 +87,7 @@ final class MeterGateway {
       int sequence = ++sentCounts[meter] * 8 / 7;
       addReading(events, meter, sequence, 0);
       int repeated = acknowledgedSequences.get(meter).previousSetBit(Math.max(0, sequence - 12));
-      if (repeated > 0 && sequence % 3 == 0) {
+      if (repeatsReadings && repeated > 0 && sequence % 3 == 0) {
         addReading(events, meter, repeated, REPEAT_FLAG);
       }
     }

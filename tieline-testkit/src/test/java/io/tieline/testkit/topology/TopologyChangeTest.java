@@ -41,10 +41,17 @@ final class TopologyChangeTest {
     draft.transformers[6] = 4;
     TopologyEditor editor = fixture.createEditor("a");
     CompletableFuture<Boolean> result = editor.applyPlan(fixture.planDraft(editor));
-    fixture.runWhileLive(4_000, "c", "substation/S2", "region/R1", "region_local/R0@c");
+    fixture.runWhileLive(
+        4_000,
+        "c",
+        "substation/S2",
+        "region/R1",
+        "region_local/R0@c",
+        "substation/S1",
+        "region/R0");
 
     assertThat(result).isCompleted();
-    assertThat(fixture.mixedUpdateCount).isPositive();
+    assertThat(fixture.mixedUpdateCount).isZero();
     assertThat(fixture.getSnapshot("c", "transformer/T4").getField("meter_count")).isEqualTo(4);
     assertThat(fixture.getSnapshot("c", "substation/S1").getField("silent_meter_count")).isZero();
     fixture.checkConvergence();

@@ -102,6 +102,10 @@ final class TopologyFixture {
     world.runFor(2_000 * MS);
   }
 
+  void stopRepeatedReadings() {
+    gateways.forEach(gateway -> gateway.repeatsReadings = false);
+  }
+
   Graph buildDraft() {
     return draft.buildGraph(settings);
   }
@@ -137,6 +141,9 @@ final class TopologyFixture {
     TopologyEditor editor = createEditor("a");
     TopologyPlan plan = planDraft(editor);
     cluster.waitForResult(editor.applyPlan(plan));
+    if (plan.diff().isPreliminary()) {
+      return applyDraft();
+    }
     activateMeters();
     assertThat(planDraft(editor).edits()).isEmpty();
     return plan;

@@ -5,6 +5,7 @@ import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.catalog.lookup.IndexLayout;
 import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteSummary;
 import io.tieline.protocol.cluster.SiteVersions;
 import java.util.List;
@@ -43,6 +44,18 @@ public final class SiteDigests {
   public SiteSummary createSummary(int siteIndex) {
     return new SiteSummary(
         actorDigests[siteIndex], linkDigests[siteIndex], SiteVersions.EMPTY, List.of());
+  }
+
+  /**
+   * Returns the digests of {@code site} after this graph has replaced that of {@code former} in it.
+   */
+  public SiteSummary createUpdatedSummary(SiteMap site, SiteDigests former) {
+    int index = site.getIndex();
+    return new SiteSummary(
+        site.summary().actorDigest() + actorDigests[index] - former.actorDigests[index],
+        site.summary().linkDigest() + linkDigests[index] - former.linkDigests[index],
+        SiteVersions.EMPTY,
+        List.of());
   }
 
   private static long hashAddress(ActorAddress address) {

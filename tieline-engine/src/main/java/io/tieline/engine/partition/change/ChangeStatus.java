@@ -55,6 +55,13 @@ public record ChangeStatus(
     return version == other.version && changeId == other.changeId;
   }
 
+  /**
+   * Returns whether the partition is at or past the phase of {@code change}, which is committed.
+   */
+  public boolean hasReached(ChangeStatus change) {
+    return version > change.version || (isSameChange(change) && !phase.isBefore(change.phase));
+  }
+
   public ChangeStatus withPhase(Phase newPhase) {
     return new ChangeStatus(version, changeId, coordinatorId, requiredVersions, newPhase);
   }

@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
  * @param unprovenViews views that are stale until they have a proof from after the activation
  * @param minimumVersion above the versions that added actors had earlier; 0 if none is added
  * @param schedule {@link ChangeSchedule#EMPTY} except in each site's first edited partition
+ * @param inPlace whether the partition keeps its views and links. {@code views} then has only the
+ *     entries that change, without their inputs, and {@code siteLinks} is empty
  */
 public record PartitionEdit(
     int partitionId,
@@ -29,7 +31,8 @@ public record PartitionEdit(
     List<Move> arrivals,
     List<ActorAddress> unprovenViews,
     long minimumVersion,
-    ChangeSchedule schedule) {
+    ChangeSchedule schedule,
+    boolean inPlace) {
   /**
    * A former owner goes on marking a frozen source as silent, and updating a view, until it
    * activates. The new owner's versions start this far above the exported one: 18 hours of 1,000
@@ -77,15 +80,17 @@ public record PartitionEdit(
   }
 
   public WireWriter write(WireWriter output) {
-    return schedule.write(
-        output
-            .writeVarLong(partitionId)
-            .writeList(views, ViewEntry::write)
-            .writeList(siteLinks, SiteLink::write)
-            .writeList(departures, Move::write)
-            .writeList(arrivals, Move::write)
-            .writeList(unprovenViews, MapCodec::writeAddress)
-            .writeVarLong(minimumVersion));
+    return schedule
+        .write(
+            output
+                .writeVarLong(partitionId)
+                .writeList(views, ViewEntry::write)
+                .writeList(siteLinks, SiteLink::write)
+                .writeList(departures, Move::write)
+                .writeList(arrivals, Move::write)
+                .writeList(unprovenViews, MapCodec::writeAddress)
+                .writeVarLong(minimumVersion))
+        .writeBoolean(inPlace);
   }
 
   public static PartitionEdit read(WireReader input) {
@@ -97,6 +102,7 @@ public record PartitionEdit(
         input.readList(Move::read),
         input.readList(MapCodec::readAddress),
         input.readVarLong(),
-        ChangeSchedule.read(input));
+        ChangeSchedule.read(input),
+        input.hasRemaining() && input.readBoolean());
   }
 }

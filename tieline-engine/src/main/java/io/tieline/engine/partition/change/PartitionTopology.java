@@ -12,9 +12,13 @@ import java.util.TreeMap;
  * The actors and links of one partition.
  *
  * @param rules the actor of each rule, by the rule's name
+ * @param sourceCount includes the sources that {@code views} does not list
  */
 public record PartitionTopology(
-    List<ViewEntry> views, List<SiteLink> siteLinks, Map<String, ActorAddress> rules) {
+    List<ViewEntry> views,
+    List<SiteLink> siteLinks,
+    Map<String, ActorAddress> rules,
+    int sourceCount) {
   public WireWriter write(WireWriter output) {
     return output
         .writeList(views, ViewEntry::write)
@@ -22,7 +26,8 @@ public record PartitionTopology(
         .writeList(
             rules.entrySet(),
             (writer, rule) ->
-                MapCodec.writeAddress(writer.writeString(rule.getKey()), rule.getValue()));
+                MapCodec.writeAddress(writer.writeString(rule.getKey()), rule.getValue()))
+        .writeVarLong(sourceCount);
   }
 
   public static PartitionTopology read(WireReader input) {
@@ -32,6 +37,6 @@ public record PartitionTopology(
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       rules.put(input.readString(), MapCodec.readAddress(input));
     }
-    return new PartitionTopology(views, siteLinks, rules);
+    return new PartitionTopology(views, siteLinks, rules, input.readVarInt());
   }
 }

@@ -25,9 +25,13 @@ final class BatchSorter {
   private int[] keyOffsets = new int[0];
   private int[] keys = new int[0];
 
-  /** The sorter is valid for one topology of {@code graph}. */
   BatchSorter(ActorGraph graph) {
     this.graph = graph;
+  }
+
+  /** Call this after a source has changed its view. */
+  void discardKeys() {
+    keyOffsets = new int[0];
   }
 
   /**

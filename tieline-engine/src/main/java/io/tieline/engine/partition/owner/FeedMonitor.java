@@ -7,6 +7,7 @@ import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.FeedTable.Feed;
 import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.StaleReason;
@@ -33,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * until each has confirmed again or is logged as lost. It waits long enough that an ordinary
  * failover changes no value, but not until the proofs that readers retain have expired.
  *
- * <p>A transit feed (see {@link FeedTable}) keeps the proof that its feed had at the freeze. After
- * an import it has none, like a new feed.
+ * <p>A transit feed (see {@link FeedTable}) keeps the proof that its feed had at the freeze, also
+ * across an import.
  */
 final class FeedMonitor {
 
@@ -95,6 +96,7 @@ final class FeedMonitor {
   /** The feeds that were proposed as lost, until the published rows count their sources. */
   private final Set<String> unpublishedLosses = new HashSet<>();
 
+  ImportedProofs importedProofs = new ImportedProofs();
   private final List<TokenRange> formerRanges = new ArrayList<>();
   private long tokenOffset;
   private long firstTokenNs;
@@ -150,24 +152,52 @@ final class FeedMonitor {
     importNumber = predecessor.importNumber;
     releaseVersion = predecessor.releaseVersion;
     releaseNs = predecessor.releaseNs;
+    importedProofs = predecessor.importedProofs;
     formerRanges.addAll(predecessor.formerRanges);
+    proofs.clear();
     predecessor.proofs.forEach((name, proof) -> {
-      Feed feed = feeds.findFeed(name);
-      if (feed == null || !feed.isTransitFeed()) {
-        FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
-        continued.confirmedNs = proof.confirmedNs;
-        continued.validSinceNs = proof.validSinceNs;
-        continued.restorable = proof.restorable;
-        continued.provenNs = proof.provenNs;
-        proofs.put(name, continued);
-      }
+      FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
+      continued.confirmedNs = proof.confirmedNs;
+      continued.validSinceNs = proof.validSinceNs;
+      continued.restorable = proof.restorable;
+      continued.provenNs = proof.provenNs;
+      proofs.put(name, continued);
     });
+    for (int id = 0; id < feeds.getIdBound(); id++) {
+      onSourceImported(id);
+    }
+  }
+
+  /** Lowers the proof of a transit feed to the one that its imported sources had. */
+  void onSourceImported(int feedId) {
+    Feed feed = feeds.findFeed(feedId);
+    if (feed != null && feed.isTransitFeed()) {
+      FeedProof local = proofs.getOrDefault(feed.getName(), proofs.get(feed.getWriterName()));
+      FeedProof proof = createUnconfirmedProof();
+      proof.confirmedNs =
+          Math.min(
+              importedProofs.getTimeNs(feed.getName()),
+              local == null ? Long.MAX_VALUE : getPublishedNs(local));
+      proof.provenNs = proof.confirmedNs;
+      proofs.put(feed.getName(), proof);
+    }
+  }
+
+  List<TransitAge> listTransitAges() {
+    List<TransitAge> ages = new ArrayList<>();
     for (int id = 0; id < feeds.getIdBound(); id++) {
       Feed feed = feeds.findFeed(id);
       if (feed != null && feed.isTransitFeed()) {
-        proofs.put(feed.getName(), createUnconfirmedProof());
+        long timeNs = getFeedProof(feed).confirmedNs;
+        ages.add(
+            new TransitAge(
+                feed.getName(),
+                timeNs == Proof.NO_TIME
+                    ? TransitAge.UNKNOWN
+                    : ClockDrift.getUpperBound(log.getNowNs() - timeNs)));
       }
     }
+    return ages;
   }
 
   TokenRange getTokenRange() {
@@ -179,7 +209,7 @@ final class FeedMonitor {
     formerRanges.add(range);
   }
 
-  private long findIssueTimeNs(long token) {
+  long findIssueTimeNs(long token) {
     long timeNs = token - tokenOffset;
     if (timeNs >= firstTokenNs && timeNs <= log.getNowNs()) {
       return timeNs;
@@ -276,10 +306,11 @@ final class FeedMonitor {
       proof.provenNs = publishedNs;
     }
     long referenceNs = proof.provenNs == Proof.NO_TIME ? proof.firstSeenNs : proof.provenNs;
+    // An import must not lower the owners' time, or readers would retain their earlier feed time.
     long limitNs =
         referenceNs == Proof.NO_TIME
             ? Proof.NO_TIME
-            : referenceNs + scaleTimeoutNs(MAX_LEAD_PERCENT);
+            : Math.max(proof.firstSeenNs, referenceNs + scaleTimeoutNs(MAX_LEAD_PERCENT));
     // A new or transit feed has no estimate, so that readers retain no earlier feed time for it.
     long unconfirmedEstimateMs = proof.firstSeenNs == Proof.NO_TIME ? inheritedProofWallClockMs : 0;
     long estimateMs = feed.isLost() ? feed.getProofWallClockMs() : unconfirmedEstimateMs;

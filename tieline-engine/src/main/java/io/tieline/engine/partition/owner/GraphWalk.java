@@ -126,7 +126,10 @@ public final class GraphWalk {
     visitor.startSlice();
     for (int remaining = SLICE_ACTOR_COUNT; remaining > 0; remaining--) {
       if (handleIndex < handles.size()) {
-        visitor.visitSource(handles.getInt(handleIndex++));
+        int handle = handles.getInt(handleIndex++);
+        if (!graph.getSources().isRemoved(handle)) {
+          visitor.visitSource(handle);
+        }
         if (handleIndex == handles.size() && enteredView >= 0) {
           visitor.leaveView(enteredView);
         }
@@ -156,7 +159,10 @@ public final class GraphWalk {
     }
     if (visitor.enterView(pending.view(), path)) {
       enteredView = pending.view();
-      handles = node.sources();
+      // An edit between two slices may change the list.
+      handles =
+          new IntArrayList(
+              node.sources().toIntArray(), node.sources().size(), IntArrayList.DEFAULT_NULL_VALUE);
       handleIndex = 0;
     }
   }

@@ -3,8 +3,10 @@ package io.tieline.engine.partition.owner;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.GraphObserver;
+import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.protocol.link.ObservableRowTable;
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,10 +24,10 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   private static final class Slot {
     private final ActorAddress address;
     private final int number;
-    private final boolean source;
+    private boolean source;
 
     /** The source handle or view index; {@link #NONE} if the partition lacks the actor. */
-    private final int handle;
+    private int handle;
 
     private int referenceCount;
     private int feedId;
@@ -41,6 +43,9 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   private final ActorGraph graph;
   private final ProofGroups groups;
+  private final FeedMonitor feeds;
+  private final BatchSorter sorter;
+  private final WithheldViews withheldViews;
   private final List<@Nullable Slot> slots = new ArrayList<>();
   private final IntArrayList freeNumbers = new IntArrayList();
   private final Map<ActorAddress, Slot> slotsByAddress = new HashMap<>();
@@ -50,7 +55,11 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   /** The view of each slot, or {@link #NONE}; spares a sweep a cache miss on each {@link Slot}. */
   private final IntArrayList viewsBySlot = new IntArrayList();
 
-  OwnedRowTable(ActorGraph graph, ProofGroups groups) {
+  OwnedRowTable(
+      ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds, BatchSorter sorter) {
+    this.feeds = feeds;
+    this.sorter = sorter;
+    withheldViews = new WithheldViews(log);
     this.graph = graph;
     this.groups = groups;
     slotsByView = new int[graph.getViews().getCount()];
@@ -105,9 +114,11 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   @Override
   public State getState(int number) {
-    return viewsBySlot.getInt(number) != NONE || getSlot(number).source
-        ? State.PRESENT
-        : State.GONE;
+    int view = viewsBySlot.getInt(number);
+    if (view != NONE) {
+      return withheldViews.containsView(view) ? State.PENDING : State.PRESENT;
+    }
+    return getSlot(number).source ? State.PRESENT : State.GONE;
   }
 
   @Override
@@ -179,6 +190,9 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   @Override
   public void onViewPublished(int view, long changedMask) {
+    if ((changedMask & 1L << RowLayout.TOPOLOGY_VERSION) != 0) {
+      withheldViews.setWithheld(view, graph.getViews().hasMixedInputs(view));
+    }
     if (slotsByView[view] != NONE) {
       notifyValuesChanged(slotsByView[view], changedMask);
     }
@@ -187,6 +201,48 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   @Override
   public void onFeedChanged(int view, int oldFeedId, int feedId) {
     groups.onFeedChanged(view, oldFeedId, feedId);
+  }
+
+  @Override
+  public void onSourceAddedOrRemoved(ActorAddress address) {
+    int handle = graph.findHandle(graph.getSettings().findTypeIndex(address.type()), address.id());
+    if (handle != NONE) {
+      feeds.onSourceImported(graph.getSources().getFeedId(handle));
+    }
+    Slot slot = slotsByAddress.get(address);
+    if (slot == null) {
+      return;
+    }
+    if (handle == NONE) {
+      slotsBySource.remove(slot.handle);
+    } else {
+      slotsBySource.put(handle, slot.number);
+    }
+    slot.source = handle != NONE;
+    slot.handle = handle;
+    notifySlotChanged(slot.number);
+  }
+
+  @Override
+  public void onViewEdited(int view) {
+    groups.markOutdated(view);
+    sorter.discardKeys();
+  }
+
+  /** Withholds the views that became mixed when the graph replaced one with {@code formerViews}. */
+  void withholdMixedViews(ViewTable formerViews) {
+    ViewTable views = graph.getViews();
+    for (int view = 0; view < views.getCount(); view++) {
+      if (views.hasMixedInputs(view)) {
+        int formerView = formerViews.findOwnedView(views.getNode(view).address());
+        withheldViews.setWithheld(
+            view, formerView >= 0 && !formerViews.hasMixedTopology(formerView));
+      }
+    }
+  }
+
+  void publishExpiredViews() {
+    withheldViews.removeExpiredViews(view -> onViewPublished(view, 0));
   }
 
   private Slot getSlot(int number) {

@@ -116,8 +116,8 @@ public final class PartitionOwner implements IngestTarget {
     inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
     newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
-    table = new OwnedRowTable(graph, groups);
     sorter = new BatchSorter(graph);
+    table = new OwnedRowTable(graph, log, groups, feeds, sorter);
     graph.setObserver(table);
     progressTimer = loop.createTimer(this::onProgress);
     checkTimer = loop.createTimer(this::checkExpiry);
@@ -134,9 +134,10 @@ public final class PartitionOwner implements IngestTarget {
     feeds.addFormerRange(range);
   }
 
-  /** Keeps the feeds' proofs of the owner that this leader closed for a topology edit. */
-  public void continueFeedsFrom(PartitionOwner predecessor) {
+  /** Continues from the owner that this leader closed for a topology edit. */
+  public void continueFrom(PartitionOwner predecessor) {
     feeds.continueFrom(predecessor.feeds);
+    table.withholdMixedViews(predecessor.graph.getViews());
   }
 
   /** Returns whether the first tick is applied and published, so that rows may be served. */
@@ -260,6 +261,19 @@ public final class PartitionOwner implements IngestTarget {
     feedRemovals.removeFeed(feed, FeedStatus.RETIRED, callback);
   }
 
+  public List<TransitAge> listTransitAges() {
+    return feeds.listTransitAges();
+  }
+
+  /**
+   * Takes the {@code ages} that held in the partition {@code originId} when this owner issued
+   * {@code token}.
+   */
+  public void importTransitAges(int originId, long token, List<TransitAge> ages) {
+    feeds.importedProofs.startChange(change.getStatus().changeId(), change.listOriginIds());
+    feeds.importedProofs.addOrigin(originId, feeds.findIssueTimeNs(token), ages);
+  }
+
   public List<FeedSummary> listFeeds() {
     return feeds.listFeeds();
   }
@@ -310,6 +324,7 @@ public final class PartitionOwner implements IngestTarget {
     inputs.onProgress();
     groups.renewProofs(createOwnerProof());
     newLinks.proposeProvenViews();
+    table.publishExpiredViews();
     table.notifyUpdate();
   }
 

@@ -91,6 +91,10 @@ final class ProofGroups {
     }
   }
 
+  void markOutdated(int view) {
+    outdatedViews.set(view);
+  }
+
   /** Regroups the outdated views, passing each whose group changed to {@code listener}. */
   void regroupViews(IntConsumer listener) {
     for (int view = outdatedViews.nextSetBit(0); view >= 0; view = outdatedViews.nextSetBit(0)) {

@@ -188,7 +188,10 @@ final class ViewInspector {
         String feedText =
             feed == null
                 ? "without a feed"
-                : "behind the " + (feed.isLost() ? "lost" : "healthy") + " feed " + feed.getName();
+                : "behind the "
+                    + (feed.isLost() ? "lost" : "healthy")
+                    + " feed "
+                    + feed.getWriterName();
         String examples =
             silent.stream()
                 .limit(MAX_EXAMPLE_COUNT)

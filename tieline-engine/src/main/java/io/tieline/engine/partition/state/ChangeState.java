@@ -59,6 +59,15 @@ public final class ChangeState {
     return getEdit().schedule();
   }
 
+  /** Returns the partitions from which the prepared edit imports actors. */
+  public Set<Integer> listOriginIds() {
+    return getEdit().arrivals().stream().map(Move::peerId).collect(Collectors.toSet());
+  }
+
+  public boolean isEditInPlace() {
+    return edit != null && edit.inPlace();
+  }
+
   /** Returns the actors that a staged edit will remove or move away. */
   Set<ActorAddress> listDepartingActors() {
     return edit == null || !status.phase().isBefore(Phase.ACTIVATED)
@@ -127,7 +136,11 @@ public final class ChangeState {
   private void prepareEdit(
       ActorGraph graph, RuleBook rules, Function<PartitionEdit, Set<ActorAddress>> actorLister) {
     PartitionEdit staged = PartitionEdit.read(new WireReader(editBytes));
-    new GraphEditor(graph, staged).validateEdit();
+    if (staged.inPlace()) {
+      new InPlaceEditor(graph, staged).validateEdit();
+    } else {
+      new GraphEditor(graph, staged).validateEdit();
+    }
     RuleBook.checkRemovals(rules.listRuleActors(), actorLister.apply(staged));
     edit = staged;
     status = status.withPhase(Phase.PREPARED);
@@ -188,12 +201,12 @@ public final class ChangeState {
       case COMMITTED -> requirePhase(Phase.PREPARED, Phase.PREPARED);
       case FROZEN -> {
         requirePhase(Phase.PREPARED, Phase.COMMITTED);
-        GraphEditor.freezeSources(
+        SourceEditor.freezeSources(
             graph, getEdit().selectActors(getEdit().departures(), true), startsTransit);
       }
       case DELEGATED -> {
         requirePhase(Phase.FROZEN, Phase.FROZEN);
-        GraphEditor.freezeSources(
+        SourceEditor.freezeSources(
             graph, getEdit().selectActors(getEdit().departures(), false), startsTransit);
       }
       case SEALED -> {
@@ -209,12 +222,12 @@ public final class ChangeState {
       }
       case SITE_RELEASED -> {
         requirePhase(Phase.ACTIVATED, Phase.ACTIVATED);
-        GraphEditor.releaseSources(
+        SourceEditor.releaseSources(
             graph, new HashSet<>(getEdit().selectActors(getEdit().arrivals(), true)));
       }
       case RELEASED, FINISHED -> {
         requirePhase(Phase.SITE_RELEASED, Phase.RELEASED);
-        GraphEditor.releaseSources(graph, Set.of());
+        SourceEditor.releaseSources(graph, Set.of());
         if (phase == Phase.FINISHED) {
           discardEdit();
         }
@@ -247,11 +260,16 @@ public final class ChangeState {
     if (status.phase() != Phase.SEALED) {
       return graph;
     }
-    ActorGraph edited = new GraphEditor(graph, getEdit()).applyEdit(imports, index);
+    ActorGraph edited = graph;
+    if (getEdit().inPlace()) {
+      new InPlaceEditor(graph, getEdit()).applyEdit(imports, index);
+    } else {
+      edited = new GraphEditor(graph, getEdit()).applyEdit(imports, index);
+      siteLinks = getEdit().siteLinks();
+    }
     imports.clear();
     importedFeeds.clear();
     rules.completeMoves(index);
-    siteLinks = getEdit().siteLinks();
     status = status.withPhase(Phase.ACTIVATED);
     return edited;
   }

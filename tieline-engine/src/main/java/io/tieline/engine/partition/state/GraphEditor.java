@@ -7,20 +7,16 @@ import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a {@link PartitionEdit}. The result is a new graph with a new {@link ViewTable} over the
- * same sources, so view indexes change and handles do not. A removed source keeps its handle as a
- * tombstone, which only the same id can take again.
+ * Applies a {@link PartitionEdit} that changes views or links. The result is a new graph with a new
+ * {@link ViewTable} over the same sources, so view indexes change and handles do not.
  */
 final class GraphEditor {
   private final ActorGraph graph;
@@ -57,106 +53,18 @@ final class GraphEditor {
         viewIndexes, view -> views.findOwnedView(graph.getViews().getNode(view).address()));
   }
 
-  /** Lists the views of {@code graph}, each with all of its sources or with none. */
-  static List<ViewEntry> listViews(ActorGraph graph, boolean listsSources) {
-    ViewTable views = graph.getViews();
-    SourceTable sources = graph.getSources();
-    List<ViewEntry> entries = new ArrayList<>();
-    for (int view = 0; view < views.getCount(); view++) {
-      ViewNode node = views.getNode(view);
-      String sourceType =
-          node.sources().isEmpty()
-              ? ""
-              : graph.types.getSchema(sources.getTypeIndex(node.sources().getInt(0))).name();
-      entries.add(
-          new ViewEntry(
-              node.address(),
-              node.remotePartitionId(),
-              views.topologyVersions[view],
-              ViewEntry.trimParameters(views.listParameters(view)),
-              List.copyOf(node.inputs()),
-              sourceType,
-              listsSources ? node.sources().stream().map(sources::getId).toList() : List.of()));
-    }
-    return entries;
-  }
-
   /** Throws {@link IllegalArgumentException} unless the edit accounts for every actor once. */
   void validateEdit() {
-    Set<ActorAddress> named = new HashSet<>();
-    for (ViewEntry entry : edit.views()) {
-      requireCondition(
-          entry.isRemote() || named.add(entry.address()), entry.address(), "is listed twice");
-      for (ActorAddress source : entry.listSources()) {
-        requireCondition(
-            !entry.isRemote()
-                && graph.isSourceType(getTypeIndex(source.type()))
-                && ActorAddress.isValidId(source.id()),
-            source,
-            "is not a valid source");
-        requireCondition(named.add(source), source, "is listed twice");
-      }
-    }
-    for (Move move : edit.arrivals()) {
-      ActorAddress arrival = move.address();
-      requireCondition(
-          named.contains(arrival) && graph.findHandle(arrival) < 0, arrival, "cannot arrive");
-    }
-    for (Move departure : edit.departures()) {
-      requireCondition(
-          graph.findHandle(departure.address()) >= 0 && named.add(departure.address()),
-          departure.address(),
-          "cannot depart");
-    }
+    Set<ActorAddress> named = SourceEditor.validateActors(graph, edit);
     for (int view = 0; view < viewIndexes.length; view++) {
       ViewNode node = graph.getViews().getNode(view);
       if (viewIndexes[view] < 0 && !node.isRemote()) {
-        requireCondition(named.contains(node.address()), node.address(), "is missing");
+        SourceEditor.requireCondition(named.contains(node.address()), node.address(), "is missing");
         node.sources()
             .forEachInt(handle -> {
               ActorAddress source = graph.getSourceAddress(handle);
-              requireCondition(named.contains(source), source, "would have no view");
+              SourceEditor.requireCondition(named.contains(source), source, "would have no view");
             });
-      }
-    }
-  }
-
-  /**
-   * Freezes the sources that move, and those that could change the fields of a view that moves.
-   *
-   * @param startsTransit false for a command of release 0.1.0, which had no transit feeds
-   */
-  static void freezeSources(
-      ActorGraph graph, List<ActorAddress> movingActors, boolean startsTransit) {
-    IntConsumer freezer =
-        handle -> {
-          graph.getSources().freezeSource(handle);
-          if (startsTransit) {
-            graph.statuses.startTransit(handle, graph.getNewestVersion());
-          }
-        };
-    for (ActorAddress actor : movingActors) {
-      int view = graph.getViews().findOwnedView(actor);
-      if (view >= 0) {
-        graph.getViews().getNode(view).sources().forEachInt(freezer);
-      } else {
-        freezer.accept(graph.findHandle(actor));
-      }
-    }
-  }
-
-  /** Lets every frozen source accept events again, except those in {@code excludedActors}. */
-  static void releaseSources(ActorGraph graph, Set<ActorAddress> excludedActors) {
-    SourceTable sources = graph.getSources();
-    for (int handle = 0; handle < sources.getCount(); handle++) {
-      if ((sources.getMetadata(handle) & (SourceTable.FROZEN | SourceTable.REMOVED))
-              == SourceTable.FROZEN
-          && !excludedActors.contains(graph.getSourceAddress(handle))) {
-        sources.unfreezeSource(handle);
-        FeedTable.Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
-        if (feed != null && feed.isTransitFeed()) {
-          feed.releaseVersion = graph.getNewestVersion();
-        }
       }
     }
   }
@@ -200,11 +108,7 @@ final class GraphEditor {
     SourceTable sources = graph.getSources();
     for (Move departure : edit.departures()) {
       if (graph.getViews().findOwnedView(departure.address()) < 0) {
-        int handle = graph.findHandle(departure.address());
-        edited.statuses.setStatus(
-            handle, SourceTable.SILENT | SourceTable.FROZEN | SourceTable.REMOVED);
-        sources.sequences.removeSource(handle);
-        sources.tombstoneCount++;
+        SourceEditor.removeSource(edited, graph.findHandle(departure.address()));
       }
     }
     for (int handle = 0; handle < sources.getCount(); handle++) {
@@ -215,22 +119,14 @@ final class GraphEditor {
               ? 0
               : Math.max(0, viewIndexes[SourceTable.extractView(sources.getMetadata(handle))]));
     }
-    SourceCursor cursor = new SourceCursor(sources, graph.types);
+
     for (int view = 0; view < views.getCount(); view++) {
       for (ActorAddress address : edit.views().get(view).listSources()) {
         int handle = graph.findHandle(address);
         if (handle >= 0) {
           sources.setView(handle, view);
-          continue;
-        }
-        int typeIndex = getTypeIndex(address.type());
-        handle = sources.addOrRestoreSource(typeIndex, view, address.id());
-        sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
-        ActorState state = imports.get(address);
-        if (state == null) {
-          graph.types.getSourceType(typeIndex).initializeRow(cursor.moveTo(handle));
         } else {
-          state.importSource(edited, handle);
+          SourceEditor.addSource(edited, address, view, imports.get(address), version);
         }
       }
     }
@@ -292,11 +188,5 @@ final class GraphEditor {
 
   private int getTypeIndex(String typeName) {
     return DefinitionCodec.getTypeIndex(graph.getSettings(), typeName);
-  }
-
-  private static void requireCondition(boolean condition, ActorAddress address, String problem) {
-    if (!condition) {
-      throw new IllegalArgumentException("invalid edit: " + address + " " + problem);
-    }
   }
 }

@@ -1,6 +1,8 @@
 package io.tieline.engine.partition.state;
 
-/** Follows the changes of an {@link ActorGraph} at its owner. It must not call the graph. */
+import io.tieline.api.ActorAddress;
+
+/** Follows the changes of an {@link ActorGraph} at its owner. It must not change the graph. */
 public interface GraphObserver {
   /** The observer of a follower. */
   GraphObserver NONE = new GraphObserver() {};
@@ -21,4 +23,10 @@ public interface GraphObserver {
 
   /** {@link SourceTable#getFeedId} changed for one of the view's sources. */
   default void onFeedChanged(int view, int oldFeedId, int feedId) {}
+
+  /** An edit in place has given the source a handle, or taken it away. */
+  default void onSourceAddedOrRemoved(ActorAddress address) {}
+
+  /** An edit in place has changed the view's sources or parameters. */
+  default void onViewEdited(int view) {}
 }

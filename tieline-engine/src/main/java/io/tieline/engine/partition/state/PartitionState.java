@@ -1,15 +1,19 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.change.PartitionTopology;
+import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.engine.rule.RuleBook;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,9 +69,24 @@ public final class PartitionState {
   /** Describes an activated partition. */
   public PartitionTopology describeTopology(boolean listsSources) {
     return new PartitionTopology(
-        GraphEditor.listViews(Objects.requireNonNull(graph), listsSources),
+        TopologyLister.listViews(Objects.requireNonNull(graph), listsSources),
         change.getSiteLinks(),
-        rules.listRuleActors());
+        rules.listRuleActors(),
+        graph.getSourceCount());
+  }
+
+  /**
+   * Describes what a change of {@code actors} affects; see {@link TopologyLister#listAncestors}.
+   */
+  public PartitionTopology describeAncestors(List<ActorAddress> actors) {
+    List<ViewEntry> views = TopologyLister.listAncestors(Objects.requireNonNull(graph), actors);
+    Set<ActorAddress> addresses =
+        views.stream().map(ViewEntry::address).collect(Collectors.toSet());
+    return new PartitionTopology(
+        views,
+        change.getSiteLinks().stream().filter(link -> addresses.contains(link.input())).toList(),
+        rules.listRuleActors(),
+        graph.getSourceCount());
   }
 
   public RuleBook getRules() {

@@ -210,6 +210,7 @@ public final class SourceTable {
       return addSource(
           typeIndex, view, new WireReader(new WireWriter().writeString(id).toByteArray()));
     }
+    tombstoneCount--;
     Arrays.fill(rows, handle * stride, (handle + 1) * stride, 0);
     rows[handle * stride + METADATA] = view | (long) typeIndex << TYPE_SHIFT | SILENT;
     return handle;

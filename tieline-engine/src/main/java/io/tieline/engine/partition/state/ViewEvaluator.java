@@ -191,6 +191,15 @@ final class ViewEvaluator {
     }
   }
 
+  /** Recomputes an owned view whose sources or parameters have changed. */
+  void recomputeView(int view, long version) {
+    markDirty(view, version);
+    cursor.moveTo(view);
+    cursor.clearSums();
+    cursor.clearExtremes();
+    initializeView(view, version);
+  }
+
   /** Accumulates every input of a view that has none accumulated yet. */
   void initializeView(int view, long version) {
     derivedChanges.resize();

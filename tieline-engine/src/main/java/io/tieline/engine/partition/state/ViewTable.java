@@ -37,7 +37,7 @@ public final class ViewTable {
 
   static final int FIRST_FIELD = ROW + RowLayout.FIRST_FIELD;
 
-  private static final int MAX_PARAMETER_COUNT = 48;
+  static final int MAX_PARAMETER_COUNT = 48;
 
   final int stride;
   long[] working = new long[0];
@@ -98,6 +98,11 @@ public final class ViewTable {
   }
 
   /** Returns whether the inputs of the view disagree on the topology. */
+  public boolean hasMixedInputs(int view) {
+    return getRowTopologyVersion(view) == RowLayout.MIXED_TOPOLOGY;
+  }
+
+  /** Returns whether the view has mixed inputs, or may be behind its former owner. */
   public boolean hasMixedTopology(int view) {
     return getRowTopologyVersion(view) < 0;
   }
@@ -293,6 +298,13 @@ public final class ViewTable {
       working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = NULL;
     }
     silenceDeadlinesMs[view] = Long.MAX_VALUE;
+  }
+
+  void setParameters(int view, List<Long> values) {
+    readParameters(
+        view,
+        new WireReader(
+            new WireWriter().writeList(values, WireWriter::writeSignedVarLong).toByteArray()));
   }
 
   private void readParameters(int view, WireReader input) {

@@ -3,12 +3,19 @@ package io.tieline.testkit.bench.scenario;
 import io.tieline.admin.AdminSession;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
+import io.tieline.api.TopologyChanges;
 import io.tieline.devtools.local.LocalNetwork;
+import io.tieline.engine.rule.Rule;
+import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.rule.RuleStatus;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;
+import io.tieline.grid.topology.MeterChanges;
 import io.tieline.grid.topology.Topology;
+import io.tieline.grid.topology.TopologyWriter;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.link.ViewSubscription;
@@ -19,6 +26,8 @@ import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.SubscriberGroup;
 import io.tieline.testkit.bench.Window;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,11 +41,13 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
- * Changes the topology under load: a dry run, 10 moved meters, 5% moved meters, and 10 moved meters
- * during a cut. The meters stay in their regions, and return before the views are checked.
+ * Changes the topology under load: a dry run, 10 moved meters, the same every second, 5% moved
+ * meters, and 10 moved meters during a cut. The meters stay in their regions, and return before the
+ * views are checked.
  */
 final class TopologyScenario implements Scenario {
   private static final int SMALL_MOVE_COUNT = 10;
+  private static final int REPEATED_CHANGE_COUNT = 20;
   private static final int LARGE_MOVE_PERCENT = 5;
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
 
@@ -55,11 +66,16 @@ final class TopologyScenario implements Scenario {
     }
   }
 
+  private interface Planner {
+    TopologyPlan createPlan() throws IOException, InterruptedException;
+  }
+
   private static final class Run {
     private final BenchOptions options;
     private final Map<String, String> settings;
     private final Harness harness;
     private final AdminSession session;
+    private final ClusterMap map;
     private final TopologyEditor editor;
     private final List<String> sites;
     private final List<SubscriberGroup> groups;
@@ -77,7 +93,7 @@ final class TopologyScenario implements Scenario {
       topology = harness.getTopology();
       sites = options.shape().listSites();
       random = new SplittableRandom(options.shape().seed());
-      ClusterMap map = session.fetchMap(List.of(harness.getNodes().getFirst().httpUrl()));
+      map = session.fetchMap(List.of(harness.getNodes().getFirst().httpUrl()));
       editor =
           session.runOperation(
               admin -> CompletableFuture.completedFuture(new TopologyEditor(admin, map)));
@@ -89,11 +105,14 @@ final class TopologyScenario implements Scenario {
 
     Report measureChanges() throws IOException, InterruptedException {
       waitUntilCurrent(new Stopwatch());
-      measureChange("dry_run", false);
-      moveMeters(SMALL_MOVE_COUNT, sites);
-      measureChange("small", true);
+      Graph unchanged = GridGraph.build(topology, settings);
+      measureChange("dry_run", () -> planChange(unchanged));
+      TopologyChanges small = createSmallChange();
+      measureChange("small", () -> session.runOperation(admin -> editor.planChangesOnce(small)));
+      measureRepeatedChanges();
       moveMeters(options.shape().meterCount() / 100 * LARGE_MOVE_PERCENT, sites);
-      Measurement measurement = measureChange("large", true);
+      Graph large = GridGraph.build(topology, settings);
+      Measurement measurement = measureChange("large", () -> planChange(large));
       measureRepair();
       topology = harness.getTopology();
       applyPlan(planChange(GridGraph.build(topology, settings)));
@@ -105,17 +124,16 @@ final class TopologyScenario implements Scenario {
               Collections.max(figures.values()), "the copies did not all recover"));
     }
 
-    private Measurement measureChange(String name, boolean applies)
+    private Measurement measureChange(String name, Planner planner)
         throws IOException, InterruptedException {
       options.progress().accept("measuring the change '" + name + "'");
-      Graph target = GridGraph.build(topology, settings);
       Window window = harness.openWindow();
       try (StaleTimeSampler sampler = new StaleTimeSampler(subscriptions)) {
         long startNs = System.nanoTime();
-        TopologyPlan plan = planChange(target);
+        TopologyPlan plan = planner.createPlan();
         long plannedNs = System.nanoTime();
         figures.put(name + "_plan_ms", (plannedNs - startNs) / 1e6);
-        if (applies) {
+        if (!plan.isEmpty()) {
           applyPlan(plan);
           figures.put(name + "_apply_ms", (System.nanoTime() - plannedNs) / 1e6);
         }
@@ -128,6 +146,85 @@ final class TopologyScenario implements Scenario {
       Measurement measurement = window.close(Harness.MARKER_TIMEOUT);
       figures.put(name + "_ack_max_ms", measurement.getAckLatencyMs(100));
       return measurement;
+    }
+
+    /** Moves meters every second, while a disarmed rule holds on each region. */
+    private void measureRepeatedChanges() throws IOException, InterruptedException {
+      options.progress().accept("measuring a change every second");
+      List<TopologyChanges> changes = new ArrayList<>();
+      while (changes.size() < REPEATED_CHANGE_COUNT) {
+        changes.add(createSmallChange());
+      }
+      replaceRules(
+          topology.listRegionIds().stream()
+              .map(id ->
+                  new Rule(
+                      "hold-" + id,
+                      new ActorAddress(GridTypes.REGION, id),
+                      "power_w",
+                      1,
+                      0,
+                      600_000,
+                      false,
+                      "",
+                      60_000))
+              .toList());
+      Thread.sleep(SETTLING_TIME);
+      Window window = harness.openWindow();
+      long startNs = System.nanoTime();
+      List<Double> durationsMs = new ArrayList<>();
+      for (TopologyChanges change : changes) {
+        long changeNs = System.nanoTime();
+        applyPlan(session.runOperation(admin -> editor.planChangesOnce(change)));
+        durationsMs.add((System.nanoTime() - changeNs) / 1e6);
+        Thread.sleep(
+            Duration.ofSeconds(durationsMs.size()).minusNanos(System.nanoTime() - startNs));
+      }
+      long elapsedMs = (System.nanoTime() - startNs) / 1_000_000;
+      List<RuleStatus> rules =
+          session.runOperation(admin -> new RuleAdministration(admin, map).listRules()).rules();
+      Measurement measurement = window.close(Harness.MARKER_TIMEOUT);
+      replaceRules(List.of());
+      Collections.sort(durationsMs);
+      figures.put("repeated_median_ms", durationsMs.get(durationsMs.size() / 2));
+      figures.put("repeated_max_ms", durationsMs.getLast());
+      figures.put("repeated_lag_p99_ms", measurement.getLagMs(99));
+      figures.put(
+          "repeated_stale_read_percent",
+          100.0 * measurement.staleReadCount() / measurement.readCount());
+      // Each hold started SETTLING_TIME earlier, which is more than its pauses may total.
+      figures.put(
+          "repeated_reset_hold_count",
+          (double) topology.listRegionIds().size()
+              - rules.stream().filter(rule -> rule.holdElapsedMs() >= elapsedMs).count());
+    }
+
+    private void replaceRules(List<Rule> rules) throws IOException, InterruptedException {
+      session.runOperation(admin ->
+          new RuleAdministration(admin, map).replaceRules(rules).thenApply(ignored -> true));
+    }
+
+    /** Moves some meters, and returns that as {@code topology apply --changes} reads it. */
+    private TopologyChanges createSmallChange() throws IOException {
+      List<Transformer> former = topology.transformers();
+      moveMeters(SMALL_MOVE_COUNT, sites);
+      List<Transformer> gains = new ArrayList<>();
+      for (int index = 0; index < former.size(); index++) {
+        Transformer transformer = topology.transformers().get(index);
+        List<String> formerIds = former.get(index).meterIds();
+        if (!transformer.meterIds().equals(formerIds)) {
+          gains.add(
+              transformer.withMeterIds(
+                  transformer.meterIds().stream().filter(id -> !formerIds.contains(id)).toList()));
+        }
+      }
+      Path file = Files.createTempFile("tieline-changes", ".csv");
+      try {
+        TopologyWriter.write(new Topology(gains), Files.newBufferedWriter(file));
+        return MeterChanges.read(file, sites, settings);
+      } finally {
+        Files.delete(file);
+      }
     }
 
     private void measureRepair() throws IOException, InterruptedException {

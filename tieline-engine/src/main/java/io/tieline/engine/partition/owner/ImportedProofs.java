@@ -1,0 +1,44 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.protocol.link.Proof;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The proofs that the sources of the present change had at their former owners, on this owner's
+ * clock. They are not logged, so after a change of owner they are unknown.
+ */
+final class ImportedProofs {
+  private final Map<String, Long> timesNs = new HashMap<>();
+  private @Nullable Set<Integer> missingOriginIds;
+  private long changeId;
+
+  /** Discards the proofs of any other change. */
+  void startChange(long newChangeId, Set<Integer> originIds) {
+    if (missingOriginIds == null || changeId != newChangeId) {
+      changeId = newChangeId;
+      missingOriginIds = new HashSet<>(originIds);
+      timesNs.clear();
+    }
+  }
+
+  /** Adds the {@code ages} that all transit feeds of a partition had at {@code timeNs}. */
+  void addOrigin(int originId, long timeNs, List<TransitAge> ages) {
+    if (timeNs != Proof.NO_TIME && missingOriginIds != null && missingOriginIds.remove(originId)) {
+      ages.forEach(age ->
+          timesNs.merge(
+              age.name(), age.ageNs() < 0 ? Proof.NO_TIME : timeNs - age.ageNs(), Math::min));
+    }
+  }
+
+  /** Returns the oldest proof of a transit feed, or {@link Proof#NO_TIME}. */
+  long getTimeNs(String name) {
+    return missingOriginIds != null && missingOriginIds.isEmpty()
+        ? timesNs.getOrDefault(name, Proof.NO_TIME)
+        : Proof.NO_TIME;
+  }
+}

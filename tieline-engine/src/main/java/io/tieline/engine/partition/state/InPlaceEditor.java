@@ -1,0 +1,101 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.partition.change.PartitionEdit.Move;
+import io.tieline.engine.partition.change.ViewEntry;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Applies a {@link PartitionEdit} that keeps all views and links. View indexes stay valid, so the
+ * owner keeps serving, and only the views whose sources or parameters change are recomputed.
+ */
+final class InPlaceEditor {
+  private final ActorGraph graph;
+  private final PartitionEdit edit;
+  private final SourceTable sources;
+  private final ViewTable views;
+  private final BitSet changedViews = new BitSet();
+
+  InPlaceEditor(ActorGraph graph, PartitionEdit edit) {
+    this.graph = graph;
+    this.edit = edit;
+    sources = graph.getSources();
+    views = graph.getViews();
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the edit fits the graph. */
+  void validateEdit() {
+    SourceEditor.validateActors(graph, edit);
+    for (ViewEntry entry : edit.views()) {
+      int view = views.findView(entry.address());
+      SourceEditor.requireCondition(
+          view >= 0
+              && views.getNode(view).remotePartitionId() == entry.remotePartitionId()
+              && entry.parameters().size() <= ViewTable.MAX_PARAMETER_COUNT,
+          entry.address(),
+          "cannot change in place");
+    }
+    for (Move departure : edit.departures()) {
+      SourceEditor.requireCondition(
+          views.findView(departure.address()) < 0, departure.address(), "is not a source");
+    }
+  }
+
+  /** Applies the validated edit at the log index {@code index}. */
+  void applyEdit(Map<ActorAddress, ActorState> imports, long index) {
+    graph.getEntries().skipTo(index);
+    graph.publishViews();
+    long version = graph.getVersion(index);
+    for (Move departure : edit.departures()) {
+      int handle = graph.findHandle(departure.address());
+      changedViews.set(sources.getView(handle));
+      SourceEditor.removeSource(graph, handle);
+      graph.observer.onSourceAddedOrRemoved(departure.address());
+    }
+    edit.views().forEach(entry -> editView(entry, imports, version));
+    changedViews.stream().forEach(view -> recomputeView(view, version));
+    TopologyAgreement.updateViews(views, graph.evaluator, version);
+    graph.statuses.markSilentSources(graph.getTimeMs(), version);
+    graph.publishViews();
+  }
+
+  private void editView(ViewEntry entry, Map<ActorAddress, ActorState> imports, long version) {
+    int view = views.findView(entry.address());
+    views.topologyVersions[view] = entry.topologyVersion();
+    if (!entry.parameters().equals(ViewEntry.trimParameters(views.listParameters(view)))) {
+      views.setParameters(view, entry.parameters());
+      changedViews.set(view, !entry.isRemote());
+    }
+    for (ActorAddress address : entry.listSources()) {
+      int handle = graph.findHandle(address);
+      if (handle >= 0) {
+        changedViews.set(sources.getView(handle));
+        sources.setView(handle, view);
+      } else {
+        handle = SourceEditor.addSource(graph, address, view, imports.get(address), version);
+        graph.observer.onSourceAddedOrRemoved(address);
+      }
+      views.getNode(view).sources().addInt(handle);
+      changedViews.set(view);
+    }
+  }
+
+  private void recomputeView(int view, long version) {
+    // A replica that restores a snapshot lists the sources in ascending order too.
+    IntArrayList handles = views.getNode(view).sources();
+    int[] candidates = handles.toIntArray();
+    handles.clear();
+    Arrays.stream(candidates)
+        .filter(handle -> !sources.isRemoved(handle) && sources.getView(handle) == view)
+        .sorted()
+        .distinct()
+        .forEach(handles::addInt);
+    views.silenceDeadlinesMs[view] = 0;
+    graph.evaluator.recomputeView(view, version);
+    graph.observer.onViewEdited(view);
+  }
+}

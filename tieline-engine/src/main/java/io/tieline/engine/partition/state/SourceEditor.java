@@ -1,0 +1,122 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.partition.change.PartitionEdit.Move;
+import io.tieline.engine.partition.change.ViewEntry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a topology change does to single sources. A removed source keeps its handle as a tombstone,
+ * which only the same id can take again.
+ */
+final class SourceEditor {
+  private SourceEditor() {}
+
+  /** Returns the actors that {@code edit} names, or throws if it names one twice or wrongly. */
+  static Set<ActorAddress> validateActors(ActorGraph graph, PartitionEdit edit) {
+    Set<ActorAddress> named = new HashSet<>();
+    for (ViewEntry entry : edit.views()) {
+      requireCondition(
+          entry.isRemote() || named.add(entry.address()), entry.address(), "is listed twice");
+      for (ActorAddress source : entry.listSources()) {
+        requireCondition(
+            !entry.isRemote()
+                && graph.isSourceType(
+                    DefinitionCodec.getTypeIndex(graph.getSettings(), source.type()))
+                && ActorAddress.isValidId(source.id()),
+            source,
+            "is not a valid source");
+        requireCondition(named.add(source), source, "is listed twice");
+      }
+    }
+    for (Move move : edit.arrivals()) {
+      ActorAddress arrival = move.address();
+      requireCondition(
+          named.contains(arrival) && graph.findHandle(arrival) < 0, arrival, "cannot arrive");
+    }
+    for (Move departure : edit.departures()) {
+      requireCondition(
+          graph.findHandle(departure.address()) >= 0 && named.add(departure.address()),
+          departure.address(),
+          "cannot depart");
+    }
+    return named;
+  }
+
+  /**
+   * Freezes the sources that move, and those that could change the fields of a view that moves.
+   *
+   * @param startsTransit false for a command of release 0.1.0, which had no transit feeds
+   */
+  static void freezeSources(
+      ActorGraph graph, List<ActorAddress> movingActors, boolean startsTransit) {
+    IntConsumer freezer =
+        handle -> {
+          graph.getSources().freezeSource(handle);
+          if (startsTransit) {
+            graph.statuses.startTransit(handle, graph.getNewestVersion());
+          }
+        };
+    for (ActorAddress actor : movingActors) {
+      int view = graph.getViews().findOwnedView(actor);
+      if (view >= 0) {
+        graph.getViews().getNode(view).sources().forEachInt(freezer);
+      } else {
+        freezer.accept(graph.findHandle(actor));
+      }
+    }
+  }
+
+  /** Lets every frozen source accept events again, except those in {@code excludedActors}. */
+  static void releaseSources(ActorGraph graph, Set<ActorAddress> excludedActors) {
+    SourceTable sources = graph.getSources();
+    for (int handle = 0; handle < sources.getCount(); handle++) {
+      if ((sources.getMetadata(handle) & (SourceTable.FROZEN | SourceTable.REMOVED))
+              == SourceTable.FROZEN
+          && !excludedActors.contains(graph.getSourceAddress(handle))) {
+        sources.unfreezeSource(handle);
+        FeedTable.Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
+        if (feed != null && feed.isTransitFeed()) {
+          feed.releaseVersion = graph.getNewestVersion();
+        }
+      }
+    }
+  }
+
+  /** Adds a source that {@code graph} lacks. The caller lists it in {@code view}. */
+  static int addSource(
+      ActorGraph graph, ActorAddress address, int view, @Nullable ActorState state, long version) {
+    SourceTable sources = graph.getSources();
+    int typeIndex = DefinitionCodec.getTypeIndex(graph.getSettings(), address.type());
+    int handle = sources.addOrRestoreSource(typeIndex, view, address.id());
+    sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
+    if (state == null) {
+      graph
+          .types
+          .getSourceType(typeIndex)
+          .initializeRow(new SourceCursor(sources, graph.types).moveTo(handle));
+    } else {
+      state.importSource(graph, handle);
+    }
+    return handle;
+  }
+
+  static void removeSource(ActorGraph graph, int handle) {
+    SourceTable sources = graph.getSources();
+    graph.statuses.setStatus(handle, SourceTable.SILENT | SourceTable.FROZEN | SourceTable.REMOVED);
+    sources.setView(handle, 0);
+    sources.sequences.removeSource(handle);
+    sources.tombstoneCount++;
+  }
+
+  static void requireCondition(boolean condition, ActorAddress address, String problem) {
+    if (!condition) {
+      throw new IllegalArgumentException("invalid edit: " + address + " " + problem);
+    }
+  }
+}

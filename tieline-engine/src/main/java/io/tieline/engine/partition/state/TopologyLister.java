@@ -1,0 +1,82 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.ViewEntry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Describes the views of a partition to the planner of a topology change. */
+final class TopologyLister {
+  private TopologyLister() {}
+
+  /** Lists the views of {@code graph}, each with all of its sources or with none. */
+  static List<ViewEntry> listViews(ActorGraph graph, boolean listsSources) {
+    return IntStream.range(0, graph.getViews().getCount())
+        .mapToObj(view -> {
+          ViewNode node = graph.getViews().getNode(view);
+          return createEntry(graph, view, node.inputs(), listsSources ? node.sources() : List.of());
+        })
+        .toList();
+  }
+
+  /**
+   * Lists the views and remote inputs among {@code actors} and the views above any of {@code
+   * actors}, with the links between those. A view lists its sources among {@code actors} and one
+   * more if it has any, which shows that no change of {@code actors} leaves it empty.
+   */
+  static List<ViewEntry> listAncestors(ActorGraph graph, List<ActorAddress> actors) {
+    ViewTable views = graph.getViews();
+    TreeMap<Integer, List<Integer>> handlesByView = new TreeMap<>();
+    for (ActorAddress actor : actors) {
+      int view = views.findView(actor);
+      int handle = view >= 0 ? -1 : graph.findHandle(actor);
+      if (view >= 0) {
+        handlesByView.putIfAbsent(view, new ArrayList<>());
+      } else if (handle >= 0) {
+        handlesByView
+            .computeIfAbsent(graph.getSources().getView(handle), _ -> new ArrayList<>())
+            .add(handle);
+      }
+    }
+    List<ViewEntry> entries = new ArrayList<>();
+    Map<Integer, List<Integer>> inputsByView = new HashMap<>();
+    // A parent has a higher index than its inputs.
+    for (var entry = handlesByView.pollFirstEntry();
+        entry != null;
+        entry = handlesByView.pollFirstEntry()) {
+      int view = entry.getKey();
+      List<Integer> handles = entry.getValue();
+      views.getNode(view).sources().stream()
+          .filter(handle -> !handles.contains(handle))
+          .findFirst()
+          .ifPresent(handles::add);
+      views
+          .getNode(view)
+          .parents()
+          .forEachInt(parent -> {
+            handlesByView.putIfAbsent(parent, new ArrayList<>());
+            inputsByView.computeIfAbsent(parent, _ -> new ArrayList<>()).add(entries.size());
+          });
+      entries.add(createEntry(graph, view, inputsByView.getOrDefault(view, List.of()), handles));
+    }
+    return entries;
+  }
+
+  private static ViewEntry createEntry(
+      ActorGraph graph, int view, List<Integer> inputs, List<Integer> handles) {
+    ViewTable views = graph.getViews();
+    ViewNode node = views.getNode(view);
+    return new ViewEntry(
+        node.address(),
+        node.remotePartitionId(),
+        views.topologyVersions[view],
+        ViewEntry.trimParameters(views.listParameters(view)),
+        List.copyOf(inputs),
+        node.sources().isEmpty() ? "" : graph.getSourceAddress(node.sources().getInt(0)).type(),
+        handles.stream().map(graph.getSources()::getId).toList());
+  }
+}

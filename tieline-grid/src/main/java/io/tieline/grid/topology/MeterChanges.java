@@ -1,0 +1,192 @@
+package io.tieline.grid.topology;
+
+import static io.tieline.csv.CsvException.quoteText;
+import static io.tieline.grid.topology.TopologyReader.RATING;
+import static io.tieline.grid.topology.TopologyReader.REGION;
+import static io.tieline.grid.topology.TopologyReader.SITE;
+import static io.tieline.grid.topology.TopologyReader.SUBSTATION;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.api.Graph;
+import io.tieline.api.TopologyChanges;
+import io.tieline.csv.CsvTable;
+import io.tieline.csv.Ids;
+import io.tieline.grid.actors.GridTypes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A file of changed meters, with the columns of a topology file. An empty {@code transformer_id}
+ * removes the meter. Any other empty cell keeps the present value.
+ */
+public final class MeterChanges implements TopologyChanges {
+  private static final List<String> COLUMNS =
+      Stream.concat(
+              TopologyReader.REQUIRED_COLUMNS.stream(), Stream.of(TopologyReader.RATING_COLUMN))
+          .toList();
+
+  /** A column of the transformer {@code id}. */
+  private record Property(String id, int columnIndex) {}
+
+  private final Path file;
+  private final Map<String, String> settings;
+  private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Map<Property, String> values = new HashMap<>();
+
+  private MeterChanges(Path file, Map<String, String> settings) {
+    this.file = file;
+    this.settings = settings;
+  }
+
+  /** Throws {@link IllegalArgumentException} for the first invalid row, and names its line. */
+  public static MeterChanges read(Path file, List<String> sites, Map<String, String> settings)
+      throws IOException {
+    MeterChanges changes = new MeterChanges(file, settings);
+    try (InputStream input = Files.newInputStream(file)) {
+      CsvTable table =
+          new CsvTable(
+              input, COLUMNS.subList(0, SUBSTATION), COLUMNS.subList(SUBSTATION, COLUMNS.size()));
+      while (table.readRow()) {
+        try {
+          changes.addRow(table, sites);
+        } catch (IllegalArgumentException exception) {
+          throw new IllegalArgumentException(
+              "line " + table.getLineNumber() + ": " + exception.getMessage(), exception);
+        }
+      }
+      Ids.checkColumn(COLUMNS.get(TopologyReader.METER), changes.links.keySet());
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
+    }
+    return changes;
+  }
+
+  private void addRow(CsvTable table, List<String> sites) {
+    String meterId = TopologyReader.readId(table, TopologyReader.METER);
+    ActorAddress transformer =
+        table.isEmpty(TopologyReader.TRANSFORMER)
+            ? null
+            : new ActorAddress(
+                GridTypes.TRANSFORMER, TopologyReader.readId(table, TopologyReader.TRANSFORMER));
+    if (links.put(meterId, new Link(new ActorAddress(GridTypes.METER, meterId), transformer))
+        != null) {
+      throw new IllegalArgumentException("meter " + quoteText(meterId) + " is repeated");
+    }
+    for (int columnIndex = SUBSTATION; columnIndex <= RATING; columnIndex++) {
+      if (table.isEmpty(columnIndex)) {
+        continue;
+      }
+      if (transformer == null) {
+        throw new IllegalArgumentException(
+            "transformer_id is empty but "
+                + COLUMNS.get(columnIndex)
+                + " is not; a row that removes a meter has only its meter_id");
+      }
+      String value =
+          columnIndex == RATING
+              ? Long.toString(TopologyReader.readRatingVa(table))
+              : TopologyReader.readId(table, columnIndex);
+      if (columnIndex == SITE) {
+        TopologyReader.checkSite(sites, value);
+      }
+      String previous = values.put(new Property(transformer.id(), columnIndex), value);
+      if (previous != null && !previous.equals(value)) {
+        throw new IllegalArgumentException(
+            "transformer "
+                + quoteText(transformer.id())
+                + " has another "
+                + COLUMNS.get(columnIndex)
+                + " on an earlier line");
+      }
+    }
+  }
+
+  @Override
+  public List<Link> listLinks() {
+    return List.copyOf(links.values());
+  }
+
+  @Override
+  public boolean keepsViews(Graph graph) {
+    return GridGraph.extractTopology(graph).transformers().stream()
+        .allMatch(old -> old.equals(updateTransformer(old, getValue(old, REGION, old.regionId()))));
+  }
+
+  @Override
+  public Graph applyTo(Graph current) {
+    Map<String, Transformer> transformers = new LinkedHashMap<>();
+    Map<String, String> regionIds = new HashMap<>();
+    for (Transformer old : GridGraph.extractTopology(current).transformers()) {
+      List<String> meterIds = new ArrayList<>(old.meterIds());
+      meterIds.removeIf(links::containsKey);
+      transformers.put(old.id(), old.withMeterIds(meterIds));
+      regionIds.put(old.substationId(), old.regionId());
+    }
+    for (Link link : links.values()) {
+      ActorAddress view = link.view();
+      if (view != null) {
+        transformers
+            .computeIfAbsent(view.id(), id -> new Transformer(id, "", "", "", 0, new ArrayList<>()))
+            .meterIds()
+            .add(link.source().id());
+      }
+    }
+    transformers.values().removeIf(transformer -> transformer.meterIds().isEmpty());
+    regionIds.putAll(collectStatedRegions(transformers.values()));
+    List<Transformer> updated =
+        transformers.values().stream()
+            .map(old ->
+                updateTransformer(
+                    old, regionIds.getOrDefault(getValue(old, SUBSTATION, old.substationId()), "")))
+            .toList();
+    for (Transformer transformer : updated) {
+      if (transformer.substationId().isEmpty()
+          || transformer.regionId().isEmpty()
+          || transformer.site().isEmpty()) {
+        throw new IllegalArgumentException(
+            file
+                + ": transformer "
+                + quoteText(transformer.id())
+                + " or its substation is new, so it needs substation_id, region_id and site");
+      }
+    }
+    return GridGraph.build(new Topology(updated), settings);
+  }
+
+  /** Returns the regions that the file gives to substations, by their ids. */
+  private Map<String, String> collectStatedRegions(Iterable<Transformer> transformers) {
+    Map<String, String> regionIds = new HashMap<>();
+    for (Transformer old : transformers) {
+      String substationId = getValue(old, SUBSTATION, old.substationId());
+      String regionId = getValue(old, REGION, "");
+      if (!regionId.isEmpty()
+          && !regionIds.computeIfAbsent(substationId, _ -> regionId).equals(regionId)) {
+        throw new IllegalArgumentException(
+            file + ": substation " + quoteText(substationId) + " has two regions");
+      }
+    }
+    return regionIds;
+  }
+
+  private Transformer updateTransformer(Transformer old, String regionId) {
+    return new Transformer(
+        old.id(),
+        getValue(old, SUBSTATION, old.substationId()),
+        regionId,
+        getValue(old, SITE, old.site()),
+        Long.parseLong(getValue(old, RATING, Long.toString(old.ratingVa()))),
+        old.meterIds());
+  }
+
+  private String getValue(Transformer transformer, int columnIndex, String presentValue) {
+    return values.getOrDefault(new Property(transformer.id(), columnIndex), presentValue);
+  }
+}

@@ -1,0 +1,122 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.catalog.placement.SiteDigests;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.grid.topology.MeterChanges;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.link.ViewStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files of changes give the same topology as the whole files that they stand for. */
+final class MeterChangeTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transformers", "substations"})
+  void movedMetersLeaveEveryViewFresh(String regionInputs) throws IOException {
+    TopologyFixture fixture = new TopologyFixture(1, Map.of("region_inputs", regionInputs), true);
+    for (int transformer : new int[] {4, 7, 1, 0}) {
+      fixture.draft.transformers[0] = transformer;
+      fixture.draft.transformers[20] = transformer;
+      TopologyEditor editor = fixture.createEditor("a");
+      TopologyPlan plan =
+          planRows(fixture, editor, "M0,T%1$d,,,\nM20,T%1$d,,,".formatted(transformer));
+      assertThat(plan.edits().values()).isNotEmpty().allMatch(PartitionEdit::inPlace);
+      assertThat(plan.base().toGraph().countSources()).isLessThanOrEqualTo(5);
+      CompletableFuture<Boolean> result = editor.applyPlan(plan);
+      for (int elapsedMs = 0; elapsedMs < 2_000; elapsedMs += 10) {
+        fixture.world.runFor(10 * MS);
+
+        for (String view : new String[] {"region/R0", "region/R1", "transformer/T" + transformer}) {
+          assertThat(fixture.getFreshness("c", view).status())
+              .as("%s after %d ms: %s", view, elapsedMs, fixture.getFreshness("c", view))
+              .isEqualTo(ViewStatus.FRESH);
+        }
+      }
+      assertThat(result).isCompleted();
+    }
+    checkDraftIsApplied(fixture);
+  }
+
+  @Test
+  void metersAndTransformersAreAddedAndRemoved() throws IOException {
+    TopologyFixture fixture = new TopologyFixture(2, Map.of(), true);
+    GridDraft draft = fixture.draft;
+    draft.transformers[3] = -1;
+    draft.transformers[30] = 2;
+    applyRows(fixture, "M3,,,,\nM30,T2,S1,R0,a");
+    // T1 loses its last meters, T8 is new, and T2 changes its substation.
+    draft.transformers[4] = 8;
+    draft.transformers[5] = 2;
+    draft.sites[8] = "b";
+    draft.substations[8] = 3;
+    draft.substations[2] = 0;
+    applyRows(fixture, "M4,T8,S3,,b\nM5,T2,S0,,");
+    assertThatThrownBy(() -> applyRows(fixture, "M0,T9,,,"))
+        .hasMessageContaining("needs substation_id");
+    assertThatThrownBy(() -> applyRows(fixture, "M0,,S0,R0,a"))
+        .hasMessageContaining("line 2: transformer_id is empty");
+    assertThatThrownBy(() -> applyRows(fixture, "M0,T2,,,\nM0,,,,"))
+        .hasMessageContaining("is repeated");
+    checkDraftIsApplied(fixture);
+  }
+
+  @Test
+  void aCutSiteMovesOnlyItsOwnMeters() throws IOException {
+    TopologyFixture fixture = new TopologyFixture(3, Map.of(), true);
+    fixture.cluster.getNetwork().isolate("a");
+    assertThatThrownBy(() -> applyRows(fixture, "M20,T2,,,"))
+        .hasMessageContaining("unreachable sites [b, c]");
+    fixture.draft.transformers[0] = 3;
+    applyRows(fixture, "M0,T3,,,");
+    fixture.checkSaving(0);
+    fixture.healAndWaitForRepair();
+    checkDraftIsApplied(fixture);
+  }
+
+  private void applyRows(TopologyFixture fixture, String rows) throws IOException {
+    TopologyEditor editor = fixture.createEditor("a");
+    fixture.cluster.waitForResult(editor.applyPlan(planRows(fixture, editor, rows)));
+    fixture.activateMeters();
+  }
+
+  private TopologyPlan planRows(TopologyFixture fixture, TopologyEditor editor, String rows)
+      throws IOException {
+    fixture.recordDraft();
+    Path file =
+        Files.writeString(
+            directory.resolve("changes.csv"),
+            "meter_id,transformer_id,substation_id,region_id,site\n" + rows);
+    return fixture.cluster.waitForResult(
+        editor.planChangesOnce(MeterChanges.read(file, GridDraft.SITES, Map.of())));
+  }
+
+  private static void checkDraftIsApplied(TopologyFixture fixture) {
+    TopologyPlan plan = fixture.planDraft(fixture.createEditor("a"));
+    assertThat(plan.edits()).isEmpty();
+    Map<ActorAddress, Integer> partitionIds = plan.base().locateViews();
+    SiteDigests digests =
+        new SiteDigests(
+            fixture.buildDraft(),
+            GridDraft.SITES.size(),
+            view -> PartitionInfo.getSiteIndex(partitionIds.getOrDefault(view, 0)));
+    assertThat(plan.base().map().getSites())
+        .allMatch(site -> site.summary().hasSameDigests(digests.createSummary(site.getIndex())));
+    fixture.checkConvergence();
+  }
+}
