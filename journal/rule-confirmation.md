@@ -66,5 +66,6 @@ A sequence is the highest of the entry's version, the median clock in 2^-20 s, a
 
 A scan subtracted a held source only from the samples before it turned held at its owner. Behind a link with 364 ms of delay, the
 view counted it as live for longer than a hold of 500 ms, and that margin covered two other frozen spikes: a false command in the
-ground-truth simulation. The subtraction now extends to the last version within the staleness timeout that changed the held
-sources. Extending it by the whole timeout would always subtract the source twice, and restart holds that are justified without it.
+ground-truth simulation. The first fix extended the subtraction to the last version within the staleness timeout that changed
+the held sources. With several such changes in a second it subtracted sources twice, and restarted a justified hold.
+`HeldIncreases` now keeps a balance: a source's weight is pending from when it turned held until the copy's held sum has risen by as much.

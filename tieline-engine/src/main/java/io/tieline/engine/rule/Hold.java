@@ -1,13 +1,13 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.rule.FrozenValues.Interval;
+import io.tieline.engine.rule.HeldIncreases.PendingSources;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time for which a rule's condition has been met, with the margins by which it was met
@@ -27,6 +27,9 @@ final class Hold {
     long weightMargin;
     long countMargin;
 
+    /** When the last of those versions arrived. */
+    long versionMs;
+
     /** What scans have found to be frozen during the sample, and held afterward. */
     long heldWeight;
 
@@ -35,12 +38,14 @@ final class Hold {
     Sample(long startMs, long endMs, long weightMargin, long countMargin) {
       this.startMs = startMs;
       this.endMs = endMs;
+      versionMs = endMs;
       this.weightMargin = weightMargin;
       this.countMargin = countMargin;
     }
 
     void extendTo(long timeMs, long newWeightMargin, long newCountMargin) {
       endMs = Math.max(endMs, timeMs);
+      versionMs = endMs;
       weightMargin = Math.min(weightMargin, newWeightMargin);
       countMargin = Math.min(countMargin, newCountMargin);
     }
@@ -48,10 +53,6 @@ final class Hold {
 
   final Action action;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-
-  /** For each version that changed the held sources, the start of its sample. It is not logged. */
-  private final TreeMap<Long, Long> sampleStartsByChangeMs = new TreeMap<>();
-
   private long startMs;
 
   /** The time of the view's last proof, or of the start or resumption if that is later. */
@@ -112,10 +113,8 @@ final class Hold {
       resumedMs = nowMs;
       recordProof(nowMs);
     }
-    if (last != null
-        && last.heldCount == 0
-        && last.heldWeight == 0
-        && nowMs - last.startMs < resolutionMs) {
+    // This version may already exclude the sources that were subtracted from the last sample.
+    if (last != null && last.heldCount == 0 && last.heldWeight == 0 && nowMs - last.startMs < resolutionMs) {
       last.extendTo(nowMs, weightMargin, countMargin);
       return;
     }
@@ -123,12 +122,6 @@ final class Hold {
       last.endMs = nowMs;
     }
     samples.add(new Sample(nowMs, nowMs, weightMargin, countMargin));
-  }
-
-  /** Records that the version just passed to {@link #recordMargins} has other held sources. */
-  void recordHeldChange(long nowMs, long retentionMs) {
-    sampleStartsByChangeMs.headMap(nowMs - retentionMs).clear();
-    sampleStartsByChangeMs.put(nowMs, samples.getLast().startMs);
   }
 
   /** Sets the weight margin of the samples that end after {@code timeMs} to {@code margin}. */
@@ -159,25 +152,22 @@ final class Hold {
    * the end of the last sample that fails without them, or {@link Long#MIN_VALUE}.
    *
    * @param scanMs when the scan started
-   * @param maxDelayMs how long after an interval's end a version may still count its sources
+   * @param pending null if the margins exclude a source from the time at which it turned held
    */
-  long subtractHeldSources(FrozenValues values, long scanMs, long maxDelayMs) {
-    List<Interval> intervals =
-        values.getIntervals().stream()
-            .filter(interval -> interval.heldAgeMs != FrozenValues.LIVE)
-            .toList();
-    long[] exclusionTimesMs =
-        intervals.stream()
-            .mapToLong(interval -> findExclusionMs(scanMs - interval.heldAgeMs, maxDelayMs))
-            .toArray();
+  long subtractHeldSources(FrozenValues values, long scanMs, @Nullable PendingSources pending) {
     long failureMs = Long.MIN_VALUE;
     for (Sample sample : samples) {
       long weight = 0;
       long sourceCount = 0;
-      for (int index = 0; index < intervals.size(); index++) {
-        Interval interval = intervals.get(index);
-        if (scanMs - interval.frozenAgeMs < sample.endMs
-            && sample.startMs < exclusionTimesMs[index]) {
+      if (pending != null) {
+        pending.advanceToSample(sample.startMs, sample.versionMs, sample.endMs);
+        weight = pending.weight;
+        sourceCount = pending.sourceCount;
+      }
+      for (Interval interval : values.getIntervals()) {
+        if (interval.heldAgeMs != FrozenValues.LIVE
+            && scanMs - interval.frozenAgeMs < sample.endMs
+            && sample.endMs < scanMs - interval.heldAgeMs) {
           weight = FrozenValues.addWeights(weight, interval.weight);
           sourceCount += interval.sourceCount;
         }
@@ -189,12 +179,6 @@ final class Hold {
       }
     }
     return failureMs;
-  }
-
-  /** Returns the start of the first sample without a source that turned held at {@code heldMs}. */
-  private long findExclusionMs(long heldMs, long maxDelayMs) {
-    Map.Entry<Long, Long> change = sampleStartsByChangeMs.floorEntry(heldMs + maxDelayMs);
-    return change != null && change.getKey() >= heldMs ? change.getValue() : heldMs + maxDelayMs;
   }
 
   /**

@@ -46,6 +46,8 @@ final class RuleWatch {
   private final long holdMs;
   private final long sampleMs;
   private final long[] row = new long[RowLayout.MAX_LENGTH];
+  private HeldIncreases shedIncreases = new HeldIncreases();
+  private HeldIncreases restoreIncreases = new HeldIncreases();
   private Proof proof = Proof.NONE;
   private Freshness freshness = Freshness.NO_COPY;
   private Action action = Action.NONE;
@@ -114,6 +116,8 @@ final class RuleWatch {
       proof = predecessor.proof;
       System.arraycopy(predecessor.row, 0, row, 0, row.length);
       hold = predecessor.hold;
+      shedIncreases = predecessor.shedIncreases;
+      restoreIncreases = predecessor.restoreIncreases;
       phase = predecessor.phase;
       phaseStartMs = predecessor.phaseStartMs;
       blockRecorded = predecessor.blockRecorded;
@@ -152,6 +156,8 @@ final class RuleWatch {
       // Like a reader, the rule keeps its proof while the owner after an edit has none.
       proof = table.getProof(table.getProofGroup(slot)).retainTimes(proof);
     }
+    shedIncreases.recordRow(shedCondition, row, nowMs, SourceScan.getRetentionMs(settings));
+    restoreIncreases.recordRow(restoreCondition, row, nowMs, SourceScan.getRetentionMs(settings));
     freshness =
         Freshness.compute(
             row, proof, nowNs, context.loop().getWallClockMs(), settings.staleAfterMs());
@@ -218,18 +224,16 @@ final class RuleWatch {
           0,
           Math.max(0, weightMargin - newWeightMargin),
           0);
-      restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs, 0));
+      restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs, null));
     }
     topologyVersion = row[RowLayout.TOPOLOGY_VERSION];
-    boolean heldSourcesChanged =
-        hold == null || row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue;
     if (hold == null) {
       hold = new Hold(action, nowMs);
       heldChange = null;
       confirmedNs = NEVER;
       lastLiveWeight = 0;
       scanFailed = false;
-    } else if (heldSourcesChanged) {
+    } else if (row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue) {
       heldChange =
           new HeldChange(nowMs, Math.max(0, weightMargin - newWeightMargin)).mergeWith(heldChange);
     }
@@ -241,9 +245,6 @@ final class RuleWatch {
         weightMargin,
         condition.computeCountMargin(row, state.rule.maxHeldPercent()),
         sampleMs);
-    if (heldSourcesChanged) {
-      hold.recordHeldChange(nowMs, SourceScan.getRetentionMs(settings));
-    }
     hold.discardSamplesBefore(nowMs - SourceScan.getRetentionMs(settings));
   }
 
@@ -310,15 +311,19 @@ final class RuleWatch {
   private void applyScan(
       Hold current, FrozenValues values, long scanMs, @Nullable HeldChange change) {
     long nowMs = context.owner().getTimeMs();
+    HeldIncreases.PendingSources pending = null;
     if (getCondition(current.action).kind() == Condition.Kind.LIVE_EXTREME) {
       long liveWeight = values.sumLiveWeights();
       current.setWeightMargins(lastScanMs, Math.max(0, Math.min(liveWeight, lastLiveWeight) - 1));
       lastLiveWeight = liveWeight;
       lastScanMs = scanMs;
+    } else {
+      // Ages are measured at some time during the scan, and a fresh version can be delayed too.
+      long maxDelayMs = nowMs - scanMs + settings.staleAfterMs();
+      HeldIncreases increases = current.action == Action.SHED ? shedIncreases : restoreIncreases;
+      pending = increases.findPendingSources(values, scanMs, maxDelayMs);
     }
-    // Ages are measured at some time during the scan, and a fresh version can be delayed too.
-    long failureMs =
-        current.subtractHeldSources(values, scanMs, nowMs - scanMs + settings.staleAfterMs());
+    long failureMs = current.subtractHeldSources(values, scanMs, pending);
     if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
       failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
     }
@@ -330,7 +335,7 @@ final class RuleWatch {
           (int) Math.max(0, scanMs - change.timeMs()),
           change.lostWeight(),
           1);
-      failureMs = Math.max(failureMs, current.subtractHeldSources(replaced, scanMs, 0));
+      failureMs = Math.max(failureMs, current.subtractHeldSources(replaced, scanMs, null));
     }
     restartAfterFailure(current, failureMs);
     if (current.isConfirmed(values, scanMs, holdMs)) {

@@ -173,6 +173,19 @@ class HeldValueRuleTest {
   }
 
   @Test
+  void spikesThatTurnHeldInSuccessionDoNotDelayAnOverloadWithoutThem() {
+    Gateway live = fixture.startGateway(0, 38, 10, "");
+    Gateway first = fixture.startGateway(38, 39, 10, "");
+    Gateway second = fixture.startGateway(39, 40, 10, "");
+    fixture.applyPowerRule(REGION, 8_000);
+    live.powerW = 28;
+    first.stopAfterReading(2_000);
+    fixture.runFor(600);
+    second.stopAfterReading(2_000);
+    assertThat(fixture.waitForCommand()).isBetween(7_400L, 9_600L);
+  }
+
+  @Test
   void confirmedSourcesSufficeBeforeTheOthersAreSilent() {
     Gateway live = fixture.startGateway(0, 37, 10, "");
     Gateway stopping = fixture.startGateway(37, 40, 100, "");

@@ -1,0 +1,99 @@
+package io.tieline.engine.rule;
+
+import io.tieline.engine.rule.FrozenValues.Interval;
+import io.tieline.protocol.link.RowLayout;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+
+/**
+ * The recent increases of a view's held count and favoring held sum. They show when the view's copy
+ * began to exclude the sources that a scan reports as held at their owners.
+ */
+final class HeldIncreases {
+  private record Increase(long timeMs, long weight, long sourceCount) {}
+
+  /** The sources that are held at their owners but still live in the copy, at advancing times. */
+  final class PendingSources {
+    long weight;
+    long sourceCount;
+
+    private final ArrayDeque<Increase> laterIncreases = new ArrayDeque<>(increases);
+    private final ArrayDeque<Interval> laterIntervals = new ArrayDeque<>();
+    private final ArrayDeque<Interval> recentIntervals = new ArrayDeque<>();
+    private final long scanMs;
+    private final long maxDelayMs;
+
+    private PendingSources(FrozenValues values, long scanMs, long maxDelayMs) {
+      this.scanMs = scanMs;
+      this.maxDelayMs = maxDelayMs;
+      values.getIntervals().stream()
+          .filter(interval -> interval.heldAgeMs != FrozenValues.LIVE)
+          .sorted(Comparator.comparingInt(interval -> -interval.heldAgeMs))
+          .forEach(laterIntervals::add);
+    }
+
+    /** Moves to a sample whose last version arrived at {@code versionMs}. */
+    void advanceToSample(long startMs, long versionMs, long endMs) {
+      applyIncreases(startMs - 1);
+      expireIntervals(startMs);
+      applyIncreases(versionMs);
+      addIntervals(endMs);
+    }
+
+    private void applyIncreases(long timeMs) {
+      while (!laterIncreases.isEmpty() && laterIncreases.element().timeMs() <= timeMs) {
+        Increase increase = laterIncreases.remove();
+        addIntervals(increase.timeMs());
+        weight = Math.max(0, weight - increase.weight());
+        sourceCount = Math.max(0, sourceCount - increase.sourceCount());
+      }
+      addIntervals(timeMs);
+    }
+
+    private void addIntervals(long timeMs) {
+      while (!laterIntervals.isEmpty() && scanMs - laterIntervals.element().heldAgeMs <= timeMs) {
+        Interval interval = laterIntervals.remove();
+        recentIntervals.add(interval);
+        weight = FrozenValues.addWeights(weight, interval.weight);
+        sourceCount += interval.sourceCount;
+      }
+    }
+
+    /** A source that turns live in the same version can hide an increase. */
+    private void expireIntervals(long timeMs) {
+      recentIntervals.removeIf(interval -> scanMs - interval.heldAgeMs + maxDelayMs <= timeMs);
+      long recentWeight = 0;
+      long recentCount = 0;
+      for (Interval interval : recentIntervals) {
+        recentWeight = FrozenValues.addWeights(recentWeight, interval.weight);
+        recentCount += interval.sourceCount;
+      }
+      weight = Math.min(weight, recentWeight);
+      sourceCount = Math.min(sourceCount, recentCount);
+    }
+  }
+
+  private final ArrayDeque<Increase> increases = new ArrayDeque<>();
+  private long heldWeight;
+  private long heldCount;
+
+  /** Records the version that the view has from {@code nowMs} on. */
+  void recordRow(Condition condition, long[] row, long nowMs, long retentionMs) {
+    long newWeight = Math.abs(condition.getValue(row) - condition.getLiveValue(row));
+    long newCount = row[RowLayout.HELD_COUNT];
+    if (newWeight > heldWeight || newCount > heldCount) {
+      increases.add(
+          new Increase(nowMs, Math.max(0, newWeight - heldWeight), Math.max(0, newCount - heldCount)));
+      while (increases.element().timeMs() < nowMs - retentionMs) {
+        increases.remove();
+      }
+    }
+    heldWeight = newWeight;
+    heldCount = newCount;
+  }
+
+  /** {@code maxDelayMs} is how long after its interval's end a copy may count a source as live. */
+  PendingSources findPendingSources(FrozenValues values, long scanMs, long maxDelayMs) {
+    return new PendingSources(values, scanMs, maxDelayMs);
+  }
+}
