@@ -88,11 +88,12 @@ final class EventOrder {
   }
 
   /**
-   * Returns whether a missing event is backfill into a short gap whose timestamp is too far in the
-   * future to show the event's order.
+   * Returns whether a missing event belongs in a short gap, and has a timestamp too far in the future
+   * to show its order.
    */
-  boolean isBackfillWithWrongTimestamp(History history, long timestampMs, long step) {
-    return backfill
+  boolean isLateWithWrongTimestamp(History history, long sequence, long timestampMs, long step) {
+    boolean overtaken = sequence > history.bounds.getRange(0).first && history.getHeadSequence() - sequence <= MAX_REORDER_DISTANCE;
+    return (backfill || overtaken)
         && step > 0
         && step <= MAX_REORDER_DISTANCE
         && timestampMs - Math.max(wallClockMs, history.getHeadTimestampMs()) > MAX_ZONE_ERROR_MS;

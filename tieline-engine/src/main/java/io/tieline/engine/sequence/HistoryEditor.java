@@ -123,7 +123,7 @@ final class HistoryEditor {
     boolean contradiction = order.contradictsHistory(history, sequence, timestampMs, step);
     if (followsConflict
         ? contradiction || !backfill
-        : contradiction && !order.isBackfillWithWrongTimestamp(history, timestampMs, step)) {
+        : contradiction && !order.isLateWithWrongTimestamp(history, sequence, timestampMs, step)) {
       return SequenceOutcome.CONFLICT;
     }
     if (!missing) {

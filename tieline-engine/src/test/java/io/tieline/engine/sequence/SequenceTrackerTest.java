@@ -227,12 +227,13 @@ class SequenceTrackerTest {
     assertCurrentReadings(8, 10, -HOUR_MS, NEWEST);
   }
 
-  @Test
-  void savesBackfillWithAFutureTimestampInAnyOrder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void savesLateEventsWithAFutureTimestampInAnyOrder(boolean backfill) {
     assertCurrentReadings(1, 5, 0, NEWEST);
     sources.wallClockMs += 8000;
     assertCurrentReadings(10, 10, 0, NEWEST);
-    sources.backfill = true;
+    sources.backfill = backfill;
     for (SequenceOutcome expected : new SequenceOutcome[] {LATE, DUPLICATE}) {
       for (long sequence : new long[] {7, 9, 8, 6}) {
         long clockErrorMs = sequence == 7 || sequence == 8 ? YEAR_MS : 0;
