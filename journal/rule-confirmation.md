@@ -68,4 +68,8 @@ A scan subtracted a held source only from the samples before it turned held at i
 view counted it as live for longer than a hold of 500 ms, and that margin covered two other frozen spikes: a false command in the
 ground-truth simulation. The first fix extended the subtraction to the last version within the staleness timeout that changed
 the held sources. With several such changes in a second it subtracted sources twice, and restarted a justified hold.
-`HeldIncreases` now keeps a balance: a source's weight is pending from when it turned held until the copy's held sum has risen by as much.
+`HeldDeltas` now keeps a balance: a source's weight is pending from when it turned held until the copy's held sum has risen by as much.
+
+A feed's proof is older than its restoration. If the feed was lost again at once, its sources were subtracted from samples that still
+held them, and a gateway that flapped every 2 s with 8% of a view restarted every hold. A scan now reports the restoration, and the
+decreases of the held sum show from which sample on the copy counted those sources.

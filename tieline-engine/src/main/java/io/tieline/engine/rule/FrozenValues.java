@@ -25,9 +25,21 @@ final class FrozenValues {
     long weight;
     long sourceCount;
 
-    private Interval(int frozenAgeMs, int heldAgeMs) {
+    /** The part whose feed was also lost before, until at most {@code restoredAgeMs} ago. */
+    long restoredWeight;
+
+    long restoredCount;
+    int restoredAgeMs;
+
+    Interval(int frozenAgeMs, int heldAgeMs) {
       this.frozenAgeMs = frozenAgeMs;
       this.heldAgeMs = heldAgeMs;
+    }
+
+    void addRestoredSources(int ageMs, long addedWeight, long addedCount) {
+      restoredAgeMs = Math.max(restoredAgeMs, ageMs);
+      restoredWeight = addWeights(restoredWeight, addedWeight);
+      restoredCount += addedCount;
     }
   }
 
@@ -43,7 +55,7 @@ final class FrozenValues {
     return Math.min(MAX_WEIGHT, first + Math.min(MAX_WEIGHT, second));
   }
 
-  void addSources(int frozenAgeMs, int heldAgeMs, long weight, long sourceCount) {
+  Interval addSources(int frozenAgeMs, int heldAgeMs, long weight, long sourceCount) {
     long key = ((long) frozenAgeMs << Integer.SIZE) + heldAgeMs;
     Interval interval = intervals.get(key);
     if (interval == null) {
@@ -52,6 +64,7 @@ final class FrozenValues {
     }
     interval.weight = addWeights(interval.weight, weight);
     interval.sourceCount += sourceCount;
+    return interval;
   }
 
   Collection<Interval> getIntervals() {
@@ -76,7 +89,7 @@ final class FrozenValues {
                     .writeVarLong(interval.frozenAgeMs)
                     .writeSignedVarLong(interval.heldAgeMs)
                     .writeVarLong(interval.weight)
-                    .writeVarLong(interval.sourceCount));
+                    .writeVarLong(interval.sourceCount).writeVarLong(interval.restoredAgeMs).writeVarLong(interval.restoredWeight).writeVarLong(interval.restoredCount));
   }
 
   /** Adds the result that another partition encoded with {@link #write}. */
@@ -87,7 +100,7 @@ final class FrozenValues {
           input.readVarInt(),
           (int) input.readSignedVarLong(),
           input.readVarLong(),
-          input.readVarLong());
+          input.readVarLong()).addRestoredSources(input.readVarInt(), input.readVarLong(), input.readVarLong());
     }
     return this;
   }

@@ -1,7 +1,8 @@
 package io.tieline.engine.rule;
 
 import io.tieline.engine.rule.FrozenValues.Interval;
-import io.tieline.engine.rule.HeldIncreases.PendingSources;
+import io.tieline.engine.rule.HeldDeltas.Delta;
+import io.tieline.engine.rule.HeldDeltas.PendingSources;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -159,6 +160,7 @@ final class Hold {
     for (Sample sample : samples) {
       long weight = 0;
       long sourceCount = 0;
+      Interval restored = new Interval(0, 0);
       if (pending != null) {
         pending.advanceToSample(sample.startMs, sample.versionMs, sample.endMs);
         weight = pending.weight;
@@ -170,7 +172,13 @@ final class Hold {
             && sample.endMs < scanMs - interval.heldAgeMs) {
           weight = FrozenValues.addWeights(weight, interval.weight);
           sourceCount += interval.sourceCount;
+          restored.addRestoredSources(interval.restoredAgeMs, interval.restoredWeight, interval.restoredCount);
         }
+      }
+      if (pending != null && restored.restoredCount > 0) {
+        long restoredMs = scanMs - restored.restoredAgeMs;
+        weight -= pending.findStillHeld(restored.restoredWeight, Delta::weight, restoredMs, sample.startMs);
+        sourceCount -= pending.findStillHeld(restored.restoredCount, Delta::sourceCount, restoredMs, sample.startMs);
       }
       sample.heldWeight = Math.max(sample.heldWeight, weight);
       sample.heldCount = Math.max(sample.heldCount, sourceCount);

@@ -46,8 +46,8 @@ final class RuleWatch {
   private final long holdMs;
   private final long sampleMs;
   private final long[] row = new long[RowLayout.MAX_LENGTH];
-  private HeldIncreases shedIncreases = new HeldIncreases();
-  private HeldIncreases restoreIncreases = new HeldIncreases();
+  private HeldDeltas shedDeltas = new HeldDeltas();
+  private HeldDeltas restoreDeltas = new HeldDeltas();
   private Proof proof = Proof.NONE;
   private Freshness freshness = Freshness.NO_COPY;
   private Action action = Action.NONE;
@@ -116,8 +116,8 @@ final class RuleWatch {
       proof = predecessor.proof;
       System.arraycopy(predecessor.row, 0, row, 0, row.length);
       hold = predecessor.hold;
-      shedIncreases = predecessor.shedIncreases;
-      restoreIncreases = predecessor.restoreIncreases;
+      shedDeltas = predecessor.shedDeltas;
+      restoreDeltas = predecessor.restoreDeltas;
       phase = predecessor.phase;
       phaseStartMs = predecessor.phaseStartMs;
       blockRecorded = predecessor.blockRecorded;
@@ -156,8 +156,8 @@ final class RuleWatch {
       // Like a reader, the rule keeps its proof while the owner after an edit has none.
       proof = table.getProof(table.getProofGroup(slot)).retainTimes(proof);
     }
-    shedIncreases.recordRow(shedCondition, row, nowMs, SourceScan.getRetentionMs(settings));
-    restoreIncreases.recordRow(restoreCondition, row, nowMs, SourceScan.getRetentionMs(settings));
+    shedDeltas.recordRow(shedCondition, row, nowMs, SourceScan.getRetentionMs(settings));
+    restoreDeltas.recordRow(restoreCondition, row, nowMs, SourceScan.getRetentionMs(settings));
     freshness =
         Freshness.compute(
             row, proof, nowNs, context.loop().getWallClockMs(), settings.staleAfterMs());
@@ -311,7 +311,7 @@ final class RuleWatch {
   private void applyScan(
       Hold current, FrozenValues values, long scanMs, @Nullable HeldChange change) {
     long nowMs = context.owner().getTimeMs();
-    HeldIncreases.PendingSources pending = null;
+    HeldDeltas.PendingSources pending = null;
     if (getCondition(current.action).kind() == Condition.Kind.LIVE_EXTREME) {
       long liveWeight = values.sumLiveWeights();
       current.setWeightMargins(lastScanMs, Math.max(0, Math.min(liveWeight, lastLiveWeight) - 1));
@@ -320,8 +320,8 @@ final class RuleWatch {
     } else {
       // Ages are measured at some time during the scan, and a fresh version can be delayed too.
       long maxDelayMs = nowMs - scanMs + settings.staleAfterMs();
-      HeldIncreases increases = current.action == Action.SHED ? shedIncreases : restoreIncreases;
-      pending = increases.findPendingSources(values, scanMs, maxDelayMs);
+      HeldDeltas deltas = current.action == Action.SHED ? shedDeltas : restoreDeltas;
+      pending = deltas.findPendingSources(values, scanMs, maxDelayMs);
     }
     long failureMs = current.subtractHeldSources(values, scanMs, pending);
     if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {

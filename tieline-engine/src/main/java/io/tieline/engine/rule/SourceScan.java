@@ -106,8 +106,15 @@ final class SourceScan implements GraphWalk.Visitor {
         return;
       }
     }
-    values.addSources(
-        frozenAgeMs, heldAgeMs, weigher.computeWeight(type, row, sources.isSilent(handle)), 1);
+    long weight = weigher.computeWeight(type, row, sources.isSilent(handle));
+    FrozenValues.Interval interval = values.addSources(frozenAgeMs, heldAgeMs, weight, 1);
+    if (held && feedId != FeedTable.NO_FEED) {
+      long restoredAgeMs = owner.getFeedRestoredAgeMs(feedId);
+      if (restoredAgeMs < frozenAgeMs + graph.getSettings().staleAfterMs()
+          && restoredAgeMs >= heldAgeMs) {
+        interval.addRestoredSources(roundAge(restoredAgeMs), weight, 1);
+      }
+    }
   }
 
   private int roundAge(long ageMs) {

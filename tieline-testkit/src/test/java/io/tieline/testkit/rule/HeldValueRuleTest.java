@@ -204,6 +204,22 @@ class HeldValueRuleTest {
     assertThat(fixture.waitForCommand()).isBetween(10_000L, 11_200L);
   }
 
+  /** The feed has more than half of both the held limit and the margin without it. */
+  @Test
+  void aSmallFeedThatIsLostRepeatedlyDoesNotBlockAShed() {
+    Gateway live = fixture.startGateway(0, 37, 10, "");
+    Gateway flapping = fixture.startGateway(37, 40, 100, "flapping");
+    fixture.applyPowerRule(REGION, 6_000);
+    live.powerW = 28;
+    for (int cycle = 0; cycle < 5; cycle++) {
+      flapping.running = false;
+      fixture.runFor(1_600);
+      flapping.running = true;
+      fixture.runFor(400);
+    }
+    assertThat(fixture.listActions()).containsExactly(Action.SHED);
+  }
+
   @Test
   void silentMetersDoNotBlockAnOverloadWithoutThem() {
     Gateway live = fixture.startGateway(0, 35, 10, "");

@@ -82,6 +82,9 @@ final class FeedMonitor {
     /** Whether the confirmations since {@link #validSinceNs} suffice to restore the feed. */
     private boolean restorable;
 
+    /** When this owner last proposed to restore the feed. */
+    private long restoredNs = Proof.NO_TIME;
+
     FeedProof(long firstSeenNs, long firstDeadlineNs) {
       this.firstDeadlineNs = firstDeadlineNs;
       this.firstSeenNs = firstSeenNs;
@@ -322,6 +325,11 @@ final class FeedMonitor {
         StaleReason.FEED_BEHIND);
   }
 
+  long getRestoredNs(int feedId) {
+    Feed feed = feeds.findFeed(feedId);
+    return feed == null ? Proof.NO_TIME : getFeedProof(feed).restoredNs;
+  }
+
   List<FeedSummary> listFeeds() {
     List<FeedSummary> summaries = new ArrayList<>();
     for (int id = 0; id < feeds.getIdBound(); id++) {
@@ -373,6 +381,8 @@ final class FeedMonitor {
       if (lost != feed.isLost()) {
         if (lost) {
           unpublishedLosses.add(feed.getName());
+        } else {
+          proof.restoredNs = log.getNowNs();
         }
         ActorGraph.writeFeedStatus(
             output,

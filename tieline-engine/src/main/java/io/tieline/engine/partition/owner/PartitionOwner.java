@@ -13,6 +13,7 @@ import io.tieline.engine.partition.state.GraphObserver;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.RowTables;
@@ -177,6 +178,12 @@ public final class PartitionOwner implements IngestTarget {
         0,
         replica.getMedianWallClockMs()
             - (feed != null && feed.isLost() ? feed.getProofWallClockMs() : wallClockMs));
+  }
+
+  /** Returns the time since this owner last restored a lost feed, or {@link Long#MAX_VALUE}. */
+  public long getFeedRestoredAgeMs(int feedId) {
+    long ageMs = Freshness.computeAgeMs(feeds.getRestoredNs(feedId), loop.getNowNs());
+    return ageMs == Freshness.UNKNOWN ? Long.MAX_VALUE : ageMs;
   }
 
   public RowTable getTable() {

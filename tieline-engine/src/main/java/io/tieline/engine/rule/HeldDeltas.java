@@ -4,20 +4,21 @@ import io.tieline.engine.rule.FrozenValues.Interval;
 import io.tieline.protocol.link.RowLayout;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.function.ToLongFunction;
 
 /**
- * The recent increases of a view's held count and favoring held sum. They show when the view's copy
- * began to exclude the sources that a scan reports as held at their owners.
+ * The recent changes of a view's held count and favoring held sum. They show when the view's copy
+ * followed the changes of status that a scan reports from the sources' owners.
  */
-final class HeldIncreases {
-  private record Increase(long timeMs, long weight, long sourceCount) {}
+final class HeldDeltas {
+  record Delta(long timeMs, long weight, long sourceCount) {}
 
   /** The sources that are held at their owners but still live in the copy, at advancing times. */
   final class PendingSources {
     long weight;
     long sourceCount;
 
-    private final ArrayDeque<Increase> laterIncreases = new ArrayDeque<>(increases);
+    private final ArrayDeque<Delta> laterDeltas = new ArrayDeque<>(deltas);
     private final ArrayDeque<Interval> laterIntervals = new ArrayDeque<>();
     private final ArrayDeque<Interval> recentIntervals = new ArrayDeque<>();
     private final long scanMs;
@@ -40,12 +41,29 @@ final class HeldIncreases {
       addIntervals(endMs);
     }
 
+    /**
+     * Returns how much of {@code amount}, which turned live at its owner after {@code restoredMs},
+     * the copy still held at {@code timeMs}.
+     */
+    long findStillHeld(long amount, ToLongFunction<Delta> measure, long restoredMs, long timeMs) {
+      long earlierDecrease = 0;
+      long laterDecrease = 0;
+      for (Delta delta : deltas) {
+        if (delta.timeMs() >= restoredMs && delta.timeMs() <= restoredMs + maxDelayMs) {
+          long decrease = Math.max(0, -measure.applyAsLong(delta));
+          earlierDecrease += delta.timeMs() <= timeMs ? decrease : 0;
+          laterDecrease += delta.timeMs() > timeMs ? decrease : 0;
+        }
+      }
+      return Math.max(0, Math.min(amount - earlierDecrease, laterDecrease));
+    }
+
     private void applyIncreases(long timeMs) {
-      while (!laterIncreases.isEmpty() && laterIncreases.element().timeMs() <= timeMs) {
-        Increase increase = laterIncreases.remove();
-        addIntervals(increase.timeMs());
-        weight = Math.max(0, weight - increase.weight());
-        sourceCount = Math.max(0, sourceCount - increase.sourceCount());
+      while (!laterDeltas.isEmpty() && laterDeltas.element().timeMs() <= timeMs) {
+        Delta delta = laterDeltas.remove();
+        addIntervals(delta.timeMs());
+        weight = Math.max(0, weight - Math.max(0, delta.weight()));
+        sourceCount = Math.max(0, sourceCount - Math.max(0, delta.sourceCount()));
       }
       addIntervals(timeMs);
     }
@@ -73,7 +91,7 @@ final class HeldIncreases {
     }
   }
 
-  private final ArrayDeque<Increase> increases = new ArrayDeque<>();
+  private final ArrayDeque<Delta> deltas = new ArrayDeque<>();
   private long heldWeight;
   private long heldCount;
 
@@ -81,11 +99,10 @@ final class HeldIncreases {
   void recordRow(Condition condition, long[] row, long nowMs, long retentionMs) {
     long newWeight = Math.abs(condition.getValue(row) - condition.getLiveValue(row));
     long newCount = row[RowLayout.HELD_COUNT];
-    if (newWeight > heldWeight || newCount > heldCount) {
-      increases.add(
-          new Increase(nowMs, Math.max(0, newWeight - heldWeight), Math.max(0, newCount - heldCount)));
-      while (increases.element().timeMs() < nowMs - retentionMs) {
-        increases.remove();
+    if (newWeight != heldWeight || newCount != heldCount) {
+      deltas.add(new Delta(nowMs, newWeight - heldWeight, newCount - heldCount));
+      while (deltas.element().timeMs() < nowMs - retentionMs) {
+        deltas.remove();
       }
     }
     heldWeight = newWeight;
