@@ -10,6 +10,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.workload.Reading;
 import io.tieline.testkit.simulation.workload.ReadingWriter;
+import io.tieline.testkit.simulation.workload.RequestWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -85,6 +86,11 @@ final class Gateway {
 
   boolean isFeed() {
     return isFeed;
+  }
+
+  /** Returns whether the writer repeats a reading without counting another attempt. */
+  boolean retriesInternally() {
+    return !(writer instanceof RequestWriter);
   }
 
   boolean isInterrupted() {

@@ -98,7 +98,7 @@ final class MeterTruth implements ReadingHistory {
     boolean isExpiredRepeat =
         result == EventResult.EXPIRED
             && reading.sequence == ActorSchema.NULL
-            && reading.attemptCount > 1
+            && (reading.attemptCount > 1 || reading.gateway.retriesInternally())
             && !reading.mayConflict
             && measurements.size() - number > KEPT_STEP_COUNT;
     if (result.isAcknowledged() || isExpiredRepeat) {
@@ -150,6 +150,7 @@ final class MeterTruth implements ReadingHistory {
       if (reading.mayBeSavedAt(toNs)) {
         addCandidate(bounds, reading, fromNs, toNs);
         if (reading.mustShowAt(fromNs)) {
+          addReadingsBeforeReset(bounds, reading, toNs);
           break;
         }
       }
@@ -163,6 +164,32 @@ final class MeterTruth implements ReadingHistory {
     addSilenceBounds(bounds, fromNs, toNs);
     bounds.mayBeHeld |= bounds.mayBeSilent || bounds.mayBeUnreachable;
     return bounds;
+  }
+
+  /**
+   * A rollback can erase the sequences that contradict a reset counter. A withheld reading from
+   * before the reset then has the highest sequence, and may replace {@code shown} as a held value.
+   */
+  private void addReadingsBeforeReset(MeterBounds bounds, Measurement shown, long toNs) {
+    if (!shown.mayConflict
+        || shown.sequence == ActorSchema.NULL
+        || measurements.stream().noneMatch(reading -> reading.mayBeLost)) {
+      return;
+    }
+    for (Measurement reading : measurements.subList(0, shown.number - 1)) {
+      if (reading.isWithheld
+          && reading.generation == shown.generation
+          && reading.sequence > shown.sequence
+          && reading.powerW != Measurement.NO_DATA_POWER_W
+          && reading.acknowledgedNs > shown.sentNs
+          && reading.mayBeSavedAt(toNs)) {
+        bounds.minNumber = Math.min(bounds.minNumber, reading.number);
+        bounds.minPowerW = Math.min(bounds.minPowerW, reading.powerW);
+        bounds.maxPowerW = Math.max(bounds.maxPowerW, reading.powerW);
+        bounds.mayBeHeld = true;
+        bounds.isKnownZero = false;
+      }
+    }
   }
 
   private void addCandidate(MeterBounds bounds, Measurement reading, long fromNs, long toNs) {
