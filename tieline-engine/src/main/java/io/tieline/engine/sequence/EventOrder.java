@@ -26,7 +26,7 @@ final class EventOrder {
   private static final long MAX_ZONE_ERROR_MS = TimeUnit.DAYS.toMillis(1);
 
   /** A current reading is overtaken by at most this many sequences. */
-  private static final long MAX_REORDER_DISTANCE = 1_000;
+  static final long MAX_REORDER_DISTANCE = 1_000;
 
   /** A step that a source's sequence usually covers within this time is no jump. */
   private static final long MAX_ORDINARY_STEP_MS = TimeUnit.MINUTES.toMillis(30);
@@ -172,7 +172,14 @@ final class EventOrder {
         && history.deactivatedMs != 0
         && !backfill
         && (headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS
-            || timestampMs < history.getHeadTimestampMs());
+            || hasClockSteppedBack(history, sequence, timestampMs));
+  }
+
+  /** Returns whether a timestamp is too early for an event's distance above the counter's head. */
+  private static boolean hasClockSteppedBack(History history, long sequence, long timestampMs) {
+    long stepMs = timestampMs - history.getHeadTimestampMs();
+    long skippedCount = sequence - history.getHeadSequence() - 1;
+    return stepMs < 0 || stepMs * history.bounds.estimateSequencesPerMs() < Math.min(1.5 * skippedCount, 1 + 0.5 * skippedCount);
   }
 
   /**

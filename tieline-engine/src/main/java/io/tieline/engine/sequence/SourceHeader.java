@@ -33,6 +33,9 @@ final class SourceHeader {
   /** The timestamp of that head, or a higher one of a late event that was since saved below it. */
   private long conflictHeadTimestampMs;
 
+  /** The highest sequence of those conflicts. */
+  private long conflictSequence;
+
   /** The generations below this one were dropped. */
   long lowestGeneration;
 
@@ -68,6 +71,7 @@ final class SourceHeader {
       conflictHeadSequence = input.readVarLong();
       conflictTimestampMs = input.readVarLong();
       conflictHeadTimestampMs = input.readVarLong();
+      conflictSequence = input.readVarLong();
     }
   }
 
@@ -81,7 +85,7 @@ final class SourceHeader {
     }
     if (hasConflict()) {
       encoded.writeVarLong(conflictHeadSequence).writeVarLong(conflictTimestampMs);
-      encoded.writeVarLong(conflictHeadTimestampMs);
+      encoded.writeVarLong(conflictHeadTimestampMs).writeVarLong(conflictSequence);
     }
     headers.writeRecord(handle, encoded.getArray(), 0, encoded.getLength());
   }
@@ -100,8 +104,10 @@ final class SourceHeader {
       conflictHeadSequence = active.getHeadSequence();
       conflictHeadTimestampMs = active.getHeadTimestampMs();
       conflictTimestampMs = timestampMs;
-      storeHeader();
+      conflictSequence = sequence;
     }
+    conflictSequence = Math.max(conflictSequence, sequence);
+    storeHeader();
   }
 
   /** Call this for each late event of the active history, so that its resends stay duplicates. */
@@ -120,6 +126,11 @@ final class SourceHeader {
     if (sequence > conflictHeadSequence
         || timestampMs < conflictTimestampMs
         || History.isInTimeDomain(timestampMs) != History.isInTimeDomain(conflictTimestampMs)) {
+      return false;
+    }
+    if (timestampMs == conflictTimestampMs
+        && sequence - conflictSequence > EventOrder.MAX_REORDER_DISTANCE) {
+      // With a stopped clock, only the distance separates a resend from a successor.
       return false;
     }
     History active = getActiveHistory();

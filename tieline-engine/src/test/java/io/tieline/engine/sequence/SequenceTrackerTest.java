@@ -162,10 +162,20 @@ class SequenceTrackerTest {
   }
 
   @Test
-  void showsACounterWhoseClockStepsBackAfterAReadingWithoutASequence() {
+  void savesCountersThatAReadingWithoutASequenceOvertook() {
+    assertCurrentReadings(1, 10, 0, NEWEST);
+    sources.wallClockMs += 4000;
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 12, START_MS + 24_000)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 11, START_MS + 22_000)).isEqualTo(LATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-9000, -3200, -2001})
+  void showsACounterWhoseClockStepsBackAfterAReadingWithoutASequence(long clockErrorMs) {
     assertCurrentReadings(1, 10, 0, NEWEST);
     assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
-    assertCurrentReadings(12, 20, -9000, NEWEST);
+    assertCurrentReadings(12, 20, clockErrorMs, NEWEST);
   }
 
   @Test
@@ -299,7 +309,9 @@ class SequenceTrackerTest {
   void reportsAWrappedCounterWithAStoppedClockAsAConflict() {
     assertThat(recordEvent(0, 65535, START_MS)).isEqualTo(NEWEST);
     assertThat(recordEvent(0, 65500, START_MS)).isEqualTo(LATE);
+    assertThat(recordEvent(0, 65510, START_MS)).isEqualTo(LATE);
     assertThat(recordEvent(0, 0, START_MS)).isEqualTo(CONFLICT);
+    assertThat(recordEvent(0, 65510, START_MS)).isEqualTo(DUPLICATE);
     sources.backfill = true;
     assertThat(recordEvent(0, 0, START_MS)).isEqualTo(LATE);
   }
