@@ -101,3 +101,7 @@ checks that.
 Two more false alarms came from 15,000 seeds. In seed 8140363 a rollback took a feed's only source, so the feed was new again and
 degraded until its first confirmation; lost readings no longer count as joining a feed. In seed 8121239 every node was exempt, and an
 HTTP gateway posted to the paused one five times in a row; a feed may now be lost for 2 s after such a request.
+
+Three false alarms concerned event identity. A Java writer retries by itself, so its repeat can expire after one counted attempt;
+views must still count the reading. An attempt that is in flight can be a conflict after a reset, which is allowed only for an
+acknowledged reading. After a rollback, a withheld reading from before a reset can have the highest sequence; it may be shown, but not as live.

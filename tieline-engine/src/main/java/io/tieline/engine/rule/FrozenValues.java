@@ -89,7 +89,10 @@ final class FrozenValues {
                     .writeVarLong(interval.frozenAgeMs)
                     .writeSignedVarLong(interval.heldAgeMs)
                     .writeVarLong(interval.weight)
-                    .writeVarLong(interval.sourceCount).writeVarLong(interval.restoredAgeMs).writeVarLong(interval.restoredWeight).writeVarLong(interval.restoredCount));
+                    .writeVarLong(interval.sourceCount)
+                    .writeVarLong(interval.restoredAgeMs)
+                    .writeVarLong(interval.restoredWeight)
+                    .writeVarLong(interval.restoredCount));
   }
 
   /** Adds the result that another partition encoded with {@link #write}. */
@@ -97,10 +100,11 @@ final class FrozenValues {
     replacedAgeMs = Math.max(replacedAgeMs, (int) input.readSignedVarLong());
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       addSources(
-          input.readVarInt(),
-          (int) input.readSignedVarLong(),
-          input.readVarLong(),
-          input.readVarLong()).addRestoredSources(input.readVarInt(), input.readVarLong(), input.readVarLong());
+              input.readVarInt(),
+              (int) input.readSignedVarLong(),
+              input.readVarLong(),
+              input.readVarLong())
+          .addRestoredSources(input.readVarInt(), input.readVarLong(), input.readVarLong());
     }
     return this;
   }

@@ -115,7 +115,10 @@ final class Hold {
       recordProof(nowMs);
     }
     // This version may already exclude the sources that were subtracted from the last sample.
-    if (last != null && last.heldCount == 0 && last.heldWeight == 0 && nowMs - last.startMs < resolutionMs) {
+    if (last != null
+        && last.heldCount == 0
+        && last.heldWeight == 0
+        && nowMs - last.startMs < resolutionMs) {
       last.extendTo(nowMs, weightMargin, countMargin);
       return;
     }
@@ -172,13 +175,18 @@ final class Hold {
             && sample.endMs < scanMs - interval.heldAgeMs) {
           weight = FrozenValues.addWeights(weight, interval.weight);
           sourceCount += interval.sourceCount;
-          restored.addRestoredSources(interval.restoredAgeMs, interval.restoredWeight, interval.restoredCount);
+          restored.addRestoredSources(
+              interval.restoredAgeMs, interval.restoredWeight, interval.restoredCount);
         }
       }
       if (pending != null && restored.restoredCount > 0) {
         long restoredMs = scanMs - restored.restoredAgeMs;
-        weight -= pending.findStillHeld(restored.restoredWeight, Delta::weight, restoredMs, sample.startMs);
-        sourceCount -= pending.findStillHeld(restored.restoredCount, Delta::sourceCount, restoredMs, sample.startMs);
+        weight -=
+            pending.findStillHeld(
+                restored.restoredWeight, Delta::weight, restoredMs, sample.startMs);
+        sourceCount -=
+            pending.findStillHeld(
+                restored.restoredCount, Delta::sourceCount, restoredMs, sample.startMs);
       }
       sample.heldWeight = Math.max(sample.heldWeight, weight);
       sample.heldCount = Math.max(sample.heldCount, sourceCount);

@@ -88,11 +88,13 @@ final class EventOrder {
   }
 
   /**
-   * Returns whether a missing event belongs in a short gap, and has a timestamp too far in the future
-   * to show its order.
+   * Returns whether a missing event belongs in a short gap, and has a timestamp too far in the
+   * future to show its order.
    */
   boolean isLateWithWrongTimestamp(History history, long sequence, long timestampMs, long step) {
-    boolean overtaken = sequence > history.bounds.getRange(0).first && history.getHeadSequence() - sequence <= MAX_REORDER_DISTANCE;
+    boolean overtaken =
+        sequence > history.bounds.getRange(0).first
+            && history.getHeadSequence() - sequence <= MAX_REORDER_DISTANCE;
     return (backfill || overtaken)
         && step > 0
         && step <= MAX_REORDER_DISTANCE
@@ -179,7 +181,9 @@ final class EventOrder {
   private static boolean hasClockSteppedBack(History history, long sequence, long timestampMs) {
     long stepMs = timestampMs - history.getHeadTimestampMs();
     long skippedCount = sequence - history.getHeadSequence() - 1;
-    return stepMs < 0 || stepMs * history.bounds.estimateSequencesPerMs() < Math.min(1.5 * skippedCount, 1 + 0.5 * skippedCount);
+    return stepMs < 0
+        || stepMs * history.bounds.estimateSequencesPerMs()
+            < Math.min(1.5 * skippedCount, 1 + 0.5 * skippedCount);
   }
 
   /**

@@ -118,12 +118,22 @@ final class MeterTruth implements ReadingHistory {
 
   private boolean mayBeRejected(Measurement reading, EventResult result) {
     return switch (result) {
-      case SEQUENCE_CONFLICT -> reading.mayConflict || reading.resemblesCorrectedClock();
+      case SEQUENCE_CONFLICT ->
+          reading.mayConflict
+              || reading.resemblesCorrectedClock()
+              || isRepeatAfterConflict(reading);
       case EXPIRED -> reading.mayConflict && (reading.isWithheld || reading.hasResult());
       case TIMESTAMP_IN_FUTURE ->
           reading.sequence == ActorSchema.NULL && reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
       default -> reading.powerW == Measurement.NO_DATA_POWER_W;
     };
+  }
+
+  /** An attempt that was in flight can follow a later reading's conflict. */
+  private boolean isRepeatAfterConflict(Measurement reading) {
+    return reading.acknowledgedNs != NEVER
+        && measurements.subList(reading.number, measurements.size()).stream()
+            .anyMatch(later -> later.mayConflict && later.sentNs != NEVER);
   }
 
   /** Records that the disks of the site return to their state of {@code imageNs}. */
