@@ -98,8 +98,9 @@ final class Measurement {
   }
 
   boolean mayBeSavedAt(long timeNs) {
-    // That conflict depends on the time of the attempt, so one that is in flight may be saved.
-    boolean hasUndecidedAttempt = rejectionCount < attemptCount && resemblesCorrectedClock();
+    // A conflict depends on the time of the attempt, so one without a reply may be saved.
+    boolean hasUndecidedAttempt =
+        rejectionCount < attemptCount && (mayConflict || resemblesCorrectedClock());
     return sentNs <= timeNs
         && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost || hasUndecidedAttempt);
   }

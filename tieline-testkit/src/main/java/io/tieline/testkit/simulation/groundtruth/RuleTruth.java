@@ -150,7 +150,10 @@ final class RuleTruth {
       decidedNs -= clockErrorNs;
     }
     decidedNs = Math.min(decidedNs + NS_PER_MS, nowNs);
-    String problem = findMissingJustification(command, decidedNs, nowNs);
+    // Beside a wrong clock, the median can be a follower's, which is low by its frames' delay.
+    long latestNs =
+        Math.min(decidedNs + (clockErrorNs < 0 ? MAX_AGE_NS : SAMPLE_INTERVAL_NS), nowNs);
+    String problem = findMissingJustification(command, decidedNs, latestNs);
     if (!problem.isEmpty()) {
       throw new Violation(
           problem,
@@ -181,9 +184,8 @@ final class RuleTruth {
   }
 
   /** Returns the name of the check that the command fails; empty if there is none. */
-  private String findMissingJustification(Decision command, long decidedNs, long nowNs) {
+  private String findMissingJustification(Decision command, long decidedNs, long latestNs) {
     Action action = command.action();
-    long latestNs = Math.min(decidedNs + SAMPLE_INTERVAL_NS, nowNs);
     List<MeterBounds> bounds =
         view.computeBounds(
             decidedNs - command.evidence().ageMs() * NS_PER_MS - SAMPLE_INTERVAL_NS, latestNs);

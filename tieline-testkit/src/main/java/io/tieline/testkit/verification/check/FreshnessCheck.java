@@ -190,6 +190,7 @@ final class FreshnessCheck {
   private void checkHealthyReads(Copy copy, List<Fault> faults) {
     List<Fault> lightLoss =
         faults.stream().filter(fault -> fault.kind().equals(Fault.LIGHT_LOSS)).toList();
+    List<Fault> otherFaults = faults.stream().filter(fault -> !lightLoss.contains(fault)).toList();
     int previousEndMs = 0;
     int lastGoodMs = 0;
     int staleSinceMs = History.NEVER;
@@ -200,7 +201,9 @@ final class FreshnessCheck {
       if (isHealthy) {
         healthyTime.addInterval(durationMs, isFresh(read));
       } else if (lightLoss.stream()
-          .anyMatch(fault -> fault.activeMs() <= read.startMs() && read.endMs() < fault.undoMs())) {
+              .anyMatch(
+                  fault -> fault.activeMs() <= read.startMs() && read.endMs() < fault.undoMs())
+          && model.isHealthy(otherFaults, read.endMs() - durationMs, read.endMs())) {
         lightLossTime.addInterval(durationMs, isFresh(read));
       }
       if (!isHealthy || isFresh(read)) {

@@ -28,6 +28,9 @@ public final class Recorder {
   private static final int MAX_VIOLATION_COUNT = 10_000;
   private static final int KEPT_TIMESTAMP_COUNT = 17;
 
+  /** The generations before the current one that an owner remembers. */
+  private static final int KEPT_GENERATION_COUNT = 4;
+
   /** A number of one meter's readings, and their highest sequence. */
   public record Progress(int readingCount, int sequence) {}
 
@@ -126,7 +129,7 @@ public final class Recorder {
 
   /**
    * Records the rejection of a valid reading, and returns whether docs/event-identity.md allows
-   * {@code reason}. Only a repeated timestamp may expire, so the views must then count it.
+   * {@code reason}. Only a repeat may expire, so the views must then count it.
    */
   public synchronized boolean recordRejected(Meter meter, int sequence, String reason) {
     Measurement measurement = findMeasurement(meter, sequence);
@@ -144,7 +147,10 @@ public final class Recorder {
       recordAcknowledged(meter, sequence);
       return true;
     }
-    return false;
+    return reason.equals("expired")
+        && isAcknowledged(meter, sequence)
+        && Objects.requireNonNull(measurements.get(meter.index())).getLast().generation()
+            > measurement.generation() + KEPT_GENERATION_COUNT;
   }
 
   /** Returns whether the reading needs no further attempt. */
