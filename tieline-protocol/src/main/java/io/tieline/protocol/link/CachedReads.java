@@ -102,6 +102,13 @@ final class CachedReads {
     timeoutTimer.scheduleBy(deadlineNs);
   }
 
+  void release(ActorAddress address) {
+    ReadLink link = linksByAddress.get(address);
+    if (link != null && link.waitingReads.isEmpty()) {
+      closeLink(link);
+    }
+  }
+
   private void completeReads(ReadLink link) {
     if (link.subscription.getState() == ViewSubscription.State.NOT_FOUND) {
       closeLink(link);

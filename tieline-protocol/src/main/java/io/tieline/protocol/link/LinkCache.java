@@ -104,6 +104,11 @@ public abstract class LinkCache implements RowTables, ViewSource {
   }
 
   @Override
+  public void releaseRead(ActorAddress address) {
+    reads.release(address);
+  }
+
+  @Override
   public @Nullable ViewSnapshot findCached(ActorAddress address) {
     return reads.findCached(address);
   }

@@ -28,6 +28,12 @@ public interface ViewSource {
   void read(ActorAddress address, long minVersion, Consumer<ReadResult> callback);
 
   /**
+   * Closes the link that {@link #read} has opened, unless a read waits for it. Call it on the event
+   * loop, outside a read's callback.
+   */
+  void releaseRead(ActorAddress address);
+
+  /**
    * Returns the copy of a link that {@link #read} has opened and keeps that link open; null if the
    * caller must use {@link #read}. Any thread may call this.
    */

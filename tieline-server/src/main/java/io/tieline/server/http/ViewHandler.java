@@ -1,5 +1,7 @@
 package io.tieline.server.http;
 
+import io.vertx.core.Vertx;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.csv.CsvException;
@@ -31,6 +33,7 @@ final class ViewHandler {
   private final Directory directory;
   private final ViewSource views;
   private final ParentCache parents;
+  private final PagePacer pacer = new PagePacer();
 
   ViewHandler(NodeBridge node, Directory directory, ViewSource views, ParentCache parents) {
     this.node = node;
@@ -147,6 +150,7 @@ final class ViewHandler {
     int limit =
         (int) Math.min(MAX_LIMIT, Parameters.getInteger(request, "limit", 1, DEFAULT_LIMIT));
     return listIds(
+ request.vertx(),
             map,
             getTypeIndex(map, type),
             Cursors.decodePosition(Parameters.getText(request, "cursor")),
@@ -177,7 +181,7 @@ final class ViewHandler {
   }
 
   /** The map names every pinned view, so those can be listed while sites are cut off. */
-  private Future<List<String>> listIds(ClusterMap map, int typeIndex, String afterId, int limit) {
+  private Future<List<String>> listIds(Vertx vertx, ClusterMap map, int typeIndex, String afterId, int limit) {
     ActorSchema schema = map.getSettings().schemas().get(typeIndex);
     if (schema.pinned()) {
       return Future.succeededFuture(
@@ -192,11 +196,11 @@ final class ViewHandler {
               .limit(limit)
               .toList());
     }
-    return node.<Optional<List<String>>>callNode(
+    return pacer.waitForTurn(vertx, limit).compose(turn -> node.<Optional<List<String>>>callNode(
             2 * NODE_TIMEOUT_MS,
             reply ->
                 directory.listIds(
-                    typeIndex, afterId, limit, ids -> reply.accept(Optional.ofNullable(ids))))
+                    typeIndex, afterId, limit, ids -> reply.accept(Optional.ofNullable(ids)))))
         .map(ids ->
             ids.orElseThrow(() ->
                 new HttpProblem(
@@ -210,6 +214,13 @@ final class ViewHandler {
   private void readAll(List<ActorAddress> addresses, Consumer<ReadResult[]> reply) {
     ReadResult[] results = new ReadResult[addresses.size()];
     int[] pendingCount = {results.length};
+    // A source changes with each event, so the links of past pages would carry much of the load.
+    ClusterSettings settings = node.getMap().getSettings();
+    List<ActorAddress> openedSources =
+        addresses.stream()
+            .filter(address -> settings.schemas().get(settings.findTypeIndex(address.type())).isSource())
+            .filter(address -> views.findCached(address) == null)
+            .toList();
     if (results.length == 0) {
       reply.accept(results);
     }
@@ -229,6 +240,7 @@ final class ViewHandler {
                 }
               }
               reply.accept(results);
+              node.getLoop().execute(() -> openedSources.forEach(views::releaseRead));
             }
           });
     }

@@ -1,5 +1,7 @@
 package io.tieline.engine.partition.state;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 import io.tieline.runtime.wire.IdHash;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -19,6 +21,11 @@ import java.util.function.IntPredicate;
 final class SourceIds {
   private static final int HEADER_BYTES = 2;
   private static final int MAX_ID_BYTES = 255;
+
+  private static final int RUN_LENGTH = 4_096;
+
+  /** The handles of each full range of {@link #RUN_LENGTH}, sorted by id. Built on demand. */
+  private final List<int[]> sortedRuns = new ArrayList<>();
 
   private byte[] keys = new byte[0];
   private int keysLength;
@@ -80,24 +87,56 @@ final class SourceIds {
 
   /**
    * Returns the lowest {@code limit} ids above {@code afterId} whose handles pass {@code filter},
-   * in the order of {@link String#compareTo}. It compares every key, but decodes only the results.
+   * in the order of {@link String#compareTo}. Each call sorts one more run, and scans the handles that are in none.
    */
   List<String> listIds(int typeIndex, String afterId, int limit, IntPredicate filter) {
     byte[] after = afterId.getBytes(StandardCharsets.UTF_8);
     Comparator<Integer> order = this::compareHandles;
     PriorityQueue<Integer> lowest = new PriorityQueue<>(order.reversed());
-    for (int handle = 0; handle < count && limit > 0; handle++) {
-      if (getTypeIndex(handle) == typeIndex
-          && (lowest.size() < limit || compareHandles(handle, lowest.element()) < 0)
-          && compareId(handle, after, 0, after.length) > 0
-          && filter.test(handle)) {
-        lowest.add(handle);
-        if (lowest.size() > limit) {
-          lowest.remove();
-        }
+    int start = sortedRuns.size() * RUN_LENGTH;
+    if (start + RUN_LENGTH <= count) {
+      sortedRuns.add(
+          IntStream.range(start, start + RUN_LENGTH).boxed().sorted(order).mapToInt(Integer::intValue).toArray());
+    }
+    // Returns false if the handle is above all of a full result.
+    IntPredicate collector =
+        handle -> {
+          if (lowest.size() == limit && (limit == 0 || compareHandles(handle, lowest.element()) > 0)) {
+            return false;
+          }
+          if (getTypeIndex(handle) == typeIndex && filter.test(handle)) {
+            lowest.add(handle);
+          }
+          if (lowest.size() > limit) {
+            lowest.remove();
+          }
+          return true;
+        };
+    for (int[] run : sortedRuns) {
+      int index = findFirstAbove(run, after);
+      while (index < run.length && collector.test(run[index])) {
+        index++;
+      }
+    }
+    for (int handle = sortedRuns.size() * RUN_LENGTH; handle < count; handle++) {
+      if (compareId(handle, after, 0, after.length) > 0) {
+        boolean unused = collector.test(handle);
       }
     }
     return lowest.stream().sorted(order).map(this::getId).toList();
+  }
+
+  private int findFirstAbove(int[] run, byte[] id) {
+    int low = 0;
+    for (int high = run.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (compareId(run[middle], id, 0, id.length) > 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   private int compareHandles(int first, int second) {

@@ -19,7 +19,7 @@ class SourceIdsTest {
     SplittableRandom random = new SplittableRandom(1);
     SourceIds ids = new SourceIds();
     NavigableSet<String> expectedIds = new TreeSet<>();
-    for (int index = 0; index < 3_000; index++) {
+    for (int index = 0; index < 60_000; index++) {
       String id = createId(random);
       int typeIndex = random.nextInt(2);
       byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
