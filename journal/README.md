@@ -28,6 +28,9 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Moving sources](moving-sources.md) | A transit feed holds the proof of a frozen source |
 | | [Edits in place](edits-in-place.md) | Deltas on a serving owner, and withheld mixed rows |
 | | [Broker sources](broker-sources.md) | What Kafka and MQTT let a feed prove |
+| | [Alerts](alerts.md) | Metrics for feeds and rules, checked in Prometheus |
+| | [Modules](module-layout.md) | The split by layer, and what has not moved |
+| | [Pages](page-isolation.md) | Keeping listings from making regions stale |
 | | [Saved files](saved-files.md) | Column names, titles, line breaks and damaged ids |
 | | [HTTP](http-ingest.md) | Malformed rows, the reply deadline, overload, cost per reading, pages and the slowest interfaces |
 | Views | [Engine state](engine-state.md) | The view API, versions, silence and proof groups |
