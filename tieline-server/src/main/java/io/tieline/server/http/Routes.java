@@ -38,12 +38,14 @@ final class Routes {
 
   /** Returns the routes; the first whose path matches a request gets it. */
   List<Route> createRoutes(RequestGuard guard) {
+    PagePacer pacer = new PagePacer(bridge, node.getControlClient());
+    bridge.getLoop().execute(() -> pacer.registerControlMethod(node.getControlServer()));
     ViewHandler views =
         new ViewHandler(
             bridge,
             node.getDirectory(),
             node.getLinkService(),
-            new ParentCache(bridge, node.getParentService()));
+            new ParentCache(bridge, node.getParentService()), pacer);
     QueryHandler queries =
         new QueryHandler(bridge, node.getQueryService(), node.getPartitionHost().getApplication());
     IngestHandler ingest = new IngestHandler(bridge, node.getIngestRouter(), metrics);

@@ -33,13 +33,14 @@ final class ViewHandler {
   private final Directory directory;
   private final ViewSource views;
   private final ParentCache parents;
-  private final PagePacer pacer = new PagePacer();
+  private final PagePacer pacer;
 
-  ViewHandler(NodeBridge node, Directory directory, ViewSource views, ParentCache parents) {
+  ViewHandler(NodeBridge node, Directory directory, ViewSource views, ParentCache parents, PagePacer pacer) {
     this.node = node;
     this.directory = directory;
     this.views = views;
     this.parents = parents;
+    this.pacer = pacer;
   }
 
   /**
@@ -196,7 +197,7 @@ final class ViewHandler {
               .limit(limit)
               .toList());
     }
-    return pacer.waitForTurn(vertx, limit).compose(turn -> node.<Optional<List<String>>>callNode(
+    return pacer.waitForStart(vertx, limit).compose(started -> node.<Optional<List<String>>>callNode(
             2 * NODE_TIMEOUT_MS,
             reply ->
                 directory.listIds(
