@@ -36,7 +36,8 @@ final class PagePacer {
         Role.NODE,
         (request, reply) ->
             reply.onSuccess(
-                new WireWriter().writeSignedVarLong(reserveLocally(request.readIndex(Short.MAX_VALUE)))));
+                new WireWriter()
+                    .writeSignedVarLong(reserveLocally(request.readIndex(Short.MAX_VALUE)))));
   }
 
   /** Completes when a page of {@code rowCount} rows may start, or with a 503 problem. */
@@ -47,7 +48,8 @@ final class PagePacer {
             .limit(CANDIDATE_COUNT)
             .toList();
     return node.<Long>callNode(
-            (CANDIDATE_COUNT + 1) * CALL_TIMEOUT_MS, reply -> reserveStart(candidates, rowCount, reply))
+            (CANDIDATE_COUNT + 1) * CALL_TIMEOUT_MS,
+            reply -> reserveStart(candidates, rowCount, reply))
         .compose(delayMs -> {
           if (delayMs == PageSchedule.FULL) {
             throw new HttpProblem(

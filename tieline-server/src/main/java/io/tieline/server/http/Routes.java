@@ -45,7 +45,8 @@ final class Routes {
             bridge,
             node.getDirectory(),
             node.getLinkService(),
-            new ParentCache(bridge, node.getParentService()), pacer);
+            new ParentCache(bridge, node.getParentService()),
+            pacer);
     QueryHandler queries =
         new QueryHandler(bridge, node.getQueryService(), node.getPartitionHost().getApplication());
     IngestHandler ingest = new IngestHandler(bridge, node.getIngestRouter(), metrics);

@@ -1,17 +1,17 @@
 package io.tieline.server.http;
 
-import io.vertx.core.Vertx;
-import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.csv.CsvException;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewSource;
 import io.tieline.protocol.link.ViewSource.ReadResult;
 import io.vertx.core.Future;
+import io.vertx.core.Vertx;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,12 @@ final class ViewHandler {
   private final ParentCache parents;
   private final PagePacer pacer;
 
-  ViewHandler(NodeBridge node, Directory directory, ViewSource views, ParentCache parents, PagePacer pacer) {
+  ViewHandler(
+      NodeBridge node,
+      Directory directory,
+      ViewSource views,
+      ParentCache parents,
+      PagePacer pacer) {
     this.node = node;
     this.directory = directory;
     this.views = views;
@@ -151,7 +156,7 @@ final class ViewHandler {
     int limit =
         (int) Math.min(MAX_LIMIT, Parameters.getInteger(request, "limit", 1, DEFAULT_LIMIT));
     return listIds(
- request.vertx(),
+            request.vertx(),
             map,
             getTypeIndex(map, type),
             Cursors.decodePosition(Parameters.getText(request, "cursor")),
@@ -182,7 +187,8 @@ final class ViewHandler {
   }
 
   /** The map names every pinned view, so those can be listed while sites are cut off. */
-  private Future<List<String>> listIds(Vertx vertx, ClusterMap map, int typeIndex, String afterId, int limit) {
+  private Future<List<String>> listIds(
+      Vertx vertx, ClusterMap map, int typeIndex, String afterId, int limit) {
     ActorSchema schema = map.getSettings().schemas().get(typeIndex);
     if (schema.pinned()) {
       return Future.succeededFuture(
@@ -197,11 +203,14 @@ final class ViewHandler {
               .limit(limit)
               .toList());
     }
-    return pacer.waitForStart(vertx, limit).compose(started -> node.<Optional<List<String>>>callNode(
-            2 * NODE_TIMEOUT_MS,
-            reply ->
-                directory.listIds(
-                    typeIndex, afterId, limit, ids -> reply.accept(Optional.ofNullable(ids)))))
+    return pacer
+        .waitForStart(vertx, limit)
+        .compose(started ->
+            node.<Optional<List<String>>>callNode(
+                2 * NODE_TIMEOUT_MS,
+                reply ->
+                    directory.listIds(
+                        typeIndex, afterId, limit, ids -> reply.accept(Optional.ofNullable(ids)))))
         .map(ids ->
             ids.orElseThrow(() ->
                 new HttpProblem(
@@ -219,7 +228,8 @@ final class ViewHandler {
     ClusterSettings settings = node.getMap().getSettings();
     List<ActorAddress> openedSources =
         addresses.stream()
-            .filter(address -> settings.schemas().get(settings.findTypeIndex(address.type())).isSource())
+            .filter(address ->
+                settings.schemas().get(settings.findTypeIndex(address.type())).isSource())
             .filter(address -> views.findCached(address) == null)
             .toList();
     if (results.length == 0) {

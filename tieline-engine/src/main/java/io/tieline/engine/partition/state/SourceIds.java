@@ -1,16 +1,16 @@
 package io.tieline.engine.partition.state;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
 import io.tieline.runtime.wire.IdHash;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Maps (type, id) to a source handle and back, without an object per source.
@@ -87,7 +87,8 @@ final class SourceIds {
 
   /**
    * Returns the lowest {@code limit} ids above {@code afterId} whose handles pass {@code filter},
-   * in the order of {@link String#compareTo}. Each call sorts one more run, and scans the handles that are in none.
+   * in the order of {@link String#compareTo}. Each call sorts one more run, and scans the handles
+   * that are in none.
    */
   List<String> listIds(int typeIndex, String afterId, int limit, IntPredicate filter) {
     byte[] after = afterId.getBytes(StandardCharsets.UTF_8);
@@ -96,12 +97,17 @@ final class SourceIds {
     int start = sortedRuns.size() * RUN_LENGTH;
     if (start + RUN_LENGTH <= count) {
       sortedRuns.add(
-          IntStream.range(start, start + RUN_LENGTH).boxed().sorted(order).mapToInt(Integer::intValue).toArray());
+          IntStream.range(start, start + RUN_LENGTH)
+              .boxed()
+              .sorted(order)
+              .mapToInt(Integer::intValue)
+              .toArray());
     }
     // Returns false if the handle is above all of a full result.
     IntPredicate collector =
         handle -> {
-          if (lowest.size() == limit && (limit == 0 || compareHandles(handle, lowest.element()) > 0)) {
+          if (lowest.size() == limit
+              && (limit == 0 || compareHandles(handle, lowest.element()) > 0)) {
             return false;
           }
           if (getTypeIndex(handle) == typeIndex && filter.test(handle)) {
