@@ -13,6 +13,7 @@ final class BinaryEncoder implements FrameEncoder {
 
   /** Rounded up; 0 until it is measured. */
   private long roundTripMs;
+  private long drainTimeNs;
 
   private final Connection connection;
   private final WireWriter output;
@@ -119,10 +120,15 @@ final class BinaryEncoder implements FrameEncoder {
   }
 
   @Override
+  public void setDrainTimeNs(long timeNs) {
+    drainTimeNs = timeNs;
+  }
+
+  @Override
   public void sendFrame(long creditRequestId) {
-    LinkFormat.writeTag(output, LinkFormat.END, 0)
-        .writeVarLong(readBytes)
-        .writeVarLong(creditRequestId);
+    LinkFormat.writeTag(output, LinkFormat.END, 0).writeVarLong(readBytes);
+    LinkFormat.writeTime(output, drainTimeNs);
+    output.writeVarLong(creditRequestId);
     if (creditRequestId != 0) {
       output.writeVarLong(roundTripMs);
     }

@@ -44,6 +44,9 @@ public interface FrameEncoder {
   /** Takes the connection's round trip without queues, for a subscriber that uses it. */
   default void setRoundTripNs(long roundTripNs) {}
 
+  /** Takes the time, on the subscriber's clock, at which the publisher last had no backlog. */
+  default void setDrainTimeNs(long timeNs) {}
+
   /** Sends the frame. Unless {@code creditRequestId} is 0, the subscriber echoes it at once. */
   void sendFrame(long creditRequestId);
 }

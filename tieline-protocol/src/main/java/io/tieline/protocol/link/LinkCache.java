@@ -259,6 +259,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
         connection.checkConnection();
       }
     }
+    SubscriberConnection.sampleDelays(connections.values(), nowNs);
     for (CopyTable table : List.copyOf(tables.values())) {
       table.runMaintenance(nowNs);
       table.routeSelector.updateUpstream();

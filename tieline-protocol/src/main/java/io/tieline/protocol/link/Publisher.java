@@ -56,6 +56,7 @@ final class Publisher {
   private long tokenNs;
   private long tokenArrivalNs;
   private long lastFrameNs;
+  private long backlogStartNs = Long.MAX_VALUE;
   private boolean frameRequired;
   private boolean closed;
 
@@ -184,9 +185,11 @@ final class Publisher {
       fillFrame(Math.min(window.getFrameLimitBytes(), loop.getFrameLimitBytes()));
       if (encoder.getLength() > 0 || frameRequired) {
         int frameBytes = encoder.getLength() + FRAME_OVERHEAD_BYTES;
+        frameRequired = false;
+        backlogStartNs = hasWork() ? Math.min(backlogStartNs, nowNs) : Long.MAX_VALUE;
+        encoder.setDrainTimeNs(convertTime(Math.min(backlogStartNs, nowNs)));
         encoder.sendFrame(window.addFrame(frameBytes, nowNs));
         flushedBytes += frameBytes;
-        frameRequired = false;
         lastFrameNs = nowNs;
       }
     }

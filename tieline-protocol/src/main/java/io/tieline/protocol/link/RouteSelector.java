@@ -34,6 +34,9 @@ final class RouteSelector {
    */
   private static final long PATH_RECOVERY_NS = 200_000_000L;
 
+  /** Ranks a slow relay behind every other route. No route avoids a slow owner. */
+  private static final int SLOW_RELAY_PENALTY = 10_000;
+
   private static final int UNUSABLE = Integer.MAX_VALUE;
   private static final int UNLISTED_RANK = UNUSABLE - 1;
 
@@ -210,7 +213,20 @@ final class RouteSelector {
     if (route == null) {
       return UNLISTED_RANK;
     }
-    return path.size() == 1 ? route.ownerRank() : route.relayRank();
+    return path.size() == 1 ? route.ownerRank() : route.relayRank() + getPenalty(channel);
+  }
+
+  private boolean isBetterChannel(SubscriberChannel channel, SubscriberChannel other) {
+    int rank = getRank(channel);
+    return rank < getRank(other) || (rank == getRank(other) && channel.getPath().size() == 1 && isCongested(other) && !isCongested(channel));
+  }
+
+  private static boolean isCongested(SubscriberChannel channel) {
+    return channel.connection.hopMonitor.isCongested();
+  }
+
+  private int getPenalty(SubscriberChannel channel) {
+    return channel.connection.hopMonitor.isSlow(cache.loop.getNowNs()) ? SLOW_RELAY_PENALTY : 0;
   }
 
   private void selectChannel(SubscriberChannel current) {
@@ -223,7 +239,7 @@ final class RouteSelector {
       } else if (probe.usableSinceNs == 0) {
         probe.usableSinceNs = nowNs;
       }
-      best = getRank(probe) < getRank(best) ? probe : best;
+      best = isBetterChannel(probe, best) ? probe : best;
       bestResponsiveRank = Math.min(bestResponsiveRank, getPotentialRank(probe));
     }
     int bestRank = getRank(best);
@@ -236,6 +252,9 @@ final class RouteSelector {
       best = urgent && bestRank <= bestResponsiveRank ? best : current;
     }
     if (best != current) {
+      if (current.getPath().size() > 1 && getPenalty(current) > getPenalty(best)) {
+        cache.loop.getLog().logInfo("links to partition " + table.partitionId + " leave the slow relay " + current.connection.nodeName);
+      }
       activateChannel(best);
       if (bestRank == UNUSABLE) {
         // The former channel may be the one that regains the owner, so it is probed without delay.
@@ -253,7 +272,10 @@ final class RouteSelector {
   /** Returns the rank that a responsive node could reach at any moment. */
   private int getPotentialRank(SubscriberChannel channel) {
     Route route = routes.get(channel.connection.nodeName);
-    return route != null && channel.isResponsive() ? route.ownerRank() : UNUSABLE;
+    if (route == null || !channel.isResponsive()) {
+      return UNUSABLE;
+    }
+    return route.ownerRank() + (route.ownerRank() == route.relayRank() ? getPenalty(channel) : 0);
   }
 
   private SubscriberChannel selectHolder(SubscriberChannel current) {
@@ -279,9 +301,19 @@ final class RouteSelector {
     return current;
   }
 
+  /** Returns the rank below which routes are probed. */
+  private int getProbeRankLimit(SubscriberChannel current) {
+    int rank = getRank(current);
+    if (rank != UNUSABLE && current.getPath().size() == 1) {
+      // The notice that the node is no longer the owner may be waiting in its queue.
+      return isCongested(current) ? Math.min(rank + 1, UNLISTED_RANK) : rank;
+    }
+    return current.connection.hopMonitor.isSuspected() ? Math.max(rank, SLOW_RELAY_PENALTY) : rank;
+  }
+
   private void updateProbes(SubscriberChannel current) {
     long nowNs = cache.loop.getNowNs();
-    int rank = getRank(current);
+    int rank = getProbeRankLimit(current);
     if (rank != UNUSABLE) {
       unusableSinceNs = 0;
     } else if (unusableSinceNs == 0) {

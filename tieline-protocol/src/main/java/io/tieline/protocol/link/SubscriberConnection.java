@@ -7,6 +7,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class SubscriberConnection implements Dialer.Listener {
 
   final String nodeName;
   final Dialer dialer;
+  final HopMonitor hopMonitor = new HopMonitor();
   private final LinkCache cache;
   private final Timer sendTimer;
   private final Map<Integer, SubscriberChannel> channels = new LinkedHashMap<>();
@@ -95,6 +97,20 @@ final class SubscriberConnection implements Dialer.Listener {
     if (node != null && !channels.isEmpty()) {
       dialer.checkConnection(node.endpoint());
       channels.values().forEach(SubscriberChannel::retryRefusedCopies);
+    }
+  }
+
+  /** Call it once per tick, with all connections of the process. */
+  static void sampleDelays(Collection<SubscriberConnection> connections, long nowNs) {
+    long minDelayNs = Long.MAX_VALUE;
+    for (SubscriberConnection connection : connections) {
+      if (connection.channels.isEmpty() || !connection.dialer.isConnected()) {
+        connection.hopMonitor.clearSamples();
+      }
+      minDelayNs = Math.min(minDelayNs, connection.hopMonitor.getMeanDelayNs());
+    }
+    for (SubscriberConnection connection : connections) {
+      connection.hopMonitor.addSample(nowNs, minDelayNs, connection.dialer.hasFailed());
     }
   }
 
@@ -233,6 +249,7 @@ final class SubscriberConnection implements Dialer.Listener {
 
   private void readEnd(WireReader frame) {
     readBytes = frame.readVarLong();
+    hopMonitor.setDrainTimeNs(LinkFormat.readTime(frame) - cache.getSleptNs());
     long requestId = frame.readVarLong();
     if (requestId != 0) {
       int roundTripMs = frame.readVarInt();
