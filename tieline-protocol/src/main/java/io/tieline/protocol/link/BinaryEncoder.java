@@ -13,6 +13,7 @@ final class BinaryEncoder implements FrameEncoder {
 
   /** Rounded up; 0 until it is measured. */
   private long roundTripMs;
+
   private long drainTimeNs;
 
   private final Connection connection;

@@ -5,10 +5,11 @@ import io.tieline.runtime.Backoff;
 /**
  * Measures the age that one connection adds to proofs, and decides whether its publisher is slow.
  *
- * <p>Each frame states, on the subscriber's clock, when the publisher last had nothing left to send.
- * The time since then covers delay, retransmissions and a backlog alike. A publisher is suspected
- * while the mean is high or stalls repeat, and slow if that lasts while another connection's mean is under half of its own. A
- * subscriber that is itself slow finds no such connection.
+ * <p>Each frame states, on the subscriber's clock, when the publisher last had nothing left to
+ * send. The time since then covers delay, retransmissions and a backlog alike. A publisher is
+ * suspected while the mean is high or stalls repeat, and slow if that lasts while another
+ * connection's mean is under half of its own. A subscriber that is itself slow finds no such
+ * connection.
  */
 final class HopMonitor {
   private static final long SUSPECT_ABOVE_DELAY_NS = 120_000_000L;

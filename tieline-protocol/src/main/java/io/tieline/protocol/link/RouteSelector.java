@@ -218,7 +218,11 @@ final class RouteSelector {
 
   private boolean isBetterChannel(SubscriberChannel channel, SubscriberChannel other) {
     int rank = getRank(channel);
-    return rank < getRank(other) || (rank == getRank(other) && channel.getPath().size() == 1 && isCongested(other) && !isCongested(channel));
+    return rank < getRank(other)
+        || (rank == getRank(other)
+            && channel.getPath().size() == 1
+            && isCongested(other)
+            && !isCongested(channel));
   }
 
   private static boolean isCongested(SubscriberChannel channel) {
@@ -253,7 +257,14 @@ final class RouteSelector {
     }
     if (best != current) {
       if (current.getPath().size() > 1 && getPenalty(current) > getPenalty(best)) {
-        cache.loop.getLog().logInfo("links to partition " + table.partitionId + " leave the slow relay " + current.connection.nodeName);
+        cache
+            .loop
+            .getLog()
+            .logInfo(
+                "links to partition "
+                    + table.partitionId
+                    + " leave the slow relay "
+                    + current.connection.nodeName);
       }
       activateChannel(best);
       if (bestRank == UNUSABLE) {

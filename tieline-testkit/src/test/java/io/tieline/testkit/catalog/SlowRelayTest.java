@@ -22,8 +22,11 @@ final class SlowRelayTest {
 
   @BeforeEach
   void subscribeToViews() {
-    grid.cluster.waitUntil("the client has a map", SECOND, () -> client.getDirectory().getMap() != null);
-    grid.graph.views().forEach(view -> client.getLinkClient().subscribe(view.address(), subscription -> {}));
+    grid.cluster.waitUntil(
+        "the client has a map", SECOND, () -> client.getDirectory().getMap() != null);
+    grid.graph
+        .views()
+        .forEach(view -> client.getLinkClient().subscribe(view.address(), subscription -> {}));
     grid.world.runFor(SECOND);
   }
 
@@ -66,8 +69,12 @@ final class SlowRelayTest {
   }
 
   private void slowDownHost(String host, long delayMs, double lossProbability, long bitsPerSecond) {
-    grid.cluster.getNetwork().addRule(
-        (from, to) -> from.getHost().equals(host),
-        base -> new PathConditions(base.delayNs() + delayMs * MS, 0, lossProbability, bitsPerSecond));
+    grid.cluster
+        .getNetwork()
+        .addRule(
+            (from, to) -> from.getHost().equals(host),
+            base ->
+                new PathConditions(
+                    base.delayNs() + delayMs * MS, 0, lossProbability, bitsPerSecond));
   }
 }

@@ -111,10 +111,7 @@ final class NetworkFaults {
   void slowDownNode(SimulatedNode node) {
     PathConditions conditions = context.pickElement(SLOW_NODE_CONDITIONS);
     context.exemptNodeOutage(node);
-    if (conditions.delayNs() == 0) {
-      // Ownership leaves a lossy or capped node, but links that it relays can stay on it.
-      context.exemptSite(node.getSite());
-    }
+    context.disruptions.recordSlowNode(node.getSite(), context.getEndNs());
     degradePaths(node.getName(), (from, to) -> from.getHost().equals(node.getName()), conditions);
   }
 

@@ -36,6 +36,7 @@ public final class Disruptions {
   private final Map<String, Long> ownerTimeLossesNs = new HashMap<>();
   private final Map<String, Long> ownerTimeDelaysNs = new HashMap<>();
   private final Set<String> directReaders = new HashSet<>();
+  private final Map<String, Long> slowNodeEndTimesNs = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
   private long crossSiteExemptionNs;
@@ -50,6 +51,20 @@ public final class Disruptions {
   public void exemptSite(String site, long untilNs) {
     siteExemptionsNs.merge(site, untilNs, Math::max);
     exemptCrossSiteLinks(untilNs);
+  }
+
+  public void recordSlowNode(String site, long untilNs) {
+    slowNodeEndTimesNs.merge(site, untilNs, Math::max);
+  }
+
+  /**
+   * Returns whether a slow node may have carried {@code view} to the reader since {@code sinceNs}.
+   */
+  boolean hasSlowNode(ViewHistory view, String readerSite, long sinceNs) {
+    boolean isLocal = view.getSites().size() == 1 && view.getSites().contains(readerSite);
+    return slowNodeEndTimesNs.entrySet().stream()
+        .anyMatch(entry ->
+            entry.getValue() >= sinceNs && (!isLocal || entry.getKey().equals(readerSite)));
   }
 
   /** Exempts everything that crosses between sites, and nothing within a site. */

@@ -18,6 +18,9 @@ public final class ReadChecker {
   private static final long MAX_OFFSET_RISE_NS = 6_000_000_000L;
   private static final long STEADY_OFFSET_NS = 10_000_000_000L;
 
+  /** While a node is slow, a copy may be stale for 0.5 s. */
+  private static final long SLOW_NODE_MAX_AGE_MS = 1_500;
+
   private final ViewHistory view;
   private final String host;
   private final String site;
@@ -82,7 +85,11 @@ public final class ReadChecker {
     }
     versionHadFeedAge = freshness.feedAgeMs() != Freshness.UNKNOWN;
     if (freshness.status() == ViewStatus.STALE) {
-      checkStaleIsExempt("the copy is stale: " + freshness, nowNs);
+      if (freshness.ageMs() == Freshness.UNKNOWN
+          || freshness.ageMs() > SLOW_NODE_MAX_AGE_MS
+          || !disruptions.hasSlowNode(view, site, nowNs - freshness.ageMs() * NS_PER_MS)) {
+        checkStaleIsExempt("the copy is stale: " + freshness, nowNs);
+      }
       provenTimeNs = Long.MIN_VALUE;
       return;
     }
