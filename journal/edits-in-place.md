@@ -13,6 +13,14 @@ each affected partition replaced its owner and all its links, and a region was s
 **Wrong guesses.** Transfers first took 600 ms in the simulator, because waiting requests were checked only at their timeout. An edit
 no longer pauses a hold, so one sample spanned the edit, had a removed meter subtracted twice, and delayed a command by 1.1 s.
 
+**Results**, with 4 nodes on 8 cores and one run each. The median of 20 changes of 10 meters was 2.25 s with the late check, and 1.14 s
+without. Traces then showed 400 ms for each of two catalog updates. Remembering leaders and owners, updating without a read, and not
+catching followers up for steps that touch no row gave 0.83 s together; they were not timed separately. No read was stale in any of these.
+
+Moving 100,000 meters still leaves regions stale for 3.5 to 10 s. Transfers between sites take 3 s, as one export and one log entry for
+each pair of partitions, all through the coordinator. The sites then activate seconds apart. Slower retries of frozen sources did not
+help measurably. Not tried: applying a large change as a series of small ones.
+
 **Rollback.** A site that loses a change owns the actors that it gave away again. Views that link both topologies stay stale, but the
 planner assumed one owner for each actor: it never converged for a meter, and built an invalid edit for a transformer. A preliminary
 plan now removes the copies under the lower topology version.

@@ -21,11 +21,15 @@ final class ChangeSteps {
   private final PartitionClient partitions;
   private final ChangeStatus change;
 
-  ChangeSteps(AdminClient admin, Supplier<ClusterMap> maps, ChangeStatus change) {
+  ChangeSteps(
+      AdminClient admin,
+      Supplier<ClusterMap> maps,
+      PartitionClient partitions,
+      ChangeStatus change) {
     this.admin = admin;
     this.maps = maps;
     this.change = change;
-    partitions = new PartitionClient(admin, maps);
+    this.partitions = partitions;
   }
 
   /** Fails as soon as one of {@code steps} does. */
@@ -58,7 +62,7 @@ final class ChangeSteps {
   }
 
   CompletableFuture<SiteMap> updateSite(int siteIndex, UnaryOperator<SiteMap> update) {
-    return admin.updateSite(maps.get().getSites().get(siteIndex), update);
+    return admin.updateKnownSite(maps.get().getSites().get(siteIndex), update);
   }
 
   private CompletableFuture<Boolean> transferChunks(Transfer transfer, int position) {

@@ -73,6 +73,7 @@ public final class TopologyService {
   private final NodeDirectory directory;
   private final PartitionHost host;
   private final AdminClient admin;
+  private final PartitionClient partitions;
   private final Timer checkTimer;
   private final LinkRepairer repairer;
   private final PhaseWaiter phaseWaiter;
@@ -94,6 +95,7 @@ public final class TopologyService {
     this.directory = directory;
     this.host = host;
     admin = new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS);
+    partitions = new PartitionClient(admin, this::getMap);
     repairer =
         new LinkRepairer(
             loop, directory, host, admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
@@ -112,6 +114,10 @@ public final class TopologyService {
     registerMethod(server, ANCESTORS_METHOD, TopologyService::writeAncestors);
     ProofTransfer.registerMethods(server, host);
     server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
+  }
+
+  private ClusterMap getMap() {
+    return Objects.requireNonNull(directory.getMap());
   }
 
   private void handleProbe(WireReader request, ControlCallback reply) {
@@ -297,7 +303,7 @@ public final class TopologyService {
       return;
     }
     coordinator
-        .apply(new ChangeSteps(admin, () -> Objects.requireNonNull(directory.getMap()), status))
+        .apply(new ChangeSteps(admin, this::getMap, partitions, status))
         .whenComplete((result, failure) -> {
           runningIds.remove(status.changeId());
           if (failure != null) {

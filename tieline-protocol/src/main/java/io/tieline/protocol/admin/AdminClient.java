@@ -16,6 +16,7 @@ import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +48,9 @@ public final class AdminClient {
   private final EventLoop loop;
   private final ControlClient control;
   private final long retryTimeoutNs;
+
+  /** By site: the node whose catalog answered last. */
+  private final Map<String, NodeInfo> catalogLeaders = new HashMap<>();
 
   public AdminClient(EventLoop loop, ControlClient control, long retryTimeoutNs) {
     this.loop = loop;
@@ -237,6 +241,7 @@ public final class AdminClient {
    * result. A change whose reply was lost is applied again, so it must be idempotent.
    */
   public CompletableFuture<SiteMap> updateSite(SiteMap known, UnaryOperator<SiteMap> change) {
+    NodeInfo lastLeader = catalogLeaders.get(known.name());
     AtomicReference<SiteMap> newest = new AtomicReference<>(known);
     return retryStep(
         "reach the catalog of site " + known.name(),
@@ -245,9 +250,11 @@ public final class AdminClient {
           SiteMap site = Objects.requireNonNull(newest.get());
           List<String> replicas = site.catalog().replicas();
           int position = attempt % (replicas.size() + 1);
+          int firstPosition =
+              lastLeader == null ? 0 : Math.max(0, replicas.indexOf(lastLeader.name()));
           int nodeIndex =
               position < replicas.size()
-                  ? site.findNodeIndex(replicas.get(position))
+                  ? site.findNodeIndex(replicas.get((firstPosition + position) % replicas.size()))
                   : attempt / (replicas.size() + 1) % site.nodes().size();
           NodeInfo node = site.nodes().get(nodeIndex);
           if (position == replicas.size()) {
@@ -263,6 +270,19 @@ public final class AdminClient {
           }
           return updateSiteOnce(node, change);
         });
+  }
+
+  /**
+   * Like {@link #updateSite}, in one round trip if {@code known} is current and the leader is the
+   * last one.
+   */
+  public CompletableFuture<SiteMap> updateKnownSite(SiteMap known, UnaryOperator<SiteMap> change) {
+    NodeInfo leader = catalogLeaders.get(known.name());
+    SiteMap changed = change.apply(known);
+    return leader == null || changed.equals(known)
+        ? updateSite(known, change)
+        : sendUpdate(leader, known, changed)
+            .exceptionallyCompose(failure -> updateSite(known, change));
   }
 
   /**
@@ -296,14 +316,18 @@ public final class AdminClient {
       NodeInfo leader, UnaryOperator<SiteMap> change) {
     return call(leader.endpoint(), AdminMethods.READ_CATALOG, new WireWriter(0), MapCodec::readSite)
         .thenCompose(site -> {
+          catalogLeaders.put(site.name(), leader);
           SiteMap changed = change.apply(site);
-          if (changed.equals(site)) {
-            return CompletableFuture.completedFuture(site);
-          }
-          SiteMap target = changed.withVersion(site.version() + 1);
-          WireWriter body = SiteMapDelta.create(site, target).write(new WireWriter());
-          return call(leader.endpoint(), AdminMethods.UPDATE_CATALOG, body, reply -> target);
+          return changed.equals(site)
+              ? CompletableFuture.completedFuture(site)
+              : sendUpdate(leader, site, changed);
         });
+  }
+
+  private CompletableFuture<SiteMap> sendUpdate(NodeInfo leader, SiteMap base, SiteMap changed) {
+    SiteMap target = changed.withVersion(base.version() + 1);
+    WireWriter body = SiteMapDelta.create(base, target).write(new WireWriter());
+    return call(leader.endpoint(), AdminMethods.UPDATE_CATALOG, body, reply -> target);
   }
 
   private <T> void runAttempt(

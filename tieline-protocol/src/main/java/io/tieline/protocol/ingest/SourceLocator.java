@@ -29,6 +29,10 @@ final class SourceLocator {
   private static final long ANSWER_WINDOW_NS = 200_000_000L;
 
   private static final long RETRY_DELAY_NS = 50_000_000L;
+  private static final long MAX_RETRY_DELAY_NS = 1_000_000_000L;
+
+  /** Keeps the retries of a large move from delaying the move. Its end restarts them all. */
+  private static final long RETRY_DELAY_PER_ID_NS = 500_000L;
 
   /** How long a request waits for its first look-ups to validate the {@link UnknownSources}. */
   private static final long VALIDATION_TIMEOUT_NS = 400_000_000L;
@@ -219,7 +223,11 @@ final class SourceLocator {
       lookup = new Lookup(id);
       lookups.put(id, lookup);
       if (delayed) {
-        delayLookup(lookup);
+        delayLookup(
+            lookup,
+            Math.min(
+                RETRY_DELAY_NS + delayedLookups.size() * RETRY_DELAY_PER_ID_NS,
+                MAX_RETRY_DELAY_NS));
       } else {
         newLookups.add(lookup);
         timer.scheduleBy(router.loop.getNowNs());
@@ -228,8 +236,8 @@ final class SourceLocator {
     return lookup;
   }
 
-  private void delayLookup(Lookup lookup) {
-    lookup.retryNs = router.loop.getNowNs() + RETRY_DELAY_NS;
+  private void delayLookup(Lookup lookup, long delayNs) {
+    lookup.retryNs = router.loop.getNowNs() + delayNs;
     delayedLookups.add(lookup);
     timer.scheduleBy(lookup.retryNs);
   }
@@ -343,7 +351,7 @@ final class SourceLocator {
         && unreachableCount < router.getFreeCount() / 2) {
       lookup.unreachable = true;
       countLookup(lookup, 1);
-      delayLookup(lookup);
+      delayLookup(lookup, RETRY_DELAY_NS);
       return;
     }
     lookups.remove(lookup.id);

@@ -74,14 +74,14 @@ final class ActorState {
   }
 
   /** Throws unless {@code graph} can import this state, whose address has a known type. */
-  void validate(ActorGraph graph) {
+  void validate(ActorGraph graph, SequenceTracker scratch) {
     int typeIndex = graph.getSettings().findTypeIndex(address.type());
     int minimumCount = 0;
     int expectedCount = graph.types.getSchema(typeIndex).fields().size();
     if (graph.isSourceType(typeIndex)) {
       minimumCount = SequenceTracker.ROW_LENGTH;
       expectedCount = graph.getSources().stride - SourceTable.SEQUENCE_STATE;
-      new SequenceTracker().importSource(0, new WireReader(sequences));
+      scratch.importSource(0, new WireReader(sequences));
     }
     if (values.length < minimumCount || values.length > expectedCount) {
       throw new IllegalArgumentException(

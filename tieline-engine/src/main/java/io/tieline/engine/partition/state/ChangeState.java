@@ -9,6 +9,7 @@ import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.rule.RuleBook;
+import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ public final class ChangeState {
 
   /** Decoded from {@link #editBytes}, from {@link Phase#PREPARED} until the change is finished. */
   private @Nullable PartitionEdit edit;
+
+  /** The arriving actors of {@link #edit}, from its first import on. */
+  private Set<ActorAddress> arrivals = Set.of();
 
   private List<SiteLink> siteLinks = List.of();
 
@@ -103,6 +107,9 @@ public final class ChangeState {
   void applyCommand(long index, WireReader input, ActorGraph graph, RuleBook rules) {
     ChangeCommands.Operation operation = input.readEnum(ChangeCommands.Operation.values());
     ChangeStatus change = ChangeStatus.read(input);
+    if (needsCurrentRows(change.phase())) {
+      graph.getEntries().skipTo(index);
+    }
     if (!status.isSameChange(change)) {
       // A later change can have locked the partition only after a committed one finished here.
       boolean finished =
@@ -126,10 +133,20 @@ public final class ChangeState {
     } else if ((operation == ChangeCommands.Operation.ADVANCE
             || operation == ChangeCommands.Operation.ADVANCE_V1)
         && status.phase().isBefore(change.phase())) {
-      graph.getEntries().skipTo(index);
+
       enterPhase(change.phase(), graph, rules, operation == ChangeCommands.Operation.ADVANCE);
       rules.freezeRules(listFrozenActors());
     }
+  }
+
+  /**
+   * Only the steps that freeze, import or release actors make a follower apply its deferred events.
+   */
+  private boolean needsCurrentRows(Phase phase) {
+    return edit != null
+        && !phase.isBefore(Phase.FROZEN)
+        && phase != Phase.SEALED
+        && !(edit.departures().isEmpty() && edit.arrivals().isEmpty());
   }
 
   /** Validates the staged edit. The actors that {@code actorLister} returns must have no rule. */
@@ -172,14 +189,17 @@ public final class ChangeState {
 
   private void stageImports(WireReader input, ActorGraph graph) {
     requirePhase(Phase.FROZEN, Phase.DELEGATED);
-    Set<ActorAddress> arrivals = getEdit().listArrivingActors();
+    if (arrivals.isEmpty()) {
+      arrivals = getEdit().listArrivingActors();
+    }
     List<ActorState> states = new ArrayList<>();
+    SequenceTracker scratch = new SequenceTracker();
     while (input.hasRemaining()) {
       ActorState state = ActorState.read(input, graph.getTimeMs());
       if (!arrivals.contains(state.address)) {
         throw new IllegalArgumentException("the edit does not import " + state.address);
       }
-      state.validate(graph);
+      state.validate(graph, scratch);
       states.add(state);
     }
     states.forEach(this::addImport);
@@ -342,6 +362,7 @@ public final class ChangeState {
   private void discardEdit() {
     editBytes = new byte[0];
     edit = null;
+    arrivals = Set.of();
     imports.clear();
     importedFeeds.clear();
   }

@@ -131,7 +131,7 @@ public final class PartitionState {
       rules.applyHolds(input);
       return "";
     }
-    if (graph != null) {
+    if (graph != null && type != EntryType.CHANGE_STEP) {
       graph.getEntries().catchUp();
     }
     if (isAdministrativeCommand(command) || type == EntryType.RULES_V1) {
