@@ -386,7 +386,7 @@ final class MeterTruth implements ReadingHistory {
       boolean interruptsSettling =
           reading.measuredNs <= settledNs && (delayNs > TIMELY_NS || reading.mayBeLost);
       if ((interruptsSettling || (hidesDelay && delayNs > LONG_DELAY_NS))
-          && (reading.acknowledgedNs != NEVER || reading.mayBeLost)) {
+          && (reading.hasResult() || reading.mayBeLost)) {
         settledNs = NEVER;
       }
       previous = reading;
