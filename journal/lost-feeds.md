@@ -24,6 +24,7 @@ were silent, left the region fresh for ever with frozen values.
 |---|---|---|
 | A reader may keep its earlier feed time while the new proof has none | Simulation: a feed that had never confirmed took a meter, which read fresh for 1 s | Only for a feed that a former owner knew |
 | Any unexpired proof may restore a feed | One feed with 2M meters alternated for 90 s: each change of status touched every meter, and delayed the next proof | A proof of up to 0.5 s, or 2 s without an expiry |
+| A proof without the owners' time cannot have a new feed | Seed 9105558: an owner that had just been elected imported a meter. Its other feeds had not confirmed, so readers kept their feed time, which did not cover that meter | A new feed ends the retained feed time in every proof |
 | A router may resend any unanswered confirmation to a new owner | Seeds 9430607 and 9441882: one from 1 s before, which other nodes had superseded, made a healthy HTTP feed lost at a planned transfer | Only those of the last 0.3 s |
 | A router's map tells it in time that routes are outdated | A client polls its map once a second | The importing owner's tokens say so too |
 | Every reading of a moving meter can hold back its feed | A move that waited for a cut site made the near side's views stale, against P6. Without that wait, and without the checker's exemption for such readings, 8 of 600 seeds understated the feed age | Only the importer waits, for 0.4 s. A meter that is frozen for a move is outside its feed's proof |

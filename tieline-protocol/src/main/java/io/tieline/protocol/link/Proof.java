@@ -71,14 +71,14 @@ public record Proof(
             Math.max(timeNs, earlier.timeNs),
             hasUnconfirmedFeed() ? NO_TIME : earlier.feedTimeNs,
             hasFeeds || earlier.hasFeeds,
-            earlier.estimatedWallClockMs,
+            hasUnconfirmedFeed() ? 0 : earlier.estimatedWallClockMs,
             reason)
         : this;
   }
 
   /** Returns whether the row has a new feed, which no earlier proof covers. */
-  private boolean hasUnconfirmedFeed() {
-    return hasTime() && !hasFeedTime() && estimatedWallClockMs == 0;
+  public boolean hasUnconfirmedFeed() {
+    return hasFeeds && !hasFeedTime() && estimatedWallClockMs == 0;
   }
 
   public Proof withReason(StaleReason newReason) {
@@ -87,9 +87,14 @@ public record Proof(
         : new Proof(timeNs, feedTimeNs, hasFeeds, estimatedWallClockMs, newReason);
   }
 
-  /** Returns whether either time is older than that of {@code other}. */
+  /**
+   * Returns whether either time is older than that of {@code other}. An unconfirmed feed is the
+   * oldest.
+   */
   boolean hasOlderTime(Proof other) {
-    return timeNs < other.timeNs || feedTimeNs < other.feedTimeNs;
+    return timeNs < other.timeNs
+        || feedTimeNs < other.feedTimeNs
+        || (hasUnconfirmedFeed() && !other.hasUnconfirmedFeed());
   }
 
   Proof convertTimes(LongUnaryOperator converter) {

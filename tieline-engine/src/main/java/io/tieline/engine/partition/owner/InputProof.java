@@ -55,6 +55,11 @@ final class InputProof {
     if (!combined.hasTime()) {
       // The logged estimate covers inputs whose table has no proof at all.
       combined = applied;
+      for (Group group : inputCounts.keySet()) {
+        if (group.proof.hasUnconfirmedFeed()) {
+          combined = combined.combineWith(group.proof);
+        }
+      }
     }
     captured =
         combined
