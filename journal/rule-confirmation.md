@@ -73,3 +73,7 @@ the held sources. With several such changes in a second it subtracted sources tw
 A feed's proof is older than its restoration. If the feed was lost again at once, its sources were subtracted from samples that still
 held them, and a gateway that flapped every 2 s with 8% of a view restarted every hold. A scan now reports the restoration, and the
 decreases of the held sum show from which sample on the copy counted those sources.
+
+After a site's rollback within a hold, no scan finds the values that were lost, although the hold had counted them. A scan that finds more
+sources held for long than the view had before its change now restarts the hold. Subtracting the margin that the view lost was
+not enough, since that is a net sum.

@@ -71,6 +71,13 @@ final class FrozenValues {
     return intervals.values();
   }
 
+  long countHeldLongerThan(long ageMs) {
+    return getIntervals().stream()
+        .filter(interval -> interval.heldAgeMs > ageMs)
+        .mapToLong(interval -> interval.sourceCount)
+        .sum();
+  }
+
   long sumLiveWeights() {
     long weight = 0;
     for (Interval interval : getIntervals()) {

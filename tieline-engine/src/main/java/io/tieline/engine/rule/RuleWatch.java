@@ -86,13 +86,16 @@ final class RuleWatch {
   /** When a scan that confirmed the hold ended, on the monotonic clock. */
   private long confirmedNs = NEVER;
 
-  /** The time of the first of some changes of the held sources, and the margin lost with them. */
-  private record HeldChange(long timeMs, long lostWeight) {
+  /**
+   * The time of the first of some changes of the held sources, the held count before it (-1 if unknown, or if the topology has changed), and the
+   * margin lost with them.
+   */
+  private record HeldChange(long timeMs, long formerHeldCount, long lostWeight) {
     HeldChange mergeWith(@Nullable HeldChange other) {
       return other == null
           ? this
           : new HeldChange(
-              Math.min(timeMs, other.timeMs),
+              Math.min(timeMs, other.timeMs), Math.min(formerHeldCount, other.formerHeldCount) < 0 ? -1 : (timeMs < other.timeMs ? this : other).formerHeldCount,
               FrozenValues.addWeights(lostWeight, other.lostWeight));
     }
   }
@@ -226,6 +229,7 @@ final class RuleWatch {
           0);
       restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs, null));
     }
+    boolean sameTopology = topologyVersion == row[RowLayout.TOPOLOGY_VERSION];
     topologyVersion = row[RowLayout.TOPOLOGY_VERSION];
     if (hold == null) {
       hold = new Hold(action, nowMs);
@@ -235,7 +239,7 @@ final class RuleWatch {
       scanFailed = false;
     } else if (row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue) {
       heldChange =
-          new HeldChange(nowMs, Math.max(0, weightMargin - newWeightMargin)).mergeWith(heldChange);
+          new HeldChange(nowMs, sameTopology ? heldCount : -1, Math.max(0, weightMargin - newWeightMargin)).mergeWith(heldChange);
     }
     heldCount = row[RowLayout.HELD_COUNT];
     heldValue = newHeldValue;
@@ -326,6 +330,13 @@ final class RuleWatch {
     long failureMs = current.subtractHeldSources(values, scanMs, pending);
     if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
       failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
+    }
+    if (change != null
+        && change.formerHeldCount() >= 0
+        && values.countHeldLongerThan(nowMs - change.timeMs() + settings.staleAfterMs() + Hold.MAX_PAUSED_MS) > change.formerHeldCount()) {
+      // An owner has lost the events for which the view counted these sources as live, so
+      // their weight is unknown.
+      failureMs = Math.max(failureMs, change.timeMs());
     }
     if (change != null && values.replacedAgeMs >= 0) {
       // Only the versions of the view show the weight that the replaced values had.

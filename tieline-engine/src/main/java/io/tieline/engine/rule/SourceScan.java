@@ -98,6 +98,7 @@ final class SourceScan implements GraphWalk.Visitor {
                   eventAgeMs - graph.getSettings().silentAfterMs(),
                   cachedFeedAgeMs - graph.getSettings().staleAfterMs()));
       if (heldAgeMs >= retentionMs) {
+        values.addSources(roundAge(retentionMs), roundAge(retentionMs), 0, 1);
         return;
       }
       if (sources.isNotCurrent(handle)) {

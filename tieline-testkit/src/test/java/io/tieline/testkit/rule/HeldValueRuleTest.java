@@ -7,7 +7,9 @@ import io.tieline.engine.rule.Action;
 import io.tieline.testkit.rule.RuleFixture.Gateway;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,6 +145,25 @@ class HeldValueRuleTest {
     assertThat(fixture.commands).isEmpty();
     second.running = true;
     assertThat(fixture.waitForCommand()).isLessThan(5_000);
+  }
+
+  @Test
+  void aFrozenSpikeThatARollbackErasesDoesNotExtendALaterOne() {
+    Gateway live = fixture.startGateway(0, 39, 10, "");
+    fixture.maxHeldPercent = 50;
+    fixture.applyPowerRule(REGION, 6_000);
+    List<SimulatedNode> nodes = fixture.cluster.listNodes("b");
+    List<Map<String, byte[]>> images = nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    fixture.startGateway(39, 40, 2_000, "").stopAfterReading(2_000);
+    fixture.runFor(3_000);
+    live.powerW = 40;
+    fixture.runFor(1_000);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).kill();
+      nodes.get(index).getDisk().restoreImage(images.get(index));
+    }
+    nodes.forEach(SimulatedNode::start);
+    assertThat(fixture.waitForCommand()).isBetween(5_000L, 10_000L);
   }
 
   @Test

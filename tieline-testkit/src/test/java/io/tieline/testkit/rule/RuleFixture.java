@@ -42,6 +42,7 @@ final class RuleFixture {
   final List<Decision> commands = new ArrayList<>();
   final SimulatedCluster cluster;
   int addedMeterCount;
+  int maxHeldPercent = Rule.DEFAULT_MAX_HELD_PERCENT;
   int removedMeter = -1;
   String webhookFailure = "";
 
@@ -203,7 +204,7 @@ final class RuleFixture {
             holdMs,
             true,
             "http://receiver",
-            5_000);
+            5_000, maxHeldPercent, "");
     cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
   }
 
