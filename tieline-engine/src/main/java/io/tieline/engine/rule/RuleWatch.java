@@ -87,15 +87,18 @@ final class RuleWatch {
   private long confirmedNs = NEVER;
 
   /**
-   * The time of the first of some changes of the held sources, the held count before it (-1 if unknown, or if the topology has changed), and the
-   * margin lost with them.
+   * The time of the first of some changes of the held sources, the held count before it (-1 if
+   * unknown, or if the topology has changed), and the margin lost with them.
    */
   private record HeldChange(long timeMs, long formerHeldCount, long lostWeight) {
     HeldChange mergeWith(@Nullable HeldChange other) {
       return other == null
           ? this
           : new HeldChange(
-              Math.min(timeMs, other.timeMs), Math.min(formerHeldCount, other.formerHeldCount) < 0 ? -1 : (timeMs < other.timeMs ? this : other).formerHeldCount,
+              Math.min(timeMs, other.timeMs),
+              Math.min(formerHeldCount, other.formerHeldCount) < 0
+                  ? -1
+                  : (timeMs < other.timeMs ? this : other).formerHeldCount,
               FrozenValues.addWeights(lostWeight, other.lostWeight));
     }
   }
@@ -239,7 +242,9 @@ final class RuleWatch {
       scanFailed = false;
     } else if (row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue) {
       heldChange =
-          new HeldChange(nowMs, sameTopology ? heldCount : -1, Math.max(0, weightMargin - newWeightMargin)).mergeWith(heldChange);
+          new HeldChange(
+                  nowMs, sameTopology ? heldCount : -1, Math.max(0, weightMargin - newWeightMargin))
+              .mergeWith(heldChange);
     }
     heldCount = row[RowLayout.HELD_COUNT];
     heldValue = newHeldValue;
@@ -333,7 +338,9 @@ final class RuleWatch {
     }
     if (change != null
         && change.formerHeldCount() >= 0
-        && values.countHeldLongerThan(nowMs - change.timeMs() + settings.staleAfterMs() + Hold.MAX_PAUSED_MS) > change.formerHeldCount()) {
+        && values.countHeldLongerThan(
+                nowMs - change.timeMs() + settings.staleAfterMs() + Hold.MAX_PAUSED_MS)
+            > change.formerHeldCount()) {
       // An owner has lost the events for which the view counted these sources as live, so
       // their weight is unknown.
       failureMs = Math.max(failureMs, change.timeMs());

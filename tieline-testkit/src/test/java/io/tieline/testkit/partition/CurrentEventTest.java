@@ -192,6 +192,16 @@ class CurrentEventTest {
     reportLive(10, timeMs -> timestampMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {9_000, 47_000})
+  void delayedReadingIsHeldJustAfterTheClockWasSetForward(long stepMs) {
+    reportLive(3, timeMs -> timeMs - DAY_MS);
+    long timestampMs = reportLive(1, timeMs -> timeMs - DAY_MS + stepMs);
+    cluster.runForMs(8_500);
+    assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
+    reportLive(3, timeMs -> timeMs - DAY_MS + stepMs);
+  }
+
   @Test
   void clockThatIsSetBackIsLiveOnceItsOffsetIsSteady() {
     reportLive(3, timeMs -> timeMs);

@@ -153,7 +153,8 @@ class HeldValueRuleTest {
     fixture.maxHeldPercent = 50;
     fixture.applyPowerRule(REGION, 6_000);
     List<SimulatedNode> nodes = fixture.cluster.listNodes("b");
-    List<Map<String, byte[]>> images = nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    List<Map<String, byte[]>> images =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
     fixture.startGateway(39, 40, 2_000, "").stopAfterReading(2_000);
     fixture.runFor(3_000);
     live.powerW = 40;

@@ -204,7 +204,9 @@ final class RuleFixture {
             holdMs,
             true,
             "http://receiver",
-            5_000, maxHeldPercent, "");
+            5_000,
+            maxHeldPercent,
+            "");
     cluster.waitForResult(createAdministration().replaceRules(List.of(rule)));
   }
 

@@ -151,6 +151,16 @@ final class SourceClocks {
     long elapsedMs = timeMs - referenceTimeMs;
     long stepMs = timestampMs - referenceTimestampMs;
     boolean wasCurrent = (source.getMetadata() & DELAYED) == 0;
+    long riseMs = elapsedMs - stepMs;
+    if (wasCurrent
+        && baselineMs != NO_BASELINE
+        && stepMs > 0
+        && riseMs > MAX_LAG_MS
+        && lagMs - riseMs < -MAX_LAG_MS) {
+      // The clock continues from its step forward, so this event's lag counts from there.
+      baselineMs = offsetMs - riseMs;
+      lagMs = riseMs;
+    }
     boolean current = true;
     if (baselineMs == NO_BASELINE
         || (lagMs < 0 && Math.abs(wallClockMs - timestampMs) <= MAX_COMMON_LAG_MS)) {
