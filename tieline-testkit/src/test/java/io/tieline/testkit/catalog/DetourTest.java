@@ -107,6 +107,15 @@ final class DetourTest {
   }
 
   @Test
+  void detourSurvivesTheLossOfItsTransitNode() {
+    blockDirection(HOME, REMOTE);
+    grid.world.runFor(3 * SECOND);
+    List.of("site-b-1", "site-c-1").forEach(name -> grid.cluster.getNode(name).losePower());
+    grid.world.runFor(2 * SECOND);
+    checkFreshness(3 * SECOND);
+  }
+
+  @Test
   void flappingPathCausesOneDetour() {
     blockDirection(HOME, REMOTE);
     grid.world.runFor(2 * SECOND);

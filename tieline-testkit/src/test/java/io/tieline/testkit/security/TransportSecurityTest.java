@@ -132,6 +132,14 @@ class TransportSecurityTest {
     assertThat(getOutcome("node-6", Credentials.NONE)).contains("requires TLS");
   }
 
+  @Test
+  void aClientCannotRequestADetour() throws Exception {
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    NettyLoop loop = createLoop("", Credentials.forClient(caFile, viewerToken));
+    loop.execute(() -> loop.connect(endpoint, Service.DETOUR, createListener(events)));
+    assertThat(events.poll(10, SECONDS)).contains("the detour service needs the role node");
+  }
+
   /** The target's kernel accepts the connections, as that of an overloaded node does. */
   @Test
   void abandonedAttemptsStartNoFurtherHandshakes() throws Exception {
