@@ -102,6 +102,19 @@ final class EventOrder {
   }
 
   /**
+   * Returns whether an event without a sequence continues the counter that is {@code active},
+   * although its own {@code history} has a later timestamp, from before the clock stepped back.
+   */
+  boolean continuesCounter(History active, History history, long sequence, long timestampMs) {
+    long stepMs = timestampMs - active.getHeadTimestampMs();
+    return sequence == timestampMs
+        && history.generation == active.generation
+        && history.timeDomain != active.timeDomain
+        && stepMs > 0
+        && stepMs <= MAX_CURRENT_OFFSET_MS;
+  }
+
+  /**
    * Returns whether an event of the {@code active} history's generation is older than the head,
    * although its sequence is far above it.
    */

@@ -120,7 +120,9 @@ final class HistoryEditor {
     }
     boolean missing = membership == Membership.MISSING;
     long step = missing ? steps.getFoundStep() : 0;
-    boolean contradiction = order.contradictsHistory(history, sequence, timestampMs, step);
+    boolean contradiction =
+        order.contradictsHistory(history, sequence, timestampMs, step)
+            || order.continuesCounter(source.getActiveHistory(), history, sequence, timestampMs);
     if (followsConflict
         ? contradiction || !backfill
         : contradiction && !order.isLateWithWrongTimestamp(history, sequence, timestampMs, step)) {

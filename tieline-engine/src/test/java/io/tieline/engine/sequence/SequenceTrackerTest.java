@@ -179,6 +179,15 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void reportsASecondReadingWithoutASequenceAfterAClockStepAsAConflict() {
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
+    assertCurrentReadings(1, 5, 0, NEWEST);
+    assertCurrentReadings(6, 10, -HOUR_MS, NEWEST);
+    assertThat(recordTimestamp(advanceClock() - HOUR_MS)).isEqualTo(CONFLICT);
+    assertCurrentReadings(12, 15, -HOUR_MS, NEWEST);
+  }
+
+  @Test
   void ordersCountersAndTimestampsByTime() {
     assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
     assertThat(recordEvent(0, 1, START_MS - HOUR_MS)).isEqualTo(LATE);
