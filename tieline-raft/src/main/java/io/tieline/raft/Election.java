@@ -137,9 +137,13 @@ final class Election {
     long nowNs = context.clock.getTimeNs();
     if (leader == null ? nowNs >= nextAttemptNs : isSilentFor(leader, LEADER_TIMEOUT_NS)) {
       startPreVote();
-    } else if (leader != null && isSilentFor(leader, PREPARATION_TIMEOUT_NS)) {
+    } else if (isElectionLikely()) {
       context.requestPreparation(group);
     }
+  }
+
+  boolean isElectionLikely() {
+    return leader == null || isSilentFor(leader, PREPARATION_TIMEOUT_NS);
   }
 
   private boolean isSilentFor(PeerChannel currentLeader, long timeoutNs) {

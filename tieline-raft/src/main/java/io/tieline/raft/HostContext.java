@@ -61,7 +61,7 @@ final class HostContext {
 
   /**
    * Calls {@link StateMachine#onLeaderSilent} for one group per callback, so that this node's own
-   * heartbeats continue.
+   * heartbeats continue. It skips a group whose leader has been heard since the request. Otherwise one late heartbeat causes so much work that this node's followers start to prepare too.
    */
   void requestPreparation(RaftGroup group) {
     unpreparedGroups.add(group);
@@ -70,7 +70,7 @@ final class HostContext {
 
   private void prepareNextGroup() {
     RaftGroup group = unpreparedGroups.removeFirst();
-    if (!group.isStopped() && !group.isElected()) {
+    if (!group.isStopped() && !group.isElected() && group.election.isElectionLikely()) {
       group.applier.getStateMachine().onLeaderSilent();
     }
     if (!unpreparedGroups.isEmpty()) {
