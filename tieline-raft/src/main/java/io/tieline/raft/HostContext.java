@@ -27,7 +27,11 @@ final class HostContext {
   final SyncGate syncGate;
   final NodeHealth health = new NodeHealth();
 
-  private final Timer cycleTimer;
+  
+/** Until this time, a group saves a snapshot only if its log is too long. */
+ long earliestSnapshotNs = Long.MIN_VALUE;
+
+ private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
   private final Timer preparationTimer;
   private final SequencedSet<RaftGroup> unpreparedGroups = new LinkedHashSet<>();

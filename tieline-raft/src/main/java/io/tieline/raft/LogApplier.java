@@ -18,7 +18,13 @@ final class LogApplier {
   /** A snapshot of 10 MB is due at most every 20 s, which bounds its share of the CPU. */
   private static final long SNAPSHOT_INTERVAL_NS_PER_BYTE = 2_000;
 
-  /** At this multiple of its threshold, the log is too long to replay and the interval ends. */
+  /**
+   * A snapshot of 10 MB delays that of any other group by 0.8 s. Groups of equal size become due
+   * together, and would otherwise take a third of the event loop until all are saved.
+   */
+  private static final long NODE_INTERVAL_NS_PER_BYTE = 80;
+
+  /** At this multiple of its threshold, the log is too long to replay and both intervals end. */
   private static final int MAX_THRESHOLD_FACTOR = 4;
 
   private static final long MAX_STOPPED_LOG_BYTES = 64 << 20;
@@ -104,7 +110,7 @@ final class LogApplier {
         && bytesSinceSnapshot > 0
         && (bytesSinceSnapshot >= snapshotThresholdBytes
             || context.store.needsSnapshot(group.getGroupId()))
-        && (context.loop.getNowNs() >= earliestSnapshotNs
+        && (context.loop.getNowNs() >= Math.max(earliestSnapshotNs, context.earliestSnapshotNs)
             || bytesSinceSnapshot >= MAX_THRESHOLD_FACTOR * snapshotThresholdBytes);
   }
 
@@ -123,7 +129,8 @@ final class LogApplier {
     }
     Snapshot snapshot = createSnapshot();
     recordSnapshot(snapshot.length());
-    saving = true;
+    context.earliestSnapshotNs = context.loop.getNowNs() + NODE_INTERVAL_NS_PER_BYTE * snapshot.length();
+ saving = true;
     context.store.saveSnapshot(group.getGroupId(), snapshot, () -> saving = false);
   }
 
