@@ -77,7 +77,12 @@ final class HashMachine implements StateMachine {
   }
 
   @Override
-  public void onLeadershipGained() {
+  public void onLeaderSilent() {
+ node.leaderSilenceListener.run();
+ }
+
+ @Override
+ public void onLeadershipGained() {
     assertThat(replica.isLeader() && replica.hasJoined() && !leading).isTrue();
     leading = true;
     history.recordLeader(node.getStatus(replica.getGroupId()).term(), node.name);

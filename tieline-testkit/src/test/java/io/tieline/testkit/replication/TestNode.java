@@ -22,7 +22,8 @@ final class TestNode {
   /** The state machines of the running process, by group id. */
   final Map<Integer, HashMachine> machines = new TreeMap<>();
 
-  private final TestCluster cluster;
+  Runnable leaderSilenceListener = () -> {};
+ private final TestCluster cluster;
   private @Nullable SimulatedLoop loop;
   private @Nullable ReplicationHost host;
 
