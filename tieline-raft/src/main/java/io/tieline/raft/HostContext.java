@@ -27,11 +27,10 @@ final class HostContext {
   final SyncGate syncGate;
   final NodeHealth health = new NodeHealth();
 
-  
-/** Until this time, a group saves a snapshot only if its log is too long. */
- long earliestSnapshotNs = Long.MIN_VALUE;
+  /** Until this time, a group saves a snapshot only if its log is too long. */
+  long earliestSnapshotNs = Long.MIN_VALUE;
 
- private final Timer cycleTimer;
+  private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
   private final Timer preparationTimer;
   private final SequencedSet<RaftGroup> unpreparedGroups = new LinkedHashSet<>();
@@ -65,7 +64,8 @@ final class HostContext {
 
   /**
    * Calls {@link StateMachine#onLeaderSilent} for one group per callback, so that this node's own
-   * heartbeats continue. It skips a group whose leader has been heard since the request. Otherwise one late heartbeat causes so much work that this node's followers start to prepare too.
+   * heartbeats continue. It skips a group whose leader has been heard since the request. Otherwise
+   * one late heartbeat causes so much work that this node's followers start to prepare too.
    */
   void requestPreparation(RaftGroup group) {
     unpreparedGroups.add(group);

@@ -129,8 +129,9 @@ final class LogApplier {
     }
     Snapshot snapshot = createSnapshot();
     recordSnapshot(snapshot.length());
-    context.earliestSnapshotNs = context.loop.getNowNs() + NODE_INTERVAL_NS_PER_BYTE * snapshot.length();
- saving = true;
+    context.earliestSnapshotNs =
+        context.loop.getNowNs() + NODE_INTERVAL_NS_PER_BYTE * snapshot.length();
+    saving = true;
     context.store.saveSnapshot(group.getGroupId(), snapshot, () -> saving = false);
   }
 

@@ -78,11 +78,11 @@ final class HashMachine implements StateMachine {
 
   @Override
   public void onLeaderSilent() {
- node.leaderSilenceListener.run();
- }
+    node.leaderSilenceListener.run();
+  }
 
- @Override
- public void onLeadershipGained() {
+  @Override
+  public void onLeadershipGained() {
     assertThat(replica.isLeader() && replica.hasJoined() && !leading).isTrue();
     leading = true;
     history.recordLeader(node.getStatus(replica.getGroupId()).term(), node.name);

@@ -23,7 +23,7 @@ final class TestNode {
   final Map<Integer, HashMachine> machines = new TreeMap<>();
 
   Runnable leaderSilenceListener = () -> {};
- private final TestCluster cluster;
+  private final TestCluster cluster;
   private @Nullable SimulatedLoop loop;
   private @Nullable ReplicationHost host;
 

@@ -11,8 +11,7 @@ import java.util.ArrayDeque;
  * on history. So each entry of the owner carries a checkpoint with the derived fields that changed
  * in the entries that the owner has applied since its previous one. A follower holds an entry until
  * a later checkpoint covers it, and copies the checkpoint's derived fields. Covered entries collect
- * in a buffer, and are applied to the sources alone in long runs, which find most rows in the
- * cache.
+ * in a buffer, and are applied to the sources alone in runs.
  *
  * <p>{@link #catchUp} rebuilds the views and applies the held entries in full. That gives the state
  * of a replica that never deferred anything, so <b>anything that reads or changes views, sources or
@@ -24,6 +23,12 @@ public final class EntryQueue {
 
   /** About two events per source. This bounds what a new owner has to apply before it serves. */
   private static final int COVERED_BYTES_PER_ACTOR = 32;
+
+  /**
+   * Bounds a run to a few milliseconds. Partitions with equal load fill their buffers together, so
+   * all their runs can fall between two heartbeats.
+   */
+  private static final int MAX_COVERED_BYTES = 256 << 10;
 
   /** A rebuild reads every source, so this many entries are applied in full after a forced one. */
   private static final int FULL_ENTRY_COUNT = 32;
@@ -137,7 +142,7 @@ public final class EntryQueue {
 
   private void coverHeldEntries(long lastIndex) {
     int actorCount = graph.getSources().getCount() + graph.getViews().getCount();
-    int capacity = COVERED_BYTES_PER_ACTOR * actorCount;
+    int capacity = Math.min(COVERED_BYTES_PER_ACTOR * actorCount, MAX_COVERED_BYTES);
     while (!heldEntries.isEmpty() && heldEntries.element().index() <= lastIndex) {
       HeldEntry entry = removeHeldEntry();
       WireReader body = entry.body();
