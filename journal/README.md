@@ -47,6 +47,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | Operation | [Rules](rules.md) | Load-shedding commands that never rest on a stale view |
 | | [Confirming a hold](rule-confirmation.md) | Frozen values in a hold, pauses, and rules that move |
 | | [Timing](timing.md) | What made real processes late: TLS, the JIT compiler, redials, overload and failover |
+| | [Cold start](cold-start.md) | Why twelve new nodes on eight cores fall behind, and the compiler options that were tried |
 | | [Security](security.md) | Certificates for nodes, tokens for clients |
 | | [Topology changes](topology-changes.md) | Moving actors without a wrong fresh view |
 | | [Upgrades](upgrades.md) | Changing an application's code and settings, and surviving its exceptions |

@@ -73,3 +73,21 @@ Each node's event loop is saturated, and no item exceeds a fifth. Moving 16 B to
 kernel, and touching a 96 B row on three replicas 43. With decoding, that is three quarters of the target before any reading is
 applied. Flink applies a reading once, and its brokers do not sync. Twice its rate would need followers that do not apply, and
 [their failover is too slow](large-batches.md#options).
+
+## Untried plans
+
+Shares of all server samples in 5 s of `bench capacity --sites 1` on 28ee8d8f, at 5.5M readings/s and 550 ns per reading with the profiler.
+They overlap, and cover all three replicas. None of the plans was built.
+
+| Item | Share | Plan |
+|---|---|---|
+| Followers apply entries | 26% | Followers that only store. Another 5% prepared takeovers from leaders that were merely busy |
+| Late and repeated events, 2% of the readings | 11% | Each follows a location, a slab, a header and a page in turn. Load them per stage, as 184a6e0 did for the former tracker |
+| Loading source rows | 10% | Rows of 64 B; huge pages |
+| The owner's loop over common events | 8% | A hidden class per source and view type, with constant masks and strides. Partitions must share it, or each compiles its own |
+| Decoding | 6% | Decode only the fields for `isPlausible`, and validate only the columns whose headers do not prove them valid |
+| `submit`: plausibility, sorting and rewriting | 5% | Log the batch unchanged and decode it in sorted order. While followers apply, each would have to sort too, since gap budgets depend on the order |
+| Rescans of extremes | 4% | Scan a view's range of handles instead of its list |
+| Publishing | 4% | Compare and carry only the fields that `addInput` wrote |
+
+A column's header is too coarse to decide plausibility: one last gasp widens the voltage column to three bytes, which span the no-data codes.
