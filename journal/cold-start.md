@@ -18,7 +18,7 @@ Without that compiler, which is the default of such a local cluster, the same lo
 | Option | Highest age of a region, s | Cost elsewhere |
 |---|---|---|
 | 0.1.0 | 10, 12, 12 | |
-| Before | 5, 11, 11, 12, 17, >26, >27, >30, 31; with a profiler 25, 30, >33, >34 | |
+| Before | 5, 11, 11, 12, 17, >20, >24, >26, >27, >30, 31; with a profiler 25, 30, >33, >34 | |
 | **One optimizing thread instead of three (chosen)** | 4, 7, 8, 8, 10, 13, 14, 14, 16, 20, >24 | None found; see below |
 | Also less inlining (`FreqInlineSize=100`, `InlineSmallCode=1000`) | 5, 6, >28 | `capacity` 4.4M/s against 5.5M, one run each |
 | Also `InlineSmallCode=1000` alone | 7, 11 | Not measured |
@@ -32,7 +32,7 @@ With one thread, `steady` took 3.72 and 3.82 cores against 4.03 and 3.93, and at
 
 ## What remains
 
-This is a mitigation. Such a cluster still saves only 300,000 to 700,000 readings/s for about 10 s and has 60 to 120 elections, the first ones
+This is a mitigation. Such a cluster still saves only 300,000 to 700,000 readings/s for about 10 s and has 50 to 120 elections, the first ones
 included. With timestamps as sequences, `steady` had a lag p99 of 2.2 s after 45 s of warm-up, against 3.3 s before. A cure needs less code to
 compile, or compiled code that survives a restart.
 
