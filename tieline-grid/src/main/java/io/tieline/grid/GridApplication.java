@@ -43,7 +43,7 @@ public final class GridApplication implements Application {
   @Override
   public Graph readTopology(Path file, List<String> sites, Map<String, String> settings)
       throws IOException {
-    return GridGraph.build(TopologyReader.read(file, sites), settings);
+    return GridGraph.build(TopologyReader.read(file, sites), sites, settings);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Recomputes views from what the gateways sent. It shares no code with the engine or the actor
@@ -101,11 +102,15 @@ public final class ExpectedViews {
   }
 
   /** Returns the views that include {@code transformer}. */
-  static List<ActorAddress> listAncestors(Transformer transformer) {
-    return List.of(
-        new ActorAddress(GridTypes.SUBSTATION, transformer.substationId()),
-        GridGraph.createLocalRegionAddress(transformer.regionId(), transformer.site()),
-        new ActorAddress(GridTypes.REGION, transformer.regionId()));
+  static List<ActorAddress> listAncestors(Transformer transformer, List<String> sites) {
+    return Stream.concat(
+            Stream.of(
+                new ActorAddress(GridTypes.SUBSTATION, transformer.substationId()),
+                GridGraph.createLocalRegionAddress(transformer.regionId(), transformer.site()),
+                new ActorAddress(GridTypes.REGION, transformer.regionId())),
+            sites.stream()
+                .map(site -> GridGraph.createGlobalRegionAddress(transformer.regionId(), site)))
+        .toList();
   }
 
   /** Adds {@code part}, a transformer or a shard's share of a view, to the view {@code address}. */

@@ -161,10 +161,11 @@ public final class LoadCheck {
   private Map<ActorAddress, Map<String, Long>> sumAncestors(
       Map<ActorAddress, Map<String, Long>> leaves) {
     Map<ActorAddress, Map<String, Long>> ancestors = new LinkedHashMap<>();
+    List<String> allSites = options.topology().listSites();
     for (Transformer transformer : transformers) {
       Map<String, Long> fields =
           leaves.getOrDefault(ExpectedViews.createAddress(transformer), Map.of());
-      ExpectedViews.listAncestors(transformer)
+      ExpectedViews.listAncestors(transformer, allSites)
           .forEach(address -> ExpectedViews.addPart(ancestors, address, fields));
     }
     return ancestors;

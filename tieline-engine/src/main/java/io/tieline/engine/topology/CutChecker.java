@@ -12,6 +12,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,6 +62,28 @@ final class CutChecker {
             + getSiteName(originSite)
             + " to "
             + getSiteName(destinationSite));
+  }
+
+  /**
+   * Returns {@code target} without the new views of unreachable sites that have only reachable
+   * inputs and no parent. No other view depends on those, so a change after the heal can add them.
+   */
+  Graph omitDeferredViews(Graph target, ToIntFunction<ActorAddress> sites) {
+    if (current.unreachableSites().isEmpty()) {
+      return target;
+    }
+    Set<ActorAddress> linkedViews = new HashSet<>();
+    target.views().forEach(view -> linkedViews.addAll(view.inputs()));
+    listCutLinks().forEach(link -> linkedViews.add(link.parent()));
+    List<ViewDefinition> views = new ArrayList<>(target.views());
+    views.removeIf(view ->
+        isCut(sites.applyAsInt(view.address()))
+            && view.sourceIds().isEmpty()
+            && !view.inputs().isEmpty()
+            && view.inputs().stream().mapToInt(sites).noneMatch(this::isCut)
+            && !linkedViews.contains(view.address())
+            && current.map().findPinnedView(view.address()) == null);
+    return new Graph(views);
   }
 
   /**

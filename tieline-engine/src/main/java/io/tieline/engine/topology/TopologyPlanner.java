@@ -160,7 +160,8 @@ public final class TopologyPlanner {
         index -> digests.createUpdatedSummary(sites.get(index), former), planner.diff);
   }
 
-  private TopologyPlan planTarget(Graph target, ViewPlacer placer) {
+  private TopologyPlan planTarget(Graph wholeTarget, ViewPlacer placer) {
+    Graph target = cutChecker.omitDeferredViews(wholeTarget, placer::getSiteIndex);
     long sourceCount = current.countSources();
     List<SiteLink> cutLinks = new ArrayList<>();
     for (ViewDefinition view : target.views()) {
@@ -187,7 +188,15 @@ public final class TopologyPlanner {
     if (addedActor != null) {
       cutChecker.checkAddition(addedActor, digests);
     }
-    return assembler.createPlan(digests::createSummary, diff);
+    SiteDigests wholeDigests =
+        target == wholeTarget
+            ? digests
+            : new SiteDigests(wholeTarget, current.map().getSites().size(), placer::getSiteIndex);
+    return assembler.createPlan(
+        index ->
+            (current.unreachableSites().contains(index) ? wholeDigests : digests)
+                .createSummary(index),
+        diff);
   }
 
   /** Throws if a view of an unreachable site takes a source from a reachable one. */

@@ -15,6 +15,7 @@ public final class GridTypes {
   public static final String SUBSTATION = "substation";
   public static final String REGION_LOCAL = "region_local";
   public static final String REGION = "region";
+  public static final String REGION_GLOBAL = "region_global";
 
   /** The setting for the share of held meters above which a view is degraded. */
   public static final String DEGRADED_PERCENT = "degraded_percent";
@@ -44,7 +45,8 @@ public final class GridTypes {
         new TransformerType(degradedPercent),
         new AreaType(SUBSTATION, degradedPercent),
         new AreaType(REGION_LOCAL, degradedPercent),
-        new AreaType(REGION, degradedPercent));
+        new AreaType(REGION, degradedPercent),
+        new AreaType(REGION_GLOBAL, degradedPercent));
   }
 
   private static long parseFactor(String text) {

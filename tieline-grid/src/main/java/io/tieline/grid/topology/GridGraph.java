@@ -2,6 +2,7 @@ package io.tieline.grid.topology;
 
 import static io.tieline.grid.actors.GridTypes.METER;
 import static io.tieline.grid.actors.GridTypes.REGION;
+import static io.tieline.grid.actors.GridTypes.REGION_GLOBAL;
 import static io.tieline.grid.actors.GridTypes.REGION_LOCAL;
 import static io.tieline.grid.actors.GridTypes.SUBSTATION;
 import static io.tieline.grid.actors.GridTypes.TRANSFORMER;
@@ -26,7 +27,8 @@ import java.util.function.Function;
  *
  * <p>A transformer links its meters, and a substation and a region link their transformers. A
  * {@code region_local} view links only what its site owns entirely: the substations that lie wholly
- * in the site, and the site's transformers of every other substation.
+ * in the site, and the site's transformers of every other substation. Each site has a {@code
+ * region_global} view of each region, which links all {@code region_local} views of that region.
  */
 public final class GridGraph {
 
@@ -34,8 +36,10 @@ public final class GridGraph {
 
   private final List<ViewDefinition> views = new ArrayList<>();
   private final RegionInputs regionInputs;
+  private final List<String> sites;
 
-  private GridGraph(RegionInputs regionInputs) {
+  private GridGraph(RegionInputs regionInputs, List<String> sites) {
+    this.sites = sites;
     this.regionInputs = regionInputs;
   }
 
@@ -45,7 +49,14 @@ public final class GridGraph {
   }
 
   public static Graph build(Topology topology, Map<String, String> settings) {
-    GridGraph graph = new GridGraph(RegionInputs.fromSettings(settings));
+    return build(topology, List.of(), settings);
+  }
+
+  /** {@code sites} are the cluster's sites; if it is empty, those of {@code topology}. */
+  public static Graph build(Topology topology, List<String> sites, Map<String, String> settings) {
+    GridGraph graph =
+        new GridGraph(
+            RegionInputs.fromSettings(settings), sites.isEmpty() ? topology.listSites() : sites);
     groupTransformers(topology.transformers(), Transformer::regionId).forEach(graph::addRegion);
     return new Graph(graph.views);
   }
@@ -83,6 +94,10 @@ public final class GridGraph {
     return new ActorAddress(REGION_LOCAL, regionId + SITE_SEPARATOR + site);
   }
 
+  public static ActorAddress createGlobalRegionAddress(String regionId, String site) {
+    return new ActorAddress(REGION_GLOBAL, regionId + SITE_SEPARATOR + site);
+  }
+
   private void addRegion(String regionId, List<Transformer> transformers) {
     List<ActorAddress> inputs = new ArrayList<>();
     Map<String, List<ActorAddress>> localInputsBySite = new TreeMap<>();
@@ -103,18 +118,20 @@ public final class GridGraph {
                               : siteMembers.stream().map(GridGraph::createAddress).toList()));
         });
     List<String> path = List.of(regionId);
-    List<String> localViews = new ArrayList<>();
+    List<ActorAddress> localViews = new ArrayList<>();
     localInputsBySite.forEach((site, localInputs) -> {
       ActorAddress address = createLocalRegionAddress(regionId, site);
       addAggregate(address, site, path, localInputs, Map.of());
-      localViews.add(address.toString());
+      localViews.add(address);
     });
+    Map<String, List<String>> attributes =
+        Map.of(
+            ViewDefinition.LOCAL_VIEWS, localViews.stream().map(ActorAddress::toString).toList());
     addAggregate(
-        new ActorAddress(REGION, regionId),
-        findHomeSite(transformers),
-        path,
-        inputs,
-        Map.of(ViewDefinition.LOCAL_VIEWS, List.copyOf(localViews)));
+        new ActorAddress(REGION, regionId), findHomeSite(transformers), path, inputs, attributes);
+    for (String site : sites) {
+      addAggregate(createGlobalRegionAddress(regionId, site), site, path, localViews, attributes);
+    }
   }
 
   private ViewDefinition addSubstation(

@@ -37,19 +37,21 @@ public final class MeterChanges implements TopologyChanges {
   private record Property(String id, int columnIndex) {}
 
   private final Path file;
+  private final List<String> sites;
   private final Map<String, String> settings;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<Property, String> values = new HashMap<>();
 
-  private MeterChanges(Path file, Map<String, String> settings) {
+  private MeterChanges(Path file, List<String> sites, Map<String, String> settings) {
     this.file = file;
+    this.sites = sites;
     this.settings = settings;
   }
 
   /** Throws {@link IllegalArgumentException} for the first invalid row, and names its line. */
   public static MeterChanges read(Path file, List<String> sites, Map<String, String> settings)
       throws IOException {
-    MeterChanges changes = new MeterChanges(file, settings);
+    MeterChanges changes = new MeterChanges(file, sites, settings);
     try (InputStream input = Files.newInputStream(file)) {
       CsvTable table =
           new CsvTable(
@@ -158,7 +160,7 @@ public final class MeterChanges implements TopologyChanges {
                 + " or its substation is new, so it needs substation_id, region_id and site");
       }
     }
-    return GridGraph.build(new Topology(updated), settings);
+    return GridGraph.build(new Topology(updated), sites, settings);
   }
 
   /** Returns the regions that the file gives to substations, by their ids. */

@@ -50,6 +50,20 @@ class GridGraphTest {
   }
 
   @Test
+  void everySiteOwnsAGlobalRegionOverTheLocalOnes() {
+    GridGraph.build(TOPOLOGY, List.of("a", "b", "empty"), Map.of())
+        .views()
+        .forEach(view -> views.put(view.address().toString(), view));
+
+    for (String site : List.of("a", "b", "empty")) {
+      String address = "region_global/R1@" + site;
+      assertThat(getView(address).site()).isEqualTo(site);
+      assertThat(listInputs(address)).containsExactly("region_local/R1@a", "region_local/R1@b");
+      assertThat(getView(address).attributes()).isEqualTo(getView("region/R1").attributes());
+    }
+  }
+
+  @Test
   void ownsViewInSiteWithMostMeters() {
     buildViews(Map.of());
     assertThat(getView("substation/S2").site()).isEqualTo("b");

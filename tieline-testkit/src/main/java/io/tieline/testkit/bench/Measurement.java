@@ -1,5 +1,7 @@
 package io.tieline.testkit.bench;
 
+import io.tieline.grid.actors.GridTypes;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -7,7 +9,7 @@ import org.HdrHistogram.Histogram;
 /**
  * What one window measured. The measurements of shards that shared a window can be merged.
  *
- * @param lagsUs by region and site
+ * @param lagsUs by view and site
  * @param crossSiteMbitS NaN where no emulator counts it
  * @param generatorCores the CPU of the benchmark's own processes
  */
@@ -24,8 +26,24 @@ public record Measurement(
     double generatorCores) {
   /** Returns a percentile of the lag in the region and site where that percentile is worst. */
   public double getLagMs(double percentile) {
-    return lagsUs.values().stream()
-        .mapToDouble(lags -> getPercentileMs(lags, percentile))
+    return findWorstLagMs(lagsUs, GridTypes.REGION, percentile);
+  }
+
+  /** Like {@link #getLagMs}, for the {@code region_global} views of each subscriber's own site. */
+  public double getGlobalLagMs(double percentile) {
+    return findWorstLagMs(lagsUs, GridTypes.REGION_GLOBAL, percentile);
+  }
+
+  static List<Map.Entry<String, Histogram>> selectLags(
+      Map<String, Histogram> lagsUs, String viewType) {
+    return lagsUs.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(viewType + "/"))
+        .toList();
+  }
+
+  static double findWorstLagMs(Map<String, Histogram> lagsUs, String viewType, double percentile) {
+    return selectLags(lagsUs, viewType).stream()
+        .mapToDouble(entry -> getPercentileMs(entry.getValue(), percentile))
         .max()
         .orElse(Double.NaN);
   }

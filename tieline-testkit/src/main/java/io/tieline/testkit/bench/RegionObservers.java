@@ -64,7 +64,8 @@ public final class RegionObservers implements AutoCloseable {
   }
 
   /**
-   * Adds {@code count} subscribers to {@code group}. The first also links its site's local views.
+   * Adds {@code count} subscribers to {@code group}. The first also links its site's local and
+   * global views.
    */
   void addSubscribers(SubscriberGroup group, int count) {
     for (int index = 0; index < count; index++) {
@@ -75,6 +76,9 @@ public final class RegionObservers implements AutoCloseable {
         cursors.put(addresses.getLast(), addCursor(regionId, group.getSite()));
         if (index == 0) {
           addresses.add(GridGraph.createLocalRegionAddress(regionId, group.getSite()));
+          ActorAddress global = GridGraph.createGlobalRegionAddress(regionId, group.getSite());
+          addresses.add(global);
+          cursors.put(global, addCursor(global, regionId, group.getSite()));
         }
       }
       for (ViewSubscription subscription :
@@ -82,7 +86,7 @@ public final class RegionObservers implements AutoCloseable {
         LagRecorder.Cursor cursor = cursors.get(subscription.getAddress());
         if (cursor == null) {
           localRegions.add(subscription);
-        } else {
+        } else if (subscription.getAddress().type().equals(GridTypes.REGION)) {
           regions.put(subscription, cursor);
         }
       }
@@ -91,9 +95,13 @@ public final class RegionObservers implements AutoCloseable {
 
   /** Adds a subscriber that reports its own views of a region. Call it outside a window. */
   public LagRecorder.Cursor addCursor(String regionId, String location) {
+    return addCursor(new ActorAddress(GridTypes.REGION, regionId), regionId, location);
+  }
+
+  private LagRecorder.Cursor addCursor(ActorAddress view, String regionId, String location) {
     return recorders
         .computeIfAbsent(
-            new ActorAddress(GridTypes.REGION, regionId) + " in " + location,
+            view + " in " + location,
             key -> new LagRecorder(markers.createSchedule(regionId, startNs)))
         .addCursor();
   }
@@ -170,10 +178,7 @@ public final class RegionObservers implements AutoCloseable {
     long endNs = System.nanoTime();
     closeWindow(endNs);
     Polling.waitUntil(() -> hasSeenMarkers(endNs), markerTimeout);
-    return takeLags().values().stream()
-        .mapToDouble(lags -> Measurement.getPercentileMs(lags, 99))
-        .max()
-        .orElse(Double.NaN);
+    return Measurement.findWorstLagMs(takeLags(), GridTypes.REGION, 99);
   }
 
   void openWindow(long windowStartNs) {

@@ -1,5 +1,6 @@
 package io.tieline.testkit.bench;
 
+import io.tieline.grid.actors.GridTypes;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -26,6 +27,8 @@ public final class Report {
     putNumber("lag_p99_ms", measurement.getLagMs(99));
     putNumber("lag_p999_ms", measurement.getLagMs(99.9));
     putNumber("lag_max_ms", measurement.getLagMs(100));
+    putNumber("global_lag_p50_ms", measurement.getGlobalLagMs(50));
+    putNumber("global_lag_p99_ms", measurement.getGlobalLagMs(99));
     putNumber("ack_p50_ms", measurement.getAckLatencyMs(50));
     putNumber("ack_p99_ms", measurement.getAckLatencyMs(99));
     ServerUsage servers = measurement.servers();
@@ -49,7 +52,7 @@ public final class Report {
     putNumber("window_s", measurement.seconds());
     Map.Entry<String, Histogram> worst =
         Collections.max(
-            measurement.lagsUs().entrySet(),
+            Measurement.selectLags(measurement.lagsUs(), GridTypes.REGION),
             Comparator.comparingLong(entry -> entry.getValue().getValueAtPercentile(99)));
     figures.put("worst_view", worst.getKey());
     putNumber("worst_view_sample_count", worst.getValue().getTotalCount());

@@ -109,8 +109,16 @@ final class EverydayFaultTest {
     checkRunningVoters(grid, 5);
 
     grid.cluster.waitForResult(grid.createEditor().drainNode("site-a-1"));
-    grid.world.runFor(3 * SECOND);
+    // Balancing follows the shrinking, and each of its moves has a fourth voter for a moment.
+    long deadlineNs = grid.world.getTimeNs() + 3 * SECOND;
+    while (grid.world.getTimeNs() < deadlineNs
+        && listVoters(grid).stream().anyMatch(voters -> voters.size() != 3)) {
+      grid.world.runFor(20 * MS);
+    }
     checkRunningVoters(grid, 3);
+    grid.world.runFor(3 * SECOND);
+    assertThat(grid.cluster.getNewestMap(HOME).getSites().getFirst().listGroups())
+        .allMatch(group -> group.replicas().size() == 3);
     assertThat(traffic.getStaleReadCount()).isZero();
     traffic.stopAndCheckCounts();
   }

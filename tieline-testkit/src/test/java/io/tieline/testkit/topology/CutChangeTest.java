@@ -10,6 +10,7 @@ import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
@@ -126,6 +127,7 @@ final class CutChangeTest {
   void theLargerSideDoesNotAddAMeterThatTheCutSiteHasJustGot() {
     // R1 is left with S4 alone, so a change of T7 edits only site c.
     draft.regions[3] = 0;
+    draft.hasGlobalRegions = false;
     fixture.applyDraft();
     draft.transformers[30] = 7;
     TopologyEditor editor = fixture.createEditor("c");
@@ -138,6 +140,47 @@ final class CutChangeTest {
 
     assertThatThrownBy(() -> fixture.applyDraftFrom("a"))
         .hasMessageContaining("meter/M30 may be in site c, whose last change is not known here");
+  }
+
+  @Test
+  void aGlobalRegionIsStaleAndKeepsMovingOnEachSideOfACut() {
+    cluster.getNetwork().isolate("c");
+    fixture.world.runFor(2_000 * MS);
+
+    for (String site : GridDraft.SITES) {
+      String view = "region_global/R0@" + site;
+      long readingCount = fixture.getSnapshot(site, view).getField("reading_count");
+      fixture.world.runFor(1_000 * MS);
+      assertThat(fixture.getFreshness(site, view).reason())
+          .isEqualTo(StaleReason.INPUT_UNREACHABLE);
+      assertThat(fixture.getSnapshot(site, view).getField("reading_count"))
+          .isGreaterThan(readingCount);
+      assertThat(fixture.getSnapshot(site, view).getField("meter_count")).isEqualTo(15);
+      assertThat(fixture.getSnapshot(site, view).getField("stale_input_count"))
+          .isEqualTo(site.equals("c") ? 2 : 1);
+    }
+    checkRepair();
+  }
+
+  @Test
+  void aRegionThatIsAddedDuringACutGetsTheCutSitesGlobalViewLater() {
+    Arrays.fill(draft.regions, 0);
+    draft.substations[3] = 1;
+    draft.substations[5] = 1;
+    fixture.applyDraft();
+    fixture.world.runFor(2_000 * MS);
+    cluster.getNetwork().isolate("c");
+    draft.transformers[30] = 8;
+    draft.sites[8] = "a";
+    draft.substations[8] = 3;
+    draft.regions[3] = 1;
+
+    assertThat(fixture.applyDraftFrom("a").pendingSites()).containsExactly("c");
+    assertThat(fixture.applyDraftFrom("a").edits()).isEmpty();
+    cluster.getNetwork().heal();
+    fixture.world.runFor(5_000 * MS);
+    fixture.applyDraft();
+    fixture.checkConvergence();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tieline.testkit.topology;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
+import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
@@ -31,6 +32,9 @@ final class GridDraft {
   final int[] regions = {0, 0, 0, 1, 1};
   final String[] sites = new String[MAX_TRANSFORMER_COUNT];
   final long[] ratingsVa = new long[MAX_TRANSFORMER_COUNT];
+
+  /** With {@code region_global} views, each change of a region's meters edits every site. */
+  boolean hasGlobalRegions = true;
 
   private int meterCount = 24;
 
@@ -121,7 +125,11 @@ final class GridDraft {
                 meterIds));
       }
     }
-    return GridGraph.build(new Topology(list), settings);
+    return new Graph(
+        GridGraph.build(new Topology(list), SITES, settings).views().stream()
+            .filter(
+                view -> hasGlobalRegions || !view.address().type().equals(GridTypes.REGION_GLOBAL))
+            .toList());
   }
 
   /** Returns every actor that a draft can have. */
@@ -133,8 +141,8 @@ final class GridDraft {
             IntStream.range(0, REGION_COUNT).mapToObj(number -> "region/R" + number),
             IntStream.range(0, REGION_COUNT)
                 .boxed()
-                .flatMap(
-                    number -> SITES.stream().map(site -> "region_local/R" + number + "@" + site)))
+                .flatMap(number -> SITES.stream().map(site -> "R" + number + "@" + site))
+                .flatMap(id -> Stream.of("region_local/" + id, "region_global/" + id)))
         .flatMap(names -> names)
         .map(ActorAddress::parse)
         .toList();

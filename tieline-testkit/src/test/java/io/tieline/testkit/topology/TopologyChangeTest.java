@@ -120,6 +120,8 @@ final class TopologyChangeTest {
 
   @Test
   void aTransformerThatIsRemovedDuringAPartitionIsGoneAfterTheHeal() {
+    draft.hasGlobalRegions = false;
+    fixture.applyDraft();
     draft.removeTransformer(1);
     TopologyEditor editor = fixture.createEditor("a");
     TopologyPlan plan = fixture.planDraft(editor);

@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.engine.rule.Action;
 import io.tieline.engine.rule.Decision;
 import io.tieline.engine.rule.RuleAdministration;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.grid.GridApplication;
+import io.tieline.grid.topology.GridGraph;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteSettings;
@@ -66,6 +69,30 @@ final class ReleaseDataTest {
     checkViews(client);
     checkProbes(client);
     checkRules(client);
+    checkGlobalRegions(client);
+  }
+
+  /** The upgrade step: export the topology, and apply it. */
+  private void checkGlobalRegions(BlockingClient client) {
+    cluster.waitForResult(
+        new TopologyEditor(cluster.createAdminClient("site-a"), cluster.getNewestMap("site-a"))
+            .applyChange(
+                id -> true,
+                current ->
+                    TopologyPlanner.planChange(
+                        current, GridGraph.build(GridGraph.extractTopology(current.toGraph())))));
+    world.runFor(2 * SECOND_NS);
+
+    ViewSnapshot region = client.readView("region/R1");
+    for (String site : List.of("site-a", "site-b")) {
+      ViewSnapshot global = client.readView("region_global/R1@" + site);
+      assertThat(client.getFreshness(global).reason()).as("%s", global).isNull();
+      for (String field : List.of("meter_count", "reading_count", "power_w", "energy_wh")) {
+        assertThat(global.getField(field))
+            .as("%s of %s", field, global)
+            .isEqualTo(region.getField(field));
+      }
+    }
   }
 
   private void startOnReleaseData() throws IOException {
