@@ -88,7 +88,9 @@ final class NodeOperations {
     // Each new owner needs new proofs from its feeds, so only a single transfer must be invisible.
     long nowNs = context.world.getTimeNs();
     Long previousNs = transferTimesNs.put(node.getSite(), nowNs);
-    if (previousNs != null && nowNs - previousNs < Disruptions.CLIENT_START_NS) {
+    // A slow node that is made the owner transfers again.
+    if ((previousNs != null && nowNs - previousNs < Disruptions.CLIENT_START_NS)
+        || context.disruptions.hasSlowNode(node.getSite(), nowNs)) {
       context.disruptions.exemptSite(node.getSite(), nowNs + Disruptions.CLIENT_START_NS);
     }
     context.beginFault(node, () -> {});

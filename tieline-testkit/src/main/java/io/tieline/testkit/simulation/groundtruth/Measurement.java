@@ -76,12 +76,15 @@ final class Measurement {
   }
 
   /**
-   * Returns whether the delay equals the clock's lead, as if that clock had just been corrected.
+   * Returns whether the delay of the first attempt, or of the one answered at {@code resultNs},
+   * equals the clock's lead, as if that clock had just been corrected.
    */
-  boolean resemblesCorrectedClock() {
+  boolean resemblesCorrectedClock(long resultNs) {
+    long timestampNs = measuredNs + getClockErrorNs();
     return isSentAsCurrent
         && getClockErrorNs() > 12_000_000_000L
-        && Math.abs(sentNs - measuredNs - getClockErrorNs()) < 7_000_000_000L;
+        && Math.min(Math.abs(sentNs - timestampNs), Math.abs(resultNs - timestampNs))
+            < 7_000_000_000L;
   }
 
   boolean hasResult() {
@@ -100,7 +103,7 @@ final class Measurement {
   boolean mayBeSavedAt(long timeNs) {
     // A conflict depends on the time of the attempt, so one without a reply may be saved.
     boolean hasUndecidedAttempt =
-        rejectionCount < attemptCount && (mayConflict || resemblesCorrectedClock());
+        rejectionCount < attemptCount && (mayConflict || resemblesCorrectedClock(rejectedNs));
     return sentNs <= timeNs
         && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost || hasUndecidedAttempt);
   }

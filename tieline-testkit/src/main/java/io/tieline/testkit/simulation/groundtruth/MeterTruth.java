@@ -108,7 +108,7 @@ final class MeterTruth implements ReadingHistory {
       reading.isSaved |= result == EventResult.SAVED;
       reading.acknowledgedNs = Math.min(reading.acknowledgedNs, nowNs);
     } else if (!result.isRetryable()) {
-      if (!mayBeRejected(reading, result)) {
+      if (!mayBeRejected(reading, result, nowNs)) {
         throw new Violation("REJECTED_READING", result + " for " + id + " " + reading);
       }
       reading.rejectedNs = Math.min(reading.rejectedNs, nowNs);
@@ -116,11 +116,11 @@ final class MeterTruth implements ReadingHistory {
     }
   }
 
-  private boolean mayBeRejected(Measurement reading, EventResult result) {
+  private boolean mayBeRejected(Measurement reading, EventResult result, long nowNs) {
     return switch (result) {
       case SEQUENCE_CONFLICT ->
           reading.mayConflict
-              || reading.resemblesCorrectedClock()
+              || reading.resemblesCorrectedClock(nowNs)
               || isRepeatAfterConflict(reading);
       case EXPIRED -> reading.mayConflict && (reading.isWithheld || reading.hasResult());
       case TIMESTAMP_IN_FUTURE ->
@@ -322,7 +322,7 @@ final class MeterTruth implements ReadingHistory {
           && !reading.mayConflict
           && !reading.mayBeLost
           && reading.powerW != Measurement.NO_DATA_POWER_W
-          && !mayBeRejected(reading, EventResult.TIMESTAMP_IN_FUTURE)) {
+          && !mayBeRejected(reading, EventResult.TIMESTAMP_IN_FUTURE, nowNs)) {
         number = reading.number;
       }
     }

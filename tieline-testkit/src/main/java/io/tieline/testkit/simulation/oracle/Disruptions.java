@@ -53,6 +53,10 @@ public final class Disruptions {
     exemptCrossSiteLinks(untilNs);
   }
 
+  public boolean hasSlowNode(String site, long nowNs) {
+    return nowNs <= slowNodeEndTimesNs.getOrDefault(site, 0L);
+  }
+
   public void recordSlowNode(String site, long untilNs) {
     slowNodeEndTimesNs.merge(site, untilNs, Math::max);
   }
