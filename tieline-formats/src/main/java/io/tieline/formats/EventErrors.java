@@ -25,7 +25,7 @@ public final class EventErrors {
     String subject = source.name() + " " + CsvException.quoteText(id);
     return switch (result) {
       case SAVED, DUPLICATE -> "the event of " + subject + " is saved";
-      case OWNER_UNREACHABLE, MOVED ->
+      case OWNER_UNREACHABLE, MOVED, DEPARTED ->
           "the owner of " + subject + " did not confirm the event in time";
       case OVERLOADED -> "the queue to the owner of " + subject + " is full";
       case UNKNOWN_SOURCE -> "the topology has no " + subject;

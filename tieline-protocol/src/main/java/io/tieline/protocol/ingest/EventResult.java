@@ -9,7 +9,7 @@ public enum EventResult {
   /** Retry: a queue is full. */
   OVERLOADED,
   /**
-   * Retry after locating the source again: it is frozen, moved or removed, or the handle is
+   * Retry after locating the source again: it is frozen, or the handle is
    * invalid.
    */
   MOVED,
@@ -19,13 +19,15 @@ public enum EventResult {
   TIMESTAMP_IN_FUTURE,
   SEQUENCE_CONFLICT,
   /** A field is within its range, but the source's type rejects it as no measurement. */
-  IMPLAUSIBLE_VALUE;
+  IMPLAUSIBLE_VALUE,
+  /** Retry after locating the source again: it has left the partition. Only routers get this. */
+  DEPARTED;
 
   public boolean isAcknowledged() {
     return this == SAVED || this == DUPLICATE;
   }
 
   public boolean isRetryable() {
-    return this == OWNER_UNREACHABLE || this == OVERLOADED || this == MOVED;
+    return this == OWNER_UNREACHABLE || this == OVERLOADED || this == MOVED || this == DEPARTED;
   }
 }

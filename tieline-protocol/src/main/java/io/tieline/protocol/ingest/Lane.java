@@ -137,7 +137,7 @@ final class Lane {
           decoded = decodeBatch(batch);
         }
         stream.locator.relocateEvent(
-            batch.sources()[index], queue, createRow(batch, decoded, index), batch.oldestNs());
+            batch.sources()[index], queue, createRow(batch, decoded, index), batch.oldestNs(), result == EventResult.DEPARTED);
       } else {
         stream.reportResult(batch.tags()[index], result);
       }

@@ -15,7 +15,7 @@ final class OutdatedRoutes {
   private final BitSet sources = new BitSet();
   private final Map<Integer, BitSet> absentSourcesBySite = new HashMap<>();
 
-  /** The number of topology changes. Within an epoch, no route becomes outdated. */
+  /** The number of topology changes. Within an epoch, only a new route becomes outdated. */
   private int epoch;
 
   private long epochStartNs;
@@ -42,6 +42,12 @@ final class OutdatedRoutes {
 
   void onLocated(int source) {
     sources.clear(source);
+  }
+
+  /** Marks a route that a lagging replica has just returned, before any event takes it. */
+  void markOutdated(int source) {
+    sources.set(source);
+    absentSourcesBySite.values().forEach(absentSources -> absentSources.clear(source));
   }
 
   void onAbsent(int source, int siteIndex) {

@@ -5,6 +5,7 @@ import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,9 @@ final class SourceLocator {
     /** Whether an attempt has ended without reaching a site that has the id. */
     boolean unreachable;
 
+    /** The partition that has answered {@link EventResult#DEPARTED}, or -1. */
+    int formerPartitionId = -1;
+
     long retryNs;
     WaitingTimes.@Nullable Group timeGroup;
 
@@ -71,6 +75,9 @@ final class SourceLocator {
 
   /** The {@link OutdatedRoutes#getEpoch} in which the present attempts started. */
   private int routeEpoch;
+
+  /** The sources whose last look-up returned the partition that they had left. */
+  private final BitSet misroutedSources = new BitSet();
 
   private int waitingCount;
   private int unreachableCount;
@@ -157,18 +164,21 @@ final class SourceLocator {
 
   /**
    * Takes back an event that {@code queue} refused because its source is frozen, moved or removed.
-   * On an outdated route the move may be over, so the event holds back its feed like any that is
+   * If it has {@code departed}, or the route is outdated, the move may be over, so the event holds back its feed like any that is
    * being located. Otherwise it does not, because no confirmation covers a source in transit.
    */
-  void relocateEvent(int source, PartitionQueue queue, long[] row, long acceptedNs) {
-    boolean moving =
+  void relocateEvent(int source, PartitionQueue queue, long[] row, long acceptedNs, boolean departed) {
+    boolean moving = !departed &&
         !stream.verifier.getOutdatedRoutes().containsSource(source)
             && !stream.verifier.hasMoved(source, queue);
     stream.sources.setRoute(source, SourceTable.NO_ROUTE);
-    Lookup lookup = getLookup(stream.sources.getId(source), moving);
-    if (moving) {
+    Lookup lookup = getLookup(stream.sources.getId(source), moving || misroutedSources.get(source));
+    if (departed) {
+      lookup.formerPartitionId = queue.partitionId;
+    }
+    if (moving || (departed && lookup.absentSites == ALL_SITES)) {
       countLookup(lookup, -1);
-      lookup.absentSites = ALL_SITES;
+      lookup.absentSites = moving ? ALL_SITES : 0;
       countLookup(lookup, 1);
     }
     addEvent(lookup, row, 0, row[EventBuffer.TAG], acceptedNs);
@@ -364,6 +374,11 @@ final class SourceLocator {
       return;
     }
     int source = cacheRoute(lookup.id, location);
+    boolean misrouted = Directory.getPartitionId(location) == lookup.formerPartitionId;
+    misroutedSources.set(source, misrouted);
+    if (misrouted) {
+      stream.verifier.getOutdatedRoutes().markOutdated(source);
+    }
     long route = stream.sources.getRoute(source);
     long feedNs = lookup.absentSites == ALL_SITES ? router.loop.getNowNs() : lookup.oldestNs;
     for (int offset = 0; offset < lookup.eventCount * rowLength; offset += rowLength) {

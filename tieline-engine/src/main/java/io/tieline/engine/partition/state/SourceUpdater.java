@@ -87,7 +87,8 @@ final class SourceUpdater {
         index++;
       } else if (!acceptsEvent(events.getTypeIndex(), handles[index])) {
         allSaved = false;
-        results[index++] = (byte) EventResult.MOVED.ordinal();
+        results[index] = (byte) getRefusal(handles[index]).ordinal();
+        index++;
       } else if ((source.moveTo((int) handles[index]).getMetadata() & STATUS_MASK) == status
           && !backfill
           && !legacy
@@ -125,6 +126,12 @@ final class SourceUpdater {
   private boolean acceptsEvent(int typeIndex, long handle) {
     return sources.hasHandle(handle)
         && SourceTable.acceptsEvents(sources.getMetadata((int) handle), typeIndex);
+  }
+
+  private EventResult getRefusal(long handle) {
+    return sources.hasHandle(handle) && sources.isRemoved((int) handle)
+        ? EventResult.DEPARTED
+        : EventResult.MOVED;
   }
 
   private boolean isNextCurrentEvent(SourceCursor cursor, int index) {

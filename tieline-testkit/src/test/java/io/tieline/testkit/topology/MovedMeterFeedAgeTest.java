@@ -1,0 +1,64 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** M0 moves from site a to site b, while its gateway in site a sends a reading every 200 ms. */
+final class MovedMeterFeedAgeTest {
+  private static final String METER = "meter/M0";
+
+  private final TopologyFixture fixture = new TopologyFixture(1, Map.of(), true);
+
+  /** One node of site a reaches only clients, and answers look-ups with the former partition. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLookupAtALaggingFollowerDoesNotUnderstateTheFeedAge(int nodeIndex) {
+    List<String> follower = List.of(fixture.cluster.listNodes("a").get(nodeIndex).getName());
+    List<String> otherNodes =
+        fixture.cluster.listNodes().stream()
+            .map(SimulatedNode::getName)
+            .filter(name -> !follower.contains(name))
+            .toList();
+    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(follower, otherNodes));
+    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(otherNodes, follower));
+    fixture.world.runFor(2_000 * MS);
+    fixture.draft.transformers[0] = 4;
+    TopologyEditor editor = fixture.createEditor("b");
+    var result = editor.applyPlan(fixture.planDraft(editor));
+    checkFeedAge("b", 12_000);
+
+    fixture.cluster.getNetwork().heal();
+    fixture.cluster.waitForResult(result);
+    fixture.checkConvergence();
+  }
+
+  /** Checks that the feed age of a fresh copy covers the time since its last new reading. */
+  private void checkFeedAge(String site, int durationMs) {
+    long readingCount = -1;
+    int lastReadingMs = 0;
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      fixture.world.runFor(10 * MS);
+      long newReadingCount = fixture.getSnapshot(site, METER).getField("reading_count");
+      if (newReadingCount != readingCount) {
+        readingCount = newReadingCount;
+        lastReadingMs = elapsedMs;
+      }
+      Freshness freshness = fixture.getFreshness(site, METER);
+      if (freshness.status() == ViewStatus.FRESH) {
+        assertThat(freshness.feedAgeMs())
+            .as("%s after %d ms", freshness, elapsedMs)
+            .isGreaterThanOrEqualTo(elapsedMs - lastReadingMs - 200);
+      }
+    }
+  }
+}
