@@ -10,6 +10,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +41,32 @@ final class MovedMeterFeedAgeTest {
     fixture.cluster.getNetwork().heal();
     fixture.cluster.waitForResult(result);
     fixture.checkConvergence();
+  }
+
+  /** Site a has M0 again, but the gateway keeps its route to site b. */
+  @Test
+  void aDuplicateThatARollbackRestoresIsNotFresh() {
+    // Readings that the rollback loses would fail the fixture's counts.
+    fixture.checksUpdates = false;
+    fixture.stopRepeatedReadings();
+    List<SimulatedNode> nodes = fixture.cluster.listNodes("a");
+    List<Map<String, byte[]>> images =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    fixture.draft.transformers[0] = 4;
+    fixture.applyDraft();
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).losePower();
+      nodes.get(index).getDisk().restoreImage(images.get(index));
+    }
+    nodes.forEach(SimulatedNode::start);
+    for (int elapsedMs = 0; elapsedMs < 8_000; elapsedMs += 10) {
+      Freshness freshness = fixture.getFreshness("c", "transformer/T0");
+      if (freshness.status() == ViewStatus.FRESH) {
+        assertThat(freshness.feedAgeMs()).isGreaterThanOrEqualTo(elapsedMs);
+      }
+      fixture.world.runFor(10 * MS);
+    }
+    assertThat(fixture.getSnapshot("c", "transformer/T0").getField("held_meter_count")).isOne();
   }
 
   /** Checks that the feed age of a fresh copy covers the time since its last new reading. */
