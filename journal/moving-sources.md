@@ -21,3 +21,20 @@ exposed another error: an old imported proof lowered the owners' time, so reader
 
 A transit feed reports no wall-clock estimate, because a reader replaces an estimate with the feed time that it retains, which is from
 before the import.
+
+## A look-up at a lagging follower
+
+Any replica answers the first round of a look-up. A node that reached only clients kept returning the former partition after the release.
+The router took that partition's refusal for a move in progress and confirmed the feed. `MovedMeterFeedAgeTest` showed a `fresh` meter with
+a feed age of 97 ms, 470 ms after its last reading.
+
+A tombstone now answers `DEPARTED`, and such a reading holds back its feed. If the next look-up returns the same partition, the route stays
+outdated and the retries are delayed. Asking only owners would stall every look-up during an election, and was not built. By reasoning, the first
+reading on such a route still does not hold back the feed until the former owner has answered it.
+
+## A meter that a rollback duplicates (open)
+
+If the gateway keeps its route, the restored copy is held and its view is not `fresh`; `MovedMeterFeedAgeTest` checks that. In a simulation in
+which the gateway then restarted with the same feed name, it found the restored copy. The other copy's transformer read `fresh` with a feed
+age of 178 ms, without that meter's readings, until the meter turned silent after 6 s. Neither owner knows of the other copy, and a look-up ends at
+its first match. A fix must make the router wait for every site or detect the duplicate in the cluster. Neither is built.

@@ -77,3 +77,13 @@ decreases of the held sum show from which sample on the copy counted those sourc
 After a site's rollback within a hold, no scan finds the values that were lost, although the hold had counted them. A scan that finds more
 sources held for long than the view had before its change now restarts the hold. Subtracting the margin that the view lost was
 not enough, since that is a net sum.
+
+## A spike is subtracted before it arrived (open)
+
+Ground-truth seed 400617 fails with `MISSING_COMMAND`: live values justified a shed for 10 s, with a hold of 4 s. A scan gives only a lower bound
+for the time of a frozen reading, so `Hold.subtractHeldSources` also subtracts a spike from the sample before it reached the copy. Each large
+frozen spike can thus restart a hold that did not need it.
+
+Starting the subtraction at the next matching rise of the margin was rejected by reasoning. A steady load that freezes just before another one
+starts gives the same margins and the same scan, and there the earlier sample does rest on a frozen value. Telling the two apart needs the
+source's previous value or the version that first contained the reading, and a scan has neither.
