@@ -8,10 +8,7 @@ public enum EventResult {
   OWNER_UNREACHABLE,
   /** Retry: a queue is full. */
   OVERLOADED,
-  /**
-   * Retry after locating the source again: it is frozen, or the handle is
-   * invalid.
-   */
+  /** Retry after locating the source again: it is frozen, or the handle is invalid. */
   MOVED,
   UNKNOWN_SOURCE,
   INVALID_FIELD,

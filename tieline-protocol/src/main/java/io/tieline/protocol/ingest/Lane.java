@@ -137,7 +137,11 @@ final class Lane {
           decoded = decodeBatch(batch);
         }
         stream.locator.relocateEvent(
-            batch.sources()[index], queue, createRow(batch, decoded, index), batch.oldestNs(), result == EventResult.DEPARTED);
+            batch.sources()[index],
+            queue,
+            createRow(batch, decoded, index),
+            batch.oldestNs(),
+            result == EventResult.DEPARTED);
       } else {
         stream.reportResult(batch.tags()[index], result);
       }

@@ -164,12 +164,15 @@ final class SourceLocator {
 
   /**
    * Takes back an event that {@code queue} refused because its source is frozen, moved or removed.
-   * If it has {@code departed}, or the route is outdated, the move may be over, so the event holds back its feed like any that is
-   * being located. Otherwise it does not, because no confirmation covers a source in transit.
+   * If it has {@code departed}, or the route is outdated, the move may be over, so the event holds
+   * back its feed like any that is being located. Otherwise it does not, because no confirmation
+   * covers a source in transit.
    */
-  void relocateEvent(int source, PartitionQueue queue, long[] row, long acceptedNs, boolean departed) {
-    boolean moving = !departed &&
-        !stream.verifier.getOutdatedRoutes().containsSource(source)
+  void relocateEvent(
+      int source, PartitionQueue queue, long[] row, long acceptedNs, boolean departed) {
+    boolean moving =
+        !departed
+            && !stream.verifier.getOutdatedRoutes().containsSource(source)
             && !stream.verifier.hasMoved(source, queue);
     stream.sources.setRoute(source, SourceTable.NO_ROUTE);
     Lookup lookup = getLookup(stream.sources.getId(source), moving || misroutedSources.get(source));
