@@ -76,6 +76,15 @@ public final class ControlClient {
               .writeRaw(body.getArray(), 0, body.getLength()));
     }
 
+    /**
+     * The handshake counts as a reply. On a long path the dial can take most of the first request's
+     * timeout, and a retry succeeds only if it finds this connection open.
+     */
+    @Override
+    public void onOpen(Connection source) {
+      lastReplyNs = loop.getNowNs();
+    }
+
     @Override
     public void onFrame(Connection source, WireReader frame) {
       lastReplyNs = loop.getNowNs();

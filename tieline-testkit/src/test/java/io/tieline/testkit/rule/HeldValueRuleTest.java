@@ -137,7 +137,7 @@ class HeldValueRuleTest {
         .getNetwork()
         .addRule(
             SimulatedNetwork.selectBoundary(List.of("b")),
-            _ -> PathConditions.withDelay(250 * RuleFixture.MS));
+            _ -> PathConditions.withDelay(350 * RuleFixture.MS));
     first.stopAfterReading(2_000);
     fixture.runFor(4_500);
     second.stopAfterReading(2_000);
