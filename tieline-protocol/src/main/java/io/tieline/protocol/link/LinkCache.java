@@ -42,6 +42,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
   final ActorTrackers trackers;
   final FallbackReader fallbackReader;
   final RowDecoder rowDecoder = new RowDecoder();
+  final OverloadDetector overloadDetector = new OverloadDetector();
 
   /** Null on a node. */
   final @Nullable SleepDetector sleepDetector;
@@ -248,6 +249,7 @@ public abstract class LinkCache implements RowTables, ViewSource {
   private void runTick() {
     long nowNs = loop.getNowNs();
     long pauseNs = nowNs - lastTickNs - 2 * TICK_NS;
+    overloadDetector.recordTick(nowNs, lastTickNs == 0 ? 0 : nowNs - lastTickNs - TICK_NS);
     lastTickNs = nowNs;
     detectSleep();
     for (SubscriberConnection connection : List.copyOf(connections.values())) {

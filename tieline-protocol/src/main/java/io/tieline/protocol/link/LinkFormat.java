@@ -30,6 +30,9 @@ final class LinkFormat {
 
   static final int MAX_PATH_LENGTH = 8;
 
+  /** Replaces the time in an {@code END} record while the publisher is short of CPU. */
+  static final long NO_DRAIN_TIME = 0;
+
   /** Derived ids join several ids from users, so this exceeds their limit. */
   static final int MAX_ID_LENGTH = 512;
 

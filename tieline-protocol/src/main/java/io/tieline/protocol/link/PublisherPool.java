@@ -28,6 +28,7 @@ final class PublisherPool {
 
   final EventLoop loop;
   final PublisherLimits limits;
+  final OverloadDetector overloadDetector = new OverloadDetector();
 
   private final Set<Publisher> publishers = new LinkedHashSet<>();
   private final FlushQueue responsiveQueue;
@@ -102,6 +103,7 @@ final class PublisherPool {
   }
 
   private void runTick() {
+    overloadDetector.recordTick(loop.getNowNs(), loop.getNowNs() - tickDueNs);
     // The cap keeps one pause from lowering the budget.
     long latenessNs = Math.min(loop.getNowNs() - tickDueNs, 4 * MAX_SLOWDOWN * NORMAL_LATENESS_NS);
     meanLatenessNs += (latenessNs - meanLatenessNs) / SMOOTHING_TICK_COUNT;

@@ -249,7 +249,12 @@ final class SubscriberConnection implements Dialer.Listener {
 
   private void readEnd(WireReader frame) {
     readBytes = frame.readVarLong();
-    hopMonitor.setDrainTimeNs(LinkFormat.readTime(frame) - cache.getSleptNs());
+    long drainTimeNs = LinkFormat.readTime(frame);
+    if (drainTimeNs == LinkFormat.NO_DRAIN_TIME || cache.overloadDetector.isOverloaded(cache.loop.getNowNs())) {
+      hopMonitor.clearSamples();
+    } else {
+      hopMonitor.setDrainTimeNs(drainTimeNs - cache.getSleptNs());
+    }
     long requestId = frame.readVarLong();
     if (requestId != 0) {
       int roundTripMs = frame.readVarInt();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.testkit.runtime.PathConditions;
+import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,20 @@ final class SlowRelayTest {
     slowDownHost(relay, 150, 0, 0);
     grid.world.runFor(3 * SECOND);
     assertThat(grid.world.runUntil(() -> getPath().contains(relay), 40 * SECOND)).isFalse();
+  }
+
+  @Test
+  void busyRelayKeepsItsLinks() {
+    List<String> path = getPath();
+    SimulatedLoop relay = grid.cluster.getNode(path.get(1)).getLoop();
+    for (int count = 0; count < 20; count++) {
+      relay.pause();
+      grid.world.runFor(220 * MS);
+      relay.resume();
+      grid.world.runFor(80 * MS);
+    }
+    grid.world.runFor(SECOND);
+    assertThat(getPath()).isEqualTo(path);
   }
 
   @Test
