@@ -187,7 +187,10 @@ final class Publisher {
         int frameBytes = encoder.getLength() + FRAME_OVERHEAD_BYTES;
         frameRequired = false;
         backlogStartNs = hasWork() ? Math.min(backlogStartNs, nowNs) : Long.MAX_VALUE;
-        encoder.setDrainTimeNs(pool.overloadDetector.isOverloaded(nowNs) ? LinkFormat.NO_DRAIN_TIME : convertTime(Math.min(backlogStartNs, nowNs)));
+        encoder.setDrainTimeNs(
+            pool.overloadDetector.isOverloaded(nowNs)
+                ? LinkFormat.NO_DRAIN_TIME
+                : convertTime(Math.min(backlogStartNs, nowNs)));
         encoder.sendFrame(window.addFrame(frameBytes, nowNs));
         flushedBytes += frameBytes;
         lastFrameNs = nowNs;

@@ -250,7 +250,8 @@ final class SubscriberConnection implements Dialer.Listener {
   private void readEnd(WireReader frame) {
     readBytes = frame.readVarLong();
     long drainTimeNs = LinkFormat.readTime(frame);
-    if (drainTimeNs == LinkFormat.NO_DRAIN_TIME || cache.overloadDetector.isOverloaded(cache.loop.getNowNs())) {
+    if (drainTimeNs == LinkFormat.NO_DRAIN_TIME
+        || cache.overloadDetector.isOverloaded(cache.loop.getNowNs())) {
       hopMonitor.clearSamples();
     } else {
       hopMonitor.setDrainTimeNs(drainTimeNs - cache.getSleptNs());

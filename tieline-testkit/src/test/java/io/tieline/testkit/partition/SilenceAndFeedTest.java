@@ -239,6 +239,16 @@ class SilenceAndFeedTest {
     assertThat(cluster.getTarget(0).hasFeed("new")).isTrue();
   }
 
+  @Test
+  void feedThatRegainsAMeterIsNotLostByItsFormerProof() {
+    runFeed("gateway", "M1", 300);
+    cluster.save(cluster.createCurrentReading("M1", ++sequence, 100));
+    cluster.runForMs(800);
+    cluster.save("gateway", List.of(cluster.createCurrentReading("M1", ++sequence, 100)));
+    cluster.runForMs(400);
+    assertThat(cluster.read("transformer/T1").value()).containsEntry("unreachable_meter_count", 0L);
+  }
+
   private void runFeed(String feed, String meterId, long durationMs) {
     for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
       cluster.save(feed, List.of(cluster.createCurrentReading(meterId, ++sequence, 100)));

@@ -59,6 +59,9 @@ final class FeedMonitor {
    */
   private static final int RESTORE_DELAY_PERCENT = 200;
 
+  /** The proof of a feed without sources is discarded at this age. */
+  private static final int UNUSED_PROOF_AGE_PERCENT = 30;
+
   private static final class FeedProof {
     /** {@link Proof#NO_TIME} for a feed that the partition had before this owner. */
     private final long firstSeenNs;
@@ -364,9 +367,7 @@ final class FeedMonitor {
 
   /** Writes a tick record for each feed whose logged status is out of date. */
   void writeStatusChanges(WireWriter output) {
-    proofs
-        .entrySet()
-        .removeIf(entry -> feeds.findFeed(entry.getKey()) == null && isExpired(entry.getValue()));
+    proofs.entrySet().removeIf(entry -> isObsolete(entry.getKey(), entry.getValue()));
     for (int id = 0; id < feeds.getIdBound(); id++) {
       Feed feed = feeds.findFeed(id);
       if (feed == null) {
@@ -391,6 +392,14 @@ final class FeedMonitor {
             lost ? estimateWallClockMs(proof) : 0);
       }
     }
+  }
+
+  /** A feed without sources stops confirming, and must not return with a proof about to expire. */
+  private boolean isObsolete(String name, FeedProof proof) {
+    long timeNs = proof.confirmedNs == Proof.NO_TIME ? proof.firstSeenNs : proof.confirmedNs;
+    return hasSources(name)
+        ? feeds.findFeed(name) == null && isExpired(proof)
+        : timeNs < log.getNowNs() - scaleTimeoutNs(UNUSED_PROOF_AGE_PERCENT);
   }
 
   private boolean canMerge(Feed feed) {
