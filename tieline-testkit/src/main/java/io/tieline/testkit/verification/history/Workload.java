@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -140,7 +141,7 @@ public final class Workload {
     }
   }
 
-  /** A view that every reader watches. {@code sites} are those of its meters. */
+  /** A view that every reader watches. {@code sites} are those of its meters and its owner. */
   public record WatchedView(
       String address, List<Meter> meters, Set<String> sites, String ownerSite) {
     public boolean isScripted() {
@@ -213,12 +214,24 @@ public final class Workload {
       }
     }
     members.forEach((address, list) -> views.add(createView(address, list)));
+    for (String regionId : regionIds) {
+      addGlobalView(regionId, Objects.requireNonNull(members.get("region/" + regionId)), sites);
+    }
     substations.entrySet().stream()
         .map(entry -> createView(entry.getKey(), entry.getValue()))
         .sorted(Comparator.comparingInt(view -> -view.sites().size()))
         .limit(WATCHED_SUBSTATION_COUNT)
         .forEach(views::add);
     scenarioTransformers.values().forEach(this::addScenarioRegion);
+  }
+
+  /** Watches the region's global view in the site after that of the region's owner. */
+  private void addGlobalView(String regionId, List<Meter> members, List<String> allSites) {
+    WatchedView region = createView("region/" + regionId, members);
+    String site = allSites.get((allSites.indexOf(region.ownerSite()) + 1) % allSites.size());
+    Set<String> sites = new TreeSet<>(region.sites());
+    sites.add(site);
+    views.add(new WatchedView("region_global/" + regionId + "@" + site, members, sites, site));
   }
 
   private void addScenarioRegion(List<Transformer> transformers) {
