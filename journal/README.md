@@ -57,6 +57,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Regression audit](regression-audit.md) | The test for each defect of 0.1.0, and the review of changed expectations |
 | | [Promise check](promise-check.md) | The independent check on real processes, and each of its runs |
 | | [Scenario check](scenario-check.md) | Checking real processes against what the meters measured |
+| | [Everyday check](everyday-check.md) | Slow nodes, racks and cut pairs in both checkers, and each of their runs |
 | | [Checker findings](checker-findings.md) | The bugs that the checkers found |
 | | [Library audit](library-audit.md) | The code read against the contracts of its libraries |
 | | [Code review](code-review.md) | The speed changes read independently, and simulated with small limits |
