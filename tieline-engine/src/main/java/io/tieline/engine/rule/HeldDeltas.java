@@ -48,11 +48,18 @@ final class HeldDeltas {
     long findStillHeld(long amount, ToLongFunction<Delta> measure, long restoredMs, long timeMs) {
       long earlierDecrease = 0;
       long laterDecrease = 0;
+      // A decrease that only reverses an increase after timeMs shows nothing about timeMs.
+      long netDecrease = 0;
       for (Delta delta : deltas) {
-        if (delta.timeMs() >= restoredMs && delta.timeMs() <= restoredMs + maxDelayMs) {
-          long decrease = Math.max(0, -measure.applyAsLong(delta));
-          earlierDecrease += delta.timeMs() <= timeMs ? decrease : 0;
-          laterDecrease += delta.timeMs() > timeMs ? decrease : 0;
+        long change = measure.applyAsLong(delta);
+        boolean followsRestore =
+            delta.timeMs() >= restoredMs && delta.timeMs() <= restoredMs + maxDelayMs;
+        long decrease = followsRestore ? Math.max(0, -change) : 0;
+        if (delta.timeMs() <= timeMs) {
+          earlierDecrease += decrease;
+        } else {
+          netDecrease += decrease - Math.max(0, change);
+          laterDecrease = Math.max(laterDecrease, netDecrease);
         }
       }
       return Math.max(0, Math.min(amount - earlierDecrease, laterDecrease));

@@ -222,8 +222,8 @@ final class RuleWatch {
     long newWeightMargin = condition.computeWeightMargin(row);
     if (hold != null
         && topologyVersion != 0
-        && topologyVersion != row[RowLayout.TOPOLOGY_VERSION]) {
-      // No scan finds the sources that the edit removed, and they may have been frozen.
+        && (hold.isPaused() || topologyVersion != row[RowLayout.TOPOLOGY_VERSION])) {
+      // No scan finds the values that an edit or a rollback removed, and they may have been frozen.
       FrozenValues removed = new FrozenValues();
       removed.addSources(
           (int) (settings.silentAfterMs() + Hold.MAX_PAUSED_MS),

@@ -88,7 +88,8 @@ final class SourceScan implements GraphWalk.Visitor {
     boolean held = row[RowLayout.HELD_COUNT] != 0;
     boolean periodic =
         type.isHeldWhileSilent() && !(feedId != FeedTable.NO_FEED && type.isKnownZero(fields));
-    long eventAgeMs = periodic ? nowMs - sources.getActivityMs(handle) : 0;
+    long eventAgeMs =
+        periodic || sources.isNotCurrent(handle) ? nowMs - sources.getActivityMs(handle) : 0;
     int frozenAgeMs = roundAge(Math.max(eventAgeMs, cachedFeedAgeMs));
     int heldAgeMs = FrozenValues.LIVE;
     if (held) {
