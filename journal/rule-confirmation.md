@@ -87,3 +87,16 @@ frozen spike can thus restart a hold that did not need it.
 Starting the subtraction at the next matching rise of the margin was rejected by reasoning. A steady load that freezes just before another one
 starts gives the same margins and the same scan, and there the earlier sample does rest on a frozen value. Telling the two apart needs the
 source's previous value or the version that first contained the reading, and a scan has neither.
+
+## Three late false commands
+
+The independent checker found three in 16,000 seeds. Each fix only makes a hold stricter.
+
+| Cause | Fix | Evidence |
+|---|---|---|
+| The credit for a restored feed also covered samples from before its loss | Only a net decrease of the held sum after the sample counts. Removing the credit would let a flapping feed block the rule again | Seed 9205598 on 5b808ea6; no directed test |
+| A backfilled last gasp counted as confirmed by its feed, so the frozen value that it replaced looked 300 ms old | A source that is not current is always aged by its last current event | `HeldValueRuleTest` |
+| A rollback during a pause erased a frozen spike, which no scan could then find | A resumed hold loses the margin that the view lost, as after an edit | Seed 9301587; no directed test |
+
+All three come from inferring each source's past contribution from sums. Recording a source's previous value and the time of its change
+would replace those inferences, and would also fix the hold that a frozen spike restarts. It costs memory per source and was not tried.

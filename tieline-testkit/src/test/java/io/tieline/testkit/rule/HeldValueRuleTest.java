@@ -243,6 +243,29 @@ class HeldValueRuleTest {
   }
 
   @Test
+  void aFrozenSpikeThatABackfilledLastGaspReplacesIsNoPartOfAHold() {
+    Gateway others = fixture.startGateway(0, 39, 10, "");
+    Gateway spike = fixture.startGateway(39, 40, 10, "feed");
+    fixture.applyPowerRule(REGION, 6_000);
+    spike.stopAfterReading(2_000);
+    spike.heartbeatsOnly = true;
+    spike.running = true;
+    fixture.runFor(3_000);
+    others.powerW = 30;
+    fixture.runFor(1_500);
+    spike.heartbeatsOnly = false;
+    spike.backfill = true;
+    spike.voltageMv = 0;
+    spike.stopAfterReading(0);
+    spike.backfill = false;
+    spike.heartbeatsOnly = true;
+    spike.running = true;
+    fixture.runFor(4_400);
+    assertThat(fixture.commands).isEmpty();
+    assertThat(fixture.waitForCommand()).isLessThan(3_000);
+  }
+
+  @Test
   void silentMetersDoNotBlockAnOverloadWithoutThem() {
     Gateway live = fixture.startGateway(0, 35, 10, "");
     fixture.startGateway(35, 40, 10, "").stopAfterReading(10);
