@@ -10,6 +10,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [The round rule](round-rule.md) | Two forks of the join barrier, reproduced and closed |
 | | [Five voters](five-voters.md) | Five against three with immediate replacement, and what five broke |
 | | [Slow nodes](slow-nodes.md) | Why 150 ms became seconds, and telling a slow leader from a busy one |
+| | [Detours](detours.md) | Forwarding connections through a third site |
 | | [Version histories](version-histories.md) | One rule for every discontinuity, and the median clock |
 | | [Failover](failover.md) | A timeline of the slow failovers, and their three causes |
 | | [Storage](storage.md) | One log per node, and the cost of a commit |

@@ -63,3 +63,9 @@ The first guess was that the links' search for the owner was the whole cause; al
 `LinkFaultTest` and `MembershipTest` have a test for each cause. The age is still a sum of delays: two request intervals, up to
 three crossings, and a node's first dial and look-up. Letting the gateway state how long it has held its token would remove
 one interval. That changes the HTTP interface and helps no gateway that omits it, so it was not built.
+
+## A feed that regains a source
+
+Ground-truth seed 13202820 counted a meter as unreachable behind a healthy gateway. The feed had lost its last source and so stopped confirming. It
+regained one 0.9 s later, and the leftover proof expired at once. A proof without sources is now discarded at 30% of the staleness timeout. It cannot be
+discarded at once, because a new feed's confirmation may precede its first batch.

@@ -59,3 +59,28 @@ node, and its successor would have forgotten the count.
 | Slow disk | 0 | 149 | 154 |
 
 The slow node was still a relay in these runs. With one site at 250,000 readings/s, where there is none, no region turned stale in any of the four.
+
+## Moving routes
+
+Comparing two routes' proofs was the first plan, and was not built: a probe carries no proofs, and the second relay is fed by the first, so its
+proofs are as old. Each hop is judged by itself instead. A frame states when its publisher last had no backlog, which covers delay, loss and a cap in one figure.
+
+| Step | Result |
+|---|---|
+| The mean of that delay, against the process's best connection | Simulated: links left a delayed relay after 1.1 s, but a lossy one after up to 3 s. 4 of 400 seeds with a slow node still failed |
+| Also probe the replicas while the owner's frames are 300 ms late | 0 of 400. A capped former owner's notice had waited in its own queue |
+| Also count the start of each stall | A lossy relay is left within 1.3 s |
+| Judge nothing for 2 s after a tick that was 75 ms late, at either end | See below |
+
+Without the last step, every relay of a saturated machine looked slow in turn. `bench catch-up` on 8 cores had a lag p99 of 23.0, 4.2 and 9.9 s,
+against 2.1, 2.2 and 1.7 s with no moves at all. With it, on a later commit, it had 1.4, 1.6 and 1.4 s.
+
+`bench faults` at 1M readings/s on 4 sites of 3 nodes and 8 cores, as the longest stale time and the lag p99 from 3 s on, in ms. The healthy p99 is about 150.
+
+| Fault | Routes stay | Without the last step | All steps, one run |
+|---|---|---|---|
+| 150 ms delay | 350 and 297; 915 and 309 | 685 and 152; 40 and 145; 0 and 142 | 0 and 137 |
+| 20% loss | 95 and 614; 0 and 815 | 0 and 192; 55 and 155; 34 and 142 | 204 and 138 |
+| 3 Mbit/s | 3,439 and 1,127; 1,574 and 548 | 215 and 200; 459 and 155; 972 and 148 | 1,350 and 142 |
+
+The cap still misses the target of 0.5 s. In a further run, other work saturated the machine from the cap on, which then gave 7,410 and 2,810.

@@ -1,0 +1,38 @@
+# Detours
+
+## Problem
+
+On 120 machines, a cut between only site-a and site-d left three of six regions stale in all four sites, although both reached the other two.
+Links alone were not enough to restore: a rule scans its sources by control calls, so a fresh view could still not have shed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add other sites' relays to a link's routes | Not built. Look-ups, maps, scans, queries and explanations would each need a proxy too, and the transit would cache rows and pace proofs |
+| Race each slow dial against a forwarded one | Not built. A node without links would learn of the cut from a failed query, and a request sent on both paths could run twice |
+| Forward whole connections, and find the paths by pings | Chosen. No protocol above the connection changed, and the simulator runs it |
+
+The pings cost each node ten sent frames a second per other site; their CPU was not measured. Ingest is not forwarded, because it would put bulk
+traffic on other sites' links. Clients do not ping, so a Java client's own look-ups still need the direct path.
+
+## What failed
+
+- After a one-way cut of a transit's hop, frames kept arriving until the publisher ran out of credit, and views turned stale a second time 2.6 s
+  after the cut. A connection is now replaced as soon as its transit withdraws the offer.
+- With a round trip of 700 ms, a rule stayed blocked by `scan_failed`. A dial and one call take three round trips, the call timed out after 2 s, and the
+  connection was discarded as silent, so each retry dialled again. The handshake now counts as a reply.
+- Three of 36 paths took a needless detour while 12 cold nodes saturated 8 cores. They returned by themselves, so that was left.
+
+## Result
+
+`bench faults` at 1M readings/s, with 4 sites of 3 nodes and the load generator on one machine of 8 cores. A region turns stale about 0.9 s after the cut,
+so every site was fresh again within 1.7 s. There was no run without detours on this machine.
+
+| Fault | Longest stale time per run, ms | Lag p99 from 3 s on, ms |
+|---|---|---|
+| Both directions | 501, 394 | 170, 166 |
+| One direction | 490, 325, 400, 550 | 170, 201, 164, 199 |
+| Both directions, TLS | 675, 769 | 175, 192 |
+| One direction, TLS | 560, 605 | 326, 171 |
+| Both and one, with 24 nodes on the same cores | 1,313 and 940 | 477 and 471; 396 and 451 before the faults |
