@@ -42,7 +42,28 @@ Each ran once. Simulation seeds replay only on their commit.
 
 All 30 planted bugs of the simulator and 18 of the cluster's 19 were caught at f8d43644. The other replaced a branch that the verifier's readings
 no longer reach; moved to `SequenceOutcome`, it is caught. At 8099d9f8 `fresh_in_topology_change` was missed, because owners now withhold a mixed row
-for longer than a small move takes. That bug now publishes those rows too.
+for longer than a small move takes. That bug now publishes those rows too, and is caught.
+
+## Final runs
+
+On 36f79052, once each. The target of no violation is missed.
+
+**Seeds 50000000 to 50050009, both workloads: 17 violations.** None lost an acknowledged reading, gave a version two values or produced a false or
+missing command. The causes are read from the traces; none was confirmed by a fix.
+
+| Seeds | Violation | Trace |
+|---|---|---|
+| 50000372, 50003434, 50016969, 50017296, 50033657, 50039920, 50045430 | A feed age 27 to 302 ms too low, when first read | Each has a topology change, and 50039920 nothing else. In the six traced, the missing reading is the meter's first without a prompt answer. The cause is unknown; reverting b8044dd1 does not help |
+| 50023796 | `HIDDEN_READING` | After a counter reset, on a clock 17 s ahead, a reading without a sequence arrived 6 s late and replaced a newer one |
+| 50002928, 50027848 | One silent meter too few | A reading 18 s late, 30 ms after its predecessor, looks like a stopped clock. One 7.1 s late followed a step forward of 1.7 s |
+| 50031349 | A first attempt got `expired` | Backfill 21 readings late, 4 ms before a saved timestamp |
+| 50008025, 50014025, 50017641, 50026821 | Stale 3 s after a fault's start | One node capped at 30 kbit/s per path |
+| 50026804 | No copy of a meter | A restarted client behind a cut pair. Its look-ups take no detour |
+| 50009264 | Three unreachable meters too many | A rollback to before two gateways exchanged meters. The oracle may be wrong |
+
+**Cluster, seed 5002, 600 s, TLS, 3 sites of 5 on 8 cores: 126 `SLOW_HEAL` and 13 `FALSE_STALE`** in 9.6M operations under 63 faults. Only one site rollback
+healed late. Its five nodes took 16 s to be ready, and views stayed degraded with silent meters for up to 14.5 s more. That fits the wait for a steady
+offset after a backlog, but was not traced. The longest failover took 1,962 ms.
 
 ## Three holds that rested on frozen values
 
