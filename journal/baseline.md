@@ -24,7 +24,7 @@ Three runs of each commit, alternating, on an idle 32-core AMD EPYC virtual mach
 CPU and traffic between sites halved. The median lag rose by 6 ms and the acknowledgement by about the same, which is the
 price of [paced rounds](round-pacing.md). The p99 did not improve. Memory is higher and varies more.
 
-b513346 was measured the same way, with a longer warm-up; [Performance](../docs/performance.md#steady-load) has it. Its CPU is
+b513346 was measured the same way, with a longer warm-up; [Release comparison](release-comparison.md#steady-load-against-the-baseline) has the later 1baa938. The CPU of b513346 is
 40% of `baseline`'s, and its median lag 19 ms higher.
 
 Faults on `baseline`, one run each on a busy machine:
