@@ -80,3 +80,17 @@ None of this is on main or measured. In the profile above, runs of deferred entr
 - Rows are packed in blocks of 128, each column as a base and a bit width, without the longest run of constant bits.
 - With timestamps a snapshot has about 200 B per meter, half of it sequence state that such packing does not shrink. A checkpoint
   every four readings would then be larger than the log, so headers and pages need incremental checkpoints.
+
+## Runs on 36f79052
+
+`bench steady --sequences timestamp --seconds 600`, each on its own 8-core machine. All were correct, with no stale read.
+
+| Sites | Lag p99; maximum, ms | Refused readings | Cores | Largest RSS, MiB |
+|---|---|---|---|---|
+| 1 | 379; 584 | 0 | 2.6 | 1,348 |
+| 1 | 310; 574 | **86,518**, at an unrecorded time | 2.4 | 1,496 |
+| 4 | 187; 535 | 0 | 4.8 | 592 |
+| 4 | 150; 393 | 0 | 4.3 | 535 |
+
+On b066581f, 3,000 of 300,000 meters backfilled at 70,000 readings/s without sequences. In two runs there was no election during the
+backfill, and all 599 region reads were fresh.
