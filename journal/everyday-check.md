@@ -61,9 +61,20 @@ missing command. The causes are read from the traces; none was confirmed by a fi
 | 50026804 | No copy of a meter | A restarted client behind a cut pair. Its look-ups take no detour |
 | 50009264 | Three unreachable meters too many | A rollback to before two gateways exchanged meters. The oracle may be wrong |
 
-**Cluster, seed 5002, 600 s, TLS, 3 sites of 5 on 8 cores: 126 `SLOW_HEAL` and 13 `FALSE_STALE`** in 9.6M operations under 63 faults. Only one site rollback
-healed late. Its five nodes took 16 s to be ready, and views stayed degraded with silent meters for up to 14.5 s more. That fits the wait for a steady
+**Cluster, seed 5002, 600 s, TLS, 3 sites of 5 on 8 cores: 126 `SLOW_HEAL` and 13 `FALSE_STALE`** in 9.6M operations under 63 faults. The only site rollback
+healed late, and nothing else. Its five nodes took 16 s to be ready, and views stayed degraded with silent meters for up to 14.5 s more. That fits the wait for a steady
 offset after a backlog, but was not traced. The longest failover took 1,962 ms.
+
+**Cluster, seed 5001, 900 s, TLS, 4 sites of 3: 13 `SLOW_FAILOVER`** in 20.6M operations under 128 faults. Those examined are one stale spell of over 0.5 s at one
+Java client, 5.4 s into a cap of 0.1 Mbit/s on a node of its site. The longest failover took 1,651 ms, the longest heal 4,260 ms, and the latest stale flag 1,815 ms.
+
+| Promise | Simulator | Real processes |
+|---|---|---|
+| P1, P2, P3 | Held | Held |
+| P4 | 7 feed ages, 3 wrong counts, 5 stale or missing copies | Stale behind a capped node; degraded after the rollback |
+| P5 | Held | One heal of 14.5 s |
+| P6, P7 | Held | Held |
+| Event identity | 1 hidden reading, 1 refused | Held |
 
 ## Three holds that rested on frozen values
 
