@@ -51,3 +51,7 @@ queries alternated with three in which one client sent queries without a pause. 
 The two derived times and `dark_meter_count` lengthen a view's row by 24 bytes, and add three reads of it to each reading.
 `PartitionBenchmark readings random 20000` could not resolve that on the shared machine: 121 to 257 ns before and 133 to 246 ns after, in
 eight alternating runs.
+
+The same test on 36f79052, on 32 cores without other work: medians of 91 to 129 ms, 300 ms for the very first query, 237 ms for the first of another
+kind, and otherwise at most 190 ms. **The lag did change.** Its median was 38, 35, 32 ms without queries and 46, 40, 40 ms with them; its p99
+was 66, 67, 53 ms and 114, 72, 128 ms. That was not profiled, and a console's lower rate of queries was not measured.
