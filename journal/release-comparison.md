@@ -74,6 +74,23 @@ healed in 990 ms with 435 bytes per link. It resent 4.9M refused readings, and i
 exceeded the timeout of 200 s for both commands. The other three ended, but a wrong shell redirection mixed progress lines into their JSON, and
 their figures were lost. Allow three minutes for this command alone.
 
+## A fixed high rate
+
+`bench steady --sites 1 --rate 5000000 --gateways-per-site 6 --seconds 6 --warm-up-seconds 15`, on a third machine:
+
+| | 0.1.0 | 36f79052 |
+|---|---|---|
+| Core-seconds that the machine waited for its host | 44, 2, 0 | 2, 0, 0 |
+| `lag_p99_ms` | 2,431, 228, 184 | 3,035, 290, 342 |
+| `server_cpu_cores` | -, 2.97, 2.87 | -, 3.26, 3.23 |
+| `compiler_cpu_cores` | -, 0.26, 0.19 | -, 0.37, 0.41 |
+| Million readings per CPU-second | -, 1.70, 1.75 | -, 1.55, 1.56 |
+| `max_node_rss_mib` | -, 1,093, 1,053 | -, 1,276, 1,162 |
+| `resent_reading_count` | -, 0, 0 | -, 178,834, 0 |
+
+The first run of each version had stale regions, for an unknown reason, and reached a timeout of 45 s during its check, so it has no
+verdict. In the others, CPU is 11% higher than 0.1.0's, or 6% without the compiler.
+
 ## Runs behind release 0.1.0's figures
 
 | Figures | Commit |
