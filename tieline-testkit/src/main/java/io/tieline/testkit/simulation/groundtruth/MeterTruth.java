@@ -232,6 +232,7 @@ final class MeterTruth implements ReadingHistory {
   private void addFeedBounds(MeterBounds bounds, long fromNs, long toNs) {
     boolean hasExpiredFeed = true;
     boolean mustBeUnreachable = true;
+    boolean isSuccessorLost = false;
     Gateway previous = null;
     for (Measurement reading : measurements.reversed()) {
       if (!reading.mayBeSavedAt(toNs)) {
@@ -239,13 +240,16 @@ final class MeterTruth implements ReadingHistory {
       }
       if (reading.gateway != previous) {
         previous = reading.gateway;
-        bounds.mayBeUnreachable |= previous.mayBeLost(fromNs, toNs);
+        // A rollback can return the meter to a feed that no longer confirms its partition.
+        bounds.mayBeUnreachable |=
+            previous.mayBeLost(fromNs, toNs) || (isSuccessorLost && previous.isFeed());
         bounds.mayHaveUnconfirmedFeed |=
             previous.isFeed() && reading.joinedNs > fromNs - FIRST_CONFIRMATION_NS;
         hasExpiredFeed &= previous.hasExpiredProof(toNs);
         mustBeUnreachable &=
             previous.mustBeLost(toNs) && reading.joinedNs < toNs - Gateway.LOSS_LIMIT_NS;
       }
+      isSuccessorLost |= reading.mayBeLost;
       if (reading.mustShowAt(fromNs) && mustBeCurrent(reading, toNs)) {
         boolean isMember = !previous.mayBeRetiredSince(reading.sentNs);
         bounds.hasExpiredFeed = hasExpiredFeed && isMember;
