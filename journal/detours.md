@@ -14,7 +14,12 @@ Links alone were not enough to restore: a rule scans its sources by control call
 | Forward whole connections, and find the paths by pings | Chosen. No protocol above the connection changed, and the simulator runs it |
 
 The pings cost each node ten sent frames a second per other site; their CPU was not measured. Ingest is not forwarded, because it would put bulk
-traffic on other sites' links. Clients do not ping, so a Java client's own look-ups still need the direct path.
+traffic on other sites' links. Clients do not ping, so a Java client's own look-ups take the direct path.
+
+That left a client behind a cut pair without a new subscription to a meter of the other site (ground-truth seed 50026804), although its own site's relays could serve it.
+Opening the detour service to clients was rejected: the target authenticates the transit, so a viewer would gain the role of a node. Sending every look-up through a node
+would add a hop and a dependency to the common case. A client now asks a node to repeat only the look-ups of subscriptions that ended as unreachable, which costs
+the 0.9 s of the direct attempt. Writers do not, because they could not reach the owner that they would find.
 
 ## What failed
 

@@ -42,6 +42,14 @@ public interface Directory {
   void locate(int typeIndex, List<String> ids, LocationListener listener);
 
   /**
+   * Like {@link #locate}, for actors that will be read through a node. It also finds those whose
+   * site only a node can reach, by a detour, and can then take about three seconds.
+   */
+  default void locateForReading(int typeIndex, List<String> ids, LocationListener listener) {
+    locate(typeIndex, ids, listener);
+  }
+
+  /**
    * Finds the partitions that had {@code views} a few seconds ago, without asking their sites.
    * {@code listener} is called only for matches, possibly more than once, and their handles are 0.
    */

@@ -16,6 +16,12 @@ public final class LookupCodec {
    */
   public static final String LOCATE_METHOD = "site.locate";
 
+  /**
+   * Request: a {@link #writeQuery query}, which the node sends to every site. Reply: each id's
+   * location as defined by {@link Directory}, in 8 bytes.
+   */
+  public static final String LOCATE_IN_CLUSTER_METHOD = "cluster.locate";
+
   /** Request: empty. Reply: whether the node is working through look-ups, and will answer them. */
   public static final String PROBE_METHOD = "site.probe";
 

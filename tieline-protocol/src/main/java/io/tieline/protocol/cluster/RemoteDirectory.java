@@ -77,6 +77,14 @@ public final class RemoteDirectory extends AbstractDirectory {
   }
 
   @Override
+  public void locateForReading(int typeIndex, List<String> ids, LocationListener listener) {
+    locate(
+        typeIndex,
+        ids,
+        new ForwardedLookup(control, this::getPolledEndpoint, typeIndex, ids, listener));
+  }
+
+  @Override
   protected void onMapOutdated() {
     pollTimer.scheduleBy(lastPollNs + RETRY_INTERVAL_NS);
   }

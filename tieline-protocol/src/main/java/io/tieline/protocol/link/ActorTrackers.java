@@ -178,7 +178,7 @@ final class ActorTrackers {
     for (int start = 0; start < all.size(); start += MAX_LOCATE_BATCH) {
       List<ActorTracker> batch = all.subList(start, Math.min(all.size(), start + MAX_LOCATE_BATCH));
       List<String> ids = batch.stream().map(tracker -> tracker.address.id()).toList();
-      cache.directory.locate(
+      cache.directory.locateForReading(
           typeIndex, ids, (index, location) -> onLocation(batch.get(index), location));
     }
   }

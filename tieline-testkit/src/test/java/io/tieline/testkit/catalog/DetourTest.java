@@ -5,10 +5,12 @@ import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.ViewDefinition;
 import io.tieline.engine.node.Node;
 import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
+import io.tieline.protocol.link.LinkClient;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.protocol.link.ViewSubscription;
@@ -94,6 +96,25 @@ final class DetourTest {
             node.getControlClient())
         .explain(view.address(), explanation::complete);
     assertThat(grid.cluster.waitForResult(explanation).kind()).isEqualTo(Explanation.Kind.VIEW);
+  }
+
+  @Test
+  void clientOpensSubscriptionsAcrossACutPair() {
+    blockDirection(HOME, REMOTE);
+    blockDirection(REMOTE, HOME);
+    grid.world.runFor(2 * SECOND);
+    LinkClient links = grid.cluster.addClient(HOME).getLinkClient();
+    ViewSubscription remoteMeter =
+        links.subscribe(
+            new ActorAddress("meter", grid.listMeters(REMOTE).getFirst()), updated -> {});
+    ViewSubscription absentMeter =
+        links.subscribe(new ActorAddress("meter", "absent"), updated -> {});
+    grid.cluster.waitUntil(
+        "both subscriptions are resolved",
+        4 * SECOND,
+        () ->
+            remoteMeter.getState() == ViewSubscription.State.PRESENT
+                && absentMeter.getState() == ViewSubscription.State.NOT_FOUND);
   }
 
   @ParameterizedTest

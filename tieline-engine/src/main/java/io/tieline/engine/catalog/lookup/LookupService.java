@@ -21,7 +21,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the look-ups of {@link LookupCodec} for this node's whole site.
@@ -72,6 +75,8 @@ public final class LookupService {
     new ReplicaQueryServer(directory, server, replication, partitions, proofWaiter);
     server.register(LookupCodec.LOCATE_METHOD, requireMap(this::handleLocate));
     server.register(
+        LookupCodec.LOCATE_IN_CLUSTER_METHOD, Role.VIEWER, requireMap(this::handleLocateInCluster));
+    server.register(
         LookupCodec.PROBE_METHOD,
         requireMap((request, reply) -> reply.onSuccess(new WireWriter().writeBoolean(isBusy()))));
     server.register(LookupCodec.LIST_METHOD, Role.VIEWER, requireMap(this::handleList));
@@ -92,6 +97,43 @@ public final class LookupService {
     int typeIndex = readTypeIndex(request);
     int requestBytes = request.getRemaining();
     List<String> ids = LookupCodec.readIds(request);
+    Consumer<WireWriter> resultHandler = admitSearch(ids, requestBytes, reply);
+    if (resultHandler == null) {
+      return;
+    }
+    if (ids.size() > MAX_IMMEDIATE_ID_COUNT) {
+      queuedSearches.add(() -> startSearch(typeIndex, ids, confirming, resultHandler));
+      queueTimer.scheduleBy(peers.getLoop().getNowNs());
+    } else {
+      startSearch(typeIndex, ids, confirming, resultHandler);
+    }
+  }
+
+  private void handleLocateInCluster(WireReader request, ControlCallback reply) {
+    int typeIndex = readTypeIndex(request);
+    int requestBytes = request.getRemaining();
+    List<String> ids = LookupCodec.readIds(request);
+    Consumer<WireWriter> resultHandler = admitSearch(ids, requestBytes, reply);
+    if (resultHandler == null) {
+      return;
+    }
+    SortedMap<Integer, Long> locations = new TreeMap<>();
+    directory.locate(
+        typeIndex,
+        ids,
+        (idIndex, location) -> {
+          locations.put(idIndex, location);
+          if (locations.size() == ids.size()) {
+            WireWriter result = new WireWriter();
+            locations.values().forEach(result::writeLong);
+            resultHandler.accept(result);
+          }
+        });
+  }
+
+  /** Returns the handler that ends the search, or null after refusing it for lack of memory. */
+  private @Nullable Consumer<WireWriter> admitSearch(
+      List<String> ids, int requestBytes, ControlCallback reply) {
     long searchBytes = requestBytes + (long) ID_OVERHEAD_BYTES * ids.size();
     boolean bulk = ids.size() > MAX_IMMEDIATE_ID_COUNT;
     long maxBytes = HeapShare.LOOKUPS.computeBytes(peers.getLoop().getMaxHeapBytes());
@@ -99,22 +141,15 @@ public final class LookupService {
         || openSearchBytes + searchBytes > (bulk ? maxBytes / 4 * 3 : maxBytes)) {
       reply.onFailure(
           "node " + directory.getSelf().name() + " has " + openSearchCount + " open look-ups");
-      return;
+      return null;
     }
     openSearchCount++;
     openSearchBytes += searchBytes;
-    Consumer<WireWriter> resultHandler =
-        result -> {
-          openSearchCount--;
-          openSearchBytes -= searchBytes;
-          reply.onSuccess(result);
-        };
-    if (bulk) {
-      queuedSearches.add(() -> startSearch(typeIndex, ids, confirming, resultHandler));
-      queueTimer.scheduleBy(peers.getLoop().getNowNs());
-    } else {
-      startSearch(typeIndex, ids, confirming, resultHandler);
-    }
+    return result -> {
+      openSearchCount--;
+      openSearchBytes -= searchBytes;
+      reply.onSuccess(result);
+    };
   }
 
   /** A node that hears none of its peers is not busy, so that its clients try another. */
