@@ -78,3 +78,17 @@ Over six simulated hours with jitter, the snapshot was 112, 165, 176, 177, 177 a
   timestamps, and a request that was retried after a failover got `duplicate` for readings that were never counted: 2 of 15,000
   seeds. Splitting the range needs a rare event at that moment, and the limit of four ranges would merge the halves again. The
   header now keeps the conflict with the former head's timestamp, which no saved event below that head exceeds.
+- An event of the other kind of sequence was shown if it was within 60 s of the wall clock while the head was ahead, on the guess that a
+  gateway had stamped it. A delayed reading of the same fast clock looks the same, and replaced a newer one (seed 50023796). The counter
+  reset in that trace was incidental. The undecidable case is now a conflict, and the event is late if it is within 6 s of the head.
+- After a reset on a clock that counts from boot, the sequences below the first saved one were late events. They extended its range, which lost
+  the one exact timestamp that would have shown the reset. Such ranges no longer merge upward. Refusing those late events was rejected: a
+  backlog from a topic without keys looks the same. A hash of the first event's values would cover a stopped clock, but would turn a resend with
+  corrected values, which is a duplicate, into a conflict.
+
+## A backlog that fits in one sample
+
+Seed 50031349 lost a first attempt 4 ms before a saved timestamp, 21 readings later. The delay was tested only on the event that pushed a step out
+of the ring. A backlog of 17 readings that began in an unfilled ring had caught up by then, so it and its predecessors became an inexact run. A flag in
+the row now records any delayed event of a sample. Without a backlog the input stays undecidable: the histories (1314, 2448, 3507) and (1314, 2452, 3507)
+give the same state 16 usual steps later, and need different answers.

@@ -82,7 +82,10 @@ final class EventOrder {
           && upper.first - sequence > MAX_REORDER_DISTANCE
           && (timestampMs < lower.maxMs || isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS));
     }
+    // A counter that restarts on a clock that was set back need not have passed the head's time.
+    boolean followsFirstEvent = index == 0 && !backfill && timestampMs > maxSuccessorMs;
     return newest
+        || followsFirstEvent
         || precedesFutureRange(timestampMs, upper)
         || hasUnsetClock(sequence, timestampMs, lower);
   }
@@ -162,7 +165,9 @@ final class EventOrder {
     } else if (followsOtherDomain(active, history, sequence, timestampMs)) {
       return SequenceOutcome.NEWEST;
     } else {
-      contradiction = hasUnsetClock(sequence, timestampMs, lowest);
+      contradiction =
+          hasUnsetClock(sequence, timestampMs, lowest)
+              || mayHaveCorrectClock(active, sequence, timestampMs);
     }
     return contradiction || precedesJumpToFuture(active, timestampMs)
         ? SequenceOutcome.CONFLICT
@@ -173,8 +178,7 @@ final class EventOrder {
       History active, @Nullable History history, long sequence, long timestampMs) {
     long headTimestampMs = active.getHeadTimestampMs();
     if (timestampMs >= headTimestampMs
-        || (headTimestampMs - wallClockMs > CLOCK_TOLERANCE_MS
-            && isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS))) {
+        || (history != null && followsSingleFutureEvent(active, history, timestampMs))) {
       return true;
     }
     boolean numbered = sequence != timestampMs;
@@ -188,6 +192,33 @@ final class EventOrder {
         && !backfill
         && (headTimestampMs - timestampMs > MAX_CURRENT_OFFSET_MS
             || hasClockSteppedBack(history, sequence, timestampMs));
+  }
+
+  /**
+   * Returns whether the {@code active} history is one event far in the future, which arrived before
+   * {@code timestampMs}.
+   */
+  private boolean followsSingleFutureEvent(History active, History history, long timestampMs) {
+    Range lowest = active.bounds.getRange(0);
+    return lowest.first == active.getHeadSequence()
+        && precedesFutureRange(timestampMs, lowest)
+        && history.deactivatedMs != 0
+        && timestampMs > history.deactivatedMs;
+  }
+
+  /**
+   * Returns whether an event can be a current reading of a correct clock while the head's clock is
+   * ahead. It can equally be a delayed reading of the head's clock, so its order is undecidable.
+   */
+  private boolean mayHaveCorrectClock(History active, long sequence, long timestampMs) {
+    long headLeadMs = active.getHeadTimestampMs() - wallClockMs;
+    // An event without a sequence may have the timestamp of a gateway, which has its own error.
+    long toleranceMs =
+        sequence == timestampMs || headLeadMs > 2 * MAX_CURRENT_OFFSET_MS
+            ? MAX_CURRENT_OFFSET_MS
+            : CLOCK_TOLERANCE_MS;
+    return Math.min(headLeadMs, active.getHeadTimestampMs() - timestampMs) > CLOCK_TOLERANCE_MS
+        && isCurrent(timestampMs, toleranceMs);
   }
 
   /** Returns whether a timestamp is too early for an event's distance above the counter's head. */

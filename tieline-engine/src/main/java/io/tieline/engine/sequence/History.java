@@ -43,6 +43,9 @@ final class History {
   /** The source's recent clock offset, in {@link TailTable}'s encoding. It is stored in the row. */
   int clockOffset;
 
+  /** Whether an event of the ring's current sample was delayed. It is stored in the row. */
+  boolean delayedSample;
+
   /**
    * When another history replaced this one as the active one, or 0. Never below the head's
    * timestamp then.
@@ -62,6 +65,7 @@ final class History {
     tailStart = sequence;
     usualStepMs = 0;
     clockOffset = 0;
+    delayedSample = false;
     slowerSinceMs = 0;
     deactivatedMs = 0;
     bounds.reset(sequence, sequence, timestampMs, timestampMs);
@@ -132,6 +136,7 @@ final class History {
     timeDomain = (flags & TIME_DOMAIN) != 0;
     timestampSequences = (flags & TIMESTAMP_SEQUENCES) != 0;
     clockOffset = 0;
+    delayedSample = false;
     bounds.decode(input);
     tailStart = bounds.getRange(0).first + input.readVarLong();
     usualStepMs = (flags & HAS_USUAL_STEP) != 0 ? input.readVarInt() : 0;

@@ -32,6 +32,9 @@ final class TailTable {
 
   private static final long HAS_RING = Long.MIN_VALUE;
 
+  /** The flag for {@link History#delayedSample}. */
+  private static final long DELAYED_SAMPLE = HAS_RING >>> 1;
+
   /**
    * The run takes the steps from the first limit to the second, and the ring those up to the third.
    */
@@ -40,11 +43,11 @@ final class TailTable {
   private static final int MAX_RING_STEP_SHIFT = 2 * Character.SIZE;
 
   /**
-   * The offset is a recent timestamp minus its wall-clock time, in units of 1,024 ms, modulo 2^15.
+   * The offset is a recent timestamp minus its wall-clock time, in units of 1,024 ms, modulo 2^14.
    */
   private static final int CLOCK_OFFSET_SHIFT = 3 * Character.SIZE;
 
-  private static final int CLOCK_OFFSET_MASK = Short.MAX_VALUE;
+  private static final int CLOCK_OFFSET_MASK = Short.MAX_VALUE >> 1;
   private static final int CLOCK_OFFSET_UNIT_SHIFT = 10;
 
   /** A ring is a shift register of unsigned 16-bit steps, newest lowest. Unused steps are 0. */
@@ -115,11 +118,8 @@ final class TailTable {
     int oldestStep = (int) (rings[handle * RING_LENGTH + RING_LENGTH - 1] >>> OLDEST_STEP_SHIFT);
     int minStep = (char) control;
     int maxStep = (char) (control >>> MAX_RUN_STEP_SHIFT);
-    return oldestStep == 0
-        || (oldestStep >= minStep
-            && oldestStep <= maxStep
-            && (minStep == maxStep
-                || !isDelayed(timestampMs, extractClockOffset(control), maxStep)));
+    return (oldestStep == 0 || (oldestStep >= minStep && oldestStep <= maxStep))
+        && (minStep == maxStep || !isDelayed(timestampMs, extractClockOffset(control), maxStep));
   }
 
   private static int extractClockOffset(long control) {
@@ -136,11 +136,21 @@ final class TailTable {
         > 2 * tolerance;
   }
 
+  /** A sample has no run, so the event's own step sets the tolerance. */
+  private boolean isDelayedInSample(long timestampMs, int recentOffset, long stepMs) {
+    return isDelayed(timestampMs, recentOffset, Math.max(stepMs, MIN_LOSSY_STEP_MS));
+  }
+
   void recordNextEvent(long[] row, int offset, int handle, long timestampMs) {
     if (row[offset + CONTROL] >= 0) {
       row[offset + CONTROL]++;
     } else {
+      long control = row[offset + CONTROL];
       long carry = timestampMs - row[offset + HEAD_TIMESTAMP_MS];
+      if ((int) control == 0
+          && isDelayedInSample(timestampMs, extractClockOffset(control), carry)) {
+        row[offset + CONTROL] |= DELAYED_SAMPLE;
+      }
       for (int index = 0; index < RING_LENGTH; index++) {
         long word = rings[handle * RING_LENGTH + index];
         rings[handle * RING_LENGTH + index] = word << Character.SIZE | carry;
@@ -186,6 +196,7 @@ final class TailTable {
       return;
     }
     history.clockOffset = extractClockOffset(control);
+    history.delayedSample = (control & DELAYED_SAMPLE) != 0;
     for (int index = 0; index < RING_STEP_COUNT; index++) {
       long word = rings[handle * RING_LENGTH + index / STEPS_PER_WORD];
       int step = (char) (word >>> (index % STEPS_PER_WORD * Character.SIZE));
@@ -244,6 +255,7 @@ final class TailTable {
     int keptCount = firstSample ? tail.copyLastSteps(maxStep, ringSteps) : stepCount;
     // Skipped readings and a few irregular ones among constant steps are no jitter.
     if (keptCount == 0
+        || history.delayedSample
         || history.usualStepMs < MIN_LOSSY_STEP_MS
         || countChanges(stepCount, history.usualStepMs / 2) <= stepCount / 4
         || isDelayed(timestampMs, history.clockOffset, maxStep)
@@ -268,6 +280,9 @@ final class TailTable {
     setRingStep(handle, stepCount + handle % (RING_STEP_COUNT + 1 - MIN_SAMPLE_COUNT), SENTINEL);
     if (stepCount == 0) {
       history.clockOffset = computeClockOffset(history.getHeadTimestampMs());
+    } else if (history.delayedSample
+        || isDelayedInSample(history.getHeadTimestampMs(), history.clockOffset, ringSteps[0])) {
+      return createControl(history, 0, 0) | DELAYED_SAMPLE;
     }
     return createControl(history, 0, 0);
   }

@@ -118,7 +118,10 @@ final class TimestampBounds {
       return;
     }
     insertRange(index, sequence, timestampMs);
-    if (index + 1 < count && isContinuedByNext(index)) {
+    // On a clock that counts from boot, a restarted counter resembles late events until it reaches
+    // the next range. That range therefore keeps the exact timestamp of its first event.
+    boolean mayBeRestart = sequence != timestampMs && !History.isInTimeDomain(timestampMs);
+    if (index + 1 < count && !mayBeRestart && isContinuedByNext(index)) {
       mergeWithNext(index);
     }
     if (index > 0 && isContinuedByNext(index - 1)) {

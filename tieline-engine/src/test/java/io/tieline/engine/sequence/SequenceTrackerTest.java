@@ -150,7 +150,7 @@ class SequenceTrackerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, HOUR_MS, -HOUR_MS, -START_MS})
+  @ValueSource(longs = {0, -HOUR_MS, -START_MS})
   void showsCountersAroundAReadingWithoutASequence(long clockErrorMs) {
     assertCurrentReadings(1, 1, clockErrorMs, NEWEST);
     long unnumberedMs = advanceClock();
@@ -159,6 +159,84 @@ class SequenceTrackerTest {
     assertThat(recordTimestamp(unnumberedMs)).isEqualTo(DUPLICATE);
     assertThat(recordTimestamp(unnumberedMs - 1)).isEqualTo(LATE);
     assertThat(recordEvent(0, 1, START_MS + 2000 + clockErrorMs)).isEqualTo(DUPLICATE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "17000, 2, LATE",
+    "17000, 8, CONFLICT",
+    "3600000, 8, LATE",
+    "3600000, 1800, CONFLICT"
+  })
+  void neverShowsADelayedReadingWithoutASequenceFromAClockThatIsAhead(
+      long clockErrorMs, int newerCount, SequenceOutcome expected) {
+    assertCurrentReadings(1, 3, clockErrorMs, NEWEST);
+    long delayedMs = advanceClock() + clockErrorMs;
+    assertCurrentReadings(5, 4 + newerCount, clockErrorMs, NEWEST);
+    assertThat(recordTimestamp(delayedMs)).isEqualTo(expected);
+    assertCurrentReadings(5 + newerCount, 9 + newerCount, clockErrorMs, NEWEST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, LATE", "4, LATE", "8, CONFLICT", "14, LATE"})
+  void neverShowsADelayedCounterFromAClockThatIsAhead(int newerCount, SequenceOutcome expected) {
+    assertCurrentReadings(1, 3, 17_000, NEWEST);
+    long delayedMs = advanceClock() + 17_000;
+    for (int count = 0; count < newerCount; count++) {
+      assertThat(recordTimestamp(advanceClock() + 17_000)).isEqualTo(NEWEST);
+    }
+    assertThat(recordEvent(0, 4, delayedMs)).isEqualTo(expected);
+  }
+
+  @Test
+  void rejectsOnlyTheReadingWithoutASequenceIfTheCountersClockIsAhead() {
+    assertCurrentReadings(1, 1, HOUR_MS, NEWEST);
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(CONFLICT);
+    assertCurrentReadings(2, 9, HOUR_MS, NEWEST);
+    assertThat(recordEvent(0, 1, START_MS + 2000 + HOUR_MS)).isEqualTo(DUPLICATE);
+  }
+
+  @Test
+  void showsTimestampsAfterOneNumberedReadingFarInTheFuture() {
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
+    assertCurrentReadings(1, 1, YEAR_MS, NEWEST);
+    assertThat(recordTimestamp(sources.wallClockMs - 1000)).isEqualTo(CONFLICT);
+    assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
+  }
+
+  @Test
+  void reportsAResetOnAClockThatWasSetBackEvenIfTheFirstSequenceIsSkipped() {
+    assertCurrentReadings(5, 100, 0, NEWEST);
+    assertCurrentReadings(1, 4, -150_000, CONFLICT);
+    assertCurrentReadings(6, 100, -150_000, CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 500})
+  void reportsAResetOnABootRelativeClockFromTheFirstSavedSequenceOn(long firstSequence) {
+    for (long sequence = firstSequence; sequence <= 600; sequence++) {
+      recordEvent(0, sequence, 2000 * sequence + 7);
+    }
+    for (long sequence = 1; sequence <= 600; sequence++) {
+      assertThat(recordEvent(0, sequence, 2000 * sequence + 31))
+          .isEqualTo(sequence < firstSequence ? LATE : CONFLICT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 14, 40})
+  void keepsExactTimestampsBeforeAndInAShortBacklog(int backlogStartIndex) {
+    long[] timestampsMs = new long[100];
+    for (int index = 0; index < timestampsMs.length; index++) {
+      timestampsMs[index] = START_MS + 2000L * index - index * index % 97;
+      int arrivalIndex = index < backlogStartIndex ? index : Math.max(index, backlogStartIndex + 9);
+      sources.wallClockMs = START_MS + 2000L * arrivalIndex;
+      assertThat(recordTimestamp(timestampsMs[index])).isEqualTo(NEWEST);
+    }
+    for (int index = backlogStartIndex - 1; index < backlogStartIndex + 3; index++) {
+      assertThat(recordTimestamp(timestampsMs[index])).isEqualTo(DUPLICATE);
+      assertThat(recordTimestamp(timestampsMs[index] - 4)).isEqualTo(LATE);
+    }
   }
 
   @Test
