@@ -51,6 +51,15 @@ record Condition(Kind kind, int field, int heldField, boolean above, long thresh
     return new Condition(kind, field, field, above, threshold);
   }
 
+  boolean isOnSum() {
+    return kind == Kind.HELD_SUMS || kind == Kind.LIVE;
+  }
+
+  /** Returns a condition with the same weights. Only those of an extreme need the threshold. */
+  Condition withoutSumThreshold() {
+    return new Condition(kind, field, heldField, above, isOnSum() ? 0 : threshold);
+  }
+
   boolean isMetBy(long value) {
     return value != ActorSchema.NULL && (above ? value > threshold : value < threshold);
   }
@@ -78,6 +87,12 @@ record Condition(Kind kind, int field, int heldField, boolean above, long thresh
     // A negative distance has overflowed.
     return (distance < 0 ? FrozenValues.MAX_WEIGHT : Math.min(distance, FrozenValues.MAX_WEIGHT))
         - 1;
+  }
+
+  /** Returns the margin of a total weight from {@link WeightRecorder}s; -1 if it has none. */
+  long computeRecordedMargin(long weight) {
+    long limit = kind == Kind.LIVE_EXTREME ? 0 : FrozenValues.clampWeight(threshold);
+    return Math.clamp(weight - (above ? limit : -limit), 0, FrozenValues.MAX_WEIGHT) - 1;
   }
 
   /** Returns how many more sources of {@code row} may be held; negative if too many are. */

@@ -31,6 +31,9 @@ final class Hold {
     /** When the last of those versions arrived. */
     long versionMs;
 
+    /** Those versions show no source as it was before this time. */
+    long provenMs = Long.MIN_VALUE;
+
     /** What scans have found to be frozen during the sample, and held afterward. */
     long heldWeight;
 
@@ -50,6 +53,15 @@ final class Hold {
       weightMargin = Math.min(weightMargin, newWeightMargin);
       countMargin = Math.min(countMargin, newCountMargin);
     }
+  }
+
+  /** The margins without held sources, by the records of the sources' owners. */
+  interface RecordedMargins {
+    /**
+     * Returns the lowest margin, from {@code provenMs} on, of the states that a copy may have shown
+     * between {@code startMs} and {@code endMs}; negative if there is none or it is unknown.
+     */
+    long findLowestMargin(long provenMs, long startMs, long endMs);
   }
 
   final Action action;
@@ -126,6 +138,7 @@ final class Hold {
       last.endMs = nowMs;
     }
     samples.add(new Sample(nowMs, nowMs, weightMargin, countMargin));
+    samples.getLast().provenMs = provenMs;
   }
 
   /** Sets the weight margin of the samples that end after {@code timeMs} to {@code margin}. */
@@ -157,8 +170,13 @@ final class Hold {
    *
    * @param scanMs when the scan started
    * @param pending null if the margins exclude a source from the time at which it turned held
+   * @param recordedMargins null if the sources' owners have not recorded these sources
    */
-  long subtractHeldSources(FrozenValues values, long scanMs, @Nullable PendingSources pending) {
+  long subtractHeldSources(
+      FrozenValues values,
+      long scanMs,
+      @Nullable PendingSources pending,
+      @Nullable RecordedMargins recordedMargins) {
     long failureMs = Long.MIN_VALUE;
     for (Sample sample : samples) {
       long weight = 0;
@@ -187,6 +205,13 @@ final class Hold {
         sourceCount -=
             pending.findStillHeld(
                 restored.restoredCount, Delta::sourceCount, restoredMs, sample.startMs);
+      }
+      if (recordedMargins != null && weight > sample.heldWeight) {
+        // The sample may be from before the copy had those readings.
+        long margin =
+            recordedMargins.findLowestMargin(
+                Math.max(startMs, sample.provenMs), sample.startMs, sample.endMs);
+        weight = margin < 0 ? weight : Math.min(weight, sample.weightMargin - margin);
       }
       sample.heldWeight = Math.max(sample.heldWeight, weight);
       sample.heldCount = Math.max(sample.heldCount, sourceCount);

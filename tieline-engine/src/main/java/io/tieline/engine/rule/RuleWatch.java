@@ -13,6 +13,7 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.ViewStatus;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,7 @@ final class RuleWatch {
   private boolean scanning;
   private boolean scanFailed;
   private long nextScanMs;
+  private long nextRecordingRequestMs;
   private long lastScanMs;
   private long lastLiveWeight;
 
@@ -230,7 +232,7 @@ final class RuleWatch {
           0,
           Math.max(0, weightMargin - newWeightMargin),
           0);
-      restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs, null));
+      restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs, null, null));
     }
     boolean sameTopology = topologyVersion == row[RowLayout.TOPOLOGY_VERSION];
     topologyVersion = row[RowLayout.TOPOLOGY_VERSION];
@@ -277,6 +279,9 @@ final class RuleWatch {
       finished = proposeDecision(false);
     } else if (!scanning && confirmedNs == NEVER && nowMs >= nextScanMs && needsScan(hold)) {
       startScan(hold, nowMs);
+    } else if (nowMs >= nextRecordingRequestMs && getCondition(action).isOnSum()) {
+      // A failure only leaves a later scan without the recorded margins.
+      var _ = requestScan(nowMs, false);
     }
   }
 
@@ -286,18 +291,24 @@ final class RuleWatch {
         || getCondition(action).kind() == Condition.Kind.LIVE_EXTREME;
   }
 
-  private void startScan(Hold scannedHold, long scanMs) {
-    HeldChange change = heldChange;
-    heldChange = null;
-    scanning = true;
-    context
+  private CompletableFuture<FrozenValues> requestScan(long nowMs, boolean visitsSources) {
+    nextRecordingRequestMs = nowMs + MAX_SCAN_INTERVAL_MS;
+    return context
         .scans()
         .get()
         .scanActors(
             context.replica().getGroupId(),
             getCondition(action),
             List.of(),
-            List.of(state.rule.view()))
+            List.of(state.rule.view()),
+            visitsSources);
+  }
+
+  private void startScan(Hold scannedHold, long scanMs) {
+    HeldChange change = heldChange;
+    heldChange = null;
+    scanning = true;
+    requestScan(scanMs, true)
         .whenComplete((values, failure) -> {
           scanning = false;
           nextScanMs =
@@ -332,7 +343,16 @@ final class RuleWatch {
       HeldDeltas deltas = current.action == Action.SHED ? shedDeltas : restoreDeltas;
       pending = deltas.findPendingSources(values, scanMs, maxDelayMs);
     }
-    long failureMs = current.subtractHeldSources(values, scanMs, pending);
+    long bucketMs = WeightRecorder.getBucketMs(settings);
+    Hold.RecordedMargins recordedMargins =
+        (provenMs, startMs, endMs) -> {
+          long fromMs = Math.min(endMs, Math.max(provenMs, startMs - settings.staleAfterMs()));
+          return getCondition(current.action)
+              .computeRecordedMargin(
+                  values.findLowestWeight(
+                      Math.floorDiv(scanMs - endMs, bucketMs), (nowMs - fromMs) / bucketMs));
+        };
+    long failureMs = current.subtractHeldSources(values, scanMs, pending, recordedMargins);
     if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
       failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
     }
@@ -353,7 +373,7 @@ final class RuleWatch {
           (int) Math.max(0, scanMs - change.timeMs()),
           change.lostWeight(),
           1);
-      failureMs = Math.max(failureMs, current.subtractHeldSources(replaced, scanMs, null));
+      failureMs = Math.max(failureMs, current.subtractHeldSources(replaced, scanMs, null, null));
     }
     restartAfterFailure(current, failureMs);
     if (current.isConfirmed(values, scanMs, holdMs)) {

@@ -14,7 +14,9 @@ import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,14 @@ import org.jspecify.annotations.Nullable;
 public final class ScanService {
   private static final String SCAN_METHOD = "rule.scan";
 
+  /** How long a {@link WeightRecorder} continues after the last request for it. */
+  private static final long RECORDING_TIMEOUT_NS = 5_000_000_000L;
+
+  /** Rules whose requests differ only in the threshold of a sum share a recorder. */
+  private record RecorderKey(
+      PartitionOwner owner, Condition condition, List<Integer> path, List<ActorAddress> actors) {}
+
+  private final Map<RecorderKey, WeightRecorder> recorders = new HashMap<>();
   private final EventLoop loop;
   private final PartitionClient partitions;
   private final IntFunction<@Nullable PartitionOwner> owners;
@@ -44,7 +54,8 @@ public final class ScanService {
             request.readVarInt(),
             Condition.read(request),
             request.readList(WireReader::readVarInt),
-            request.readList(MapCodec::readAddress))
+            request.readList(MapCodec::readAddress),
+            request.readBoolean())
         .whenComplete((values, failure) -> {
           if (failure == null) {
             reply.onSuccess(values.write(new WireWriter()));
@@ -59,16 +70,25 @@ public final class ScanService {
    * are relative to some time after the call.
    *
    * @param path the type indexes of the views above {@code actors}, from the rule's view down
+   * @param visitsSources false only starts or prolongs the recording of their weights
    */
   CompletableFuture<FrozenValues> scanActors(
-      int partitionId, Condition condition, List<Integer> path, List<ActorAddress> actors) {
+      int partitionId,
+      Condition condition,
+      List<Integer> path,
+      List<ActorAddress> actors,
+      boolean visitsSources) {
     PartitionOwner owner = owners.apply(partitionId);
     if (owner != null) {
-      SourceScan scan = new SourceScan(owner, condition);
+      SourceScan scan = new SourceScan(owner, condition, visitsSources);
       GraphWalk walk = new GraphWalk(owner.getGraph(), scan);
       if (actors.stream().allMatch(actor -> walk.addActor(actor, path))) {
         return walk.runSlices(loop, () -> owners.apply(partitionId) == owner)
-            .thenCompose(complete -> scanRemoteInputs(walk, condition, scan.values))
+            .thenCompose(complete -> {
+              addHistory(
+                  new RecorderKey(owner, condition.withoutSumThreshold(), path, actors), scan);
+              return scanRemoteInputs(walk, condition, scan.values, visitsSources);
+            })
             .thenApply(replies -> scan.values);
       }
     }
@@ -77,15 +97,50 @@ public final class ScanService {
             "this node does not own the scanned actors in partition " + partitionId));
   }
 
+  private void addHistory(RecorderKey key, SourceScan scan) {
+    if (!scan.recordable) {
+      scan.values.histories.add(new long[0]);
+    } else if (!scan.leafViews.isEmpty()) {
+      WeightRecorder recorder = recorders.computeIfAbsent(key, _ -> startRecorder(key, scan));
+      recorder.expiryNs = loop.getNowNs() + RECORDING_TIMEOUT_NS;
+      recorder.recordScan(scan);
+      scan.values.histories.add(recorder.readHistory());
+    }
+  }
+
+  private WeightRecorder startRecorder(RecorderKey key, SourceScan scan) {
+    WeightRecorder recorder =
+        key.condition().isOnSum()
+            ? new SumRecorder(key.owner(), scan.leafViews)
+            : new ExtremeRecorder(key.owner());
+    recorder.startRecording();
+    scheduleExpiry(key, recorder, loop.getNowNs() + RECORDING_TIMEOUT_NS);
+    return recorder;
+  }
+
+  private void scheduleExpiry(RecorderKey key, WeightRecorder recorder, long deadlineNs) {
+    Runnable task =
+        () -> {
+          if (recorder.expiryNs > deadlineNs) {
+            scheduleExpiry(key, recorder, recorder.expiryNs);
+          } else {
+            recorders.remove(key);
+            recorder.stopRecording();
+          }
+        };
+    loop.createTimer(task).scheduleBy(deadlineNs);
+  }
+
   private CompletableFuture<List<FrozenValues>> scanRemoteInputs(
-      GraphWalk walk, Condition condition, FrozenValues values) {
+      GraphWalk walk, Condition condition, FrozenValues values, boolean visitsSources) {
     List<CompletableFuture<FrozenValues>> replies = new ArrayList<>();
     walk.forEachRemoteBatch((destination, actors) -> {
       WireWriter request =
           condition
               .write(new WireWriter())
               .writeList(destination.path(), (writer, typeIndex) -> writer.writeVarLong(typeIndex))
-              .writeList(actors, MapCodec::writeAddress);
+              .writeList(actors, MapCodec::writeAddress)
+              .writeBoolean(visitsSources);
       replies.add(
           partitions.callOwnerOnce(
               destination.partitionId(), SCAN_METHOD, request, values::addReply));

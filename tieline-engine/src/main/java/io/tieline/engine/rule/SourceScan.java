@@ -8,11 +8,14 @@ import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.RowLayout;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Finds when each source that a walk visits was last confirmed. It reads only what an event stores
@@ -29,7 +32,19 @@ final class SourceScan implements GraphWalk.Visitor {
   /** Ages are rounded up to the silence timeout divided by this, which bounds a reply's size. */
   private static final int AGE_STEP_COUNT = 300;
 
+  /** A view that links no view, on one path from the rule's view. */
+  record LeafView(int view, SourceWeigher weigher) {}
+
   final FrozenValues values = new FrozenValues();
+  final List<LeafView> leafViews = new ArrayList<>();
+
+  /** The live sources that each meet a condition on an extreme. */
+  final IntHashSet matchingHandles = new IntHashSet();
+
+  /** Whether a {@link WeightRecorder} can compute the weight of the visited sources. */
+  boolean recordable = true;
+
+  private final boolean visitsSources;
   private final PartitionOwner owner;
   private final ActorGraph graph;
   private final Condition condition;
@@ -43,7 +58,8 @@ final class SourceScan implements GraphWalk.Visitor {
   private int cachedFeedId;
   private long cachedFeedAgeMs;
 
-  SourceScan(PartitionOwner owner, Condition condition) {
+  SourceScan(PartitionOwner owner, Condition condition, boolean visitsSources) {
+    this.visitsSources = visitsSources;
     this.owner = owner;
     this.condition = condition;
     graph = owner.getGraph();
@@ -67,7 +83,15 @@ final class SourceScan implements GraphWalk.Visitor {
   @Override
   public boolean enterView(int view, List<Integer> path) {
     weigher = weighers.computeIfAbsent(path, this::createWeigher);
-    return true;
+    ViewNode node = graph.getViews().getNode(view);
+    if (node.inputs().isEmpty()) {
+      leafViews.add(new LeafView(view, weigher));
+    }
+    recordable &=
+        condition.kind() == Condition.Kind.LIVE_EXTREME
+            ? weigher.isExtremeOfSources()
+            : weigher.isSumOfViews() && (node.inputs().isEmpty() || node.sources().isEmpty());
+    return visitsSources;
   }
 
   private SourceWeigher createWeigher(List<Integer> path) {
@@ -109,6 +133,9 @@ final class SourceScan implements GraphWalk.Visitor {
       }
     }
     long weight = weigher.computeWeight(type, row, sources.isSilent(handle));
+    if (!held && weight > 0 && condition.kind() == Condition.Kind.LIVE_EXTREME) {
+      matchingHandles.add(handle);
+    }
     FrozenValues.Interval interval = values.addSources(frozenAgeMs, heldAgeMs, weight, 1);
     if (held && feedId != FeedTable.NO_FEED) {
       long restoredAgeMs = owner.getFeedRestoredAgeMs(feedId);

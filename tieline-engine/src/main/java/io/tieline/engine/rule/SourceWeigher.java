@@ -40,7 +40,7 @@ final class SourceWeigher {
       return 0;
     }
     boolean periodic = type.isHeldWhileSilent();
-    Input heldSource = new InputRow(type.getSchema(), row, silent || periodic, true);
+    Input heldSource = new InputRow(type.getSchema(), row, silent || periodic, true, true);
     if (condition.kind() == Condition.Kind.HELD_SUMS) {
       return Math.abs(computeContribution(heldSource));
     }
@@ -49,12 +49,39 @@ final class SourceWeigher {
       return FrozenValues.MAX_WEIGHT;
     }
     long liveValue =
-        computeContribution(new InputRow(type.getSchema(), row, silent && !periodic, false));
+        computeContribution(new InputRow(type.getSchema(), row, silent && !periodic, false, false));
     if (condition.kind() == Condition.Kind.LIVE_EXTREME) {
       return condition.isMetBy(liveValue) ? 1 : 0;
     }
     long difference = liveValue - computeContribution(heldSource);
     return Math.max(0, condition.above() ? difference : -difference);
+  }
+
+  /** Returns whether the field is the sum of {@link #computeViewWeight} over the sources' views. */
+  boolean isSumOfViews() {
+    return rows.size() <= (condition.kind() == Condition.Kind.HELD_SUMS ? 2 : 1)
+        && condition.isOnSum()
+        && rows.getLast().aggregations.get(condition.field()) == Aggregation.SUM;
+  }
+
+  /** Returns whether the field is the extreme of one contribution per source. */
+  boolean isExtremeOfSources() {
+    return rows.size() == 1
+        && rows.getFirst().aggregations.get(condition.field())
+            == (condition.above() ? Aggregation.MAXIMUM : Aggregation.MINIMUM);
+  }
+
+  /** Returns the signed live contribution of the source's view, whose row is {@code row}. */
+  long computeViewWeight(long[] row) {
+    long[] contribution = row;
+    if (rows.size() > 1) {
+      boolean stale = RowLayout.exceedsUnreachableLimit(row, 0);
+      ActorSchema schema = rows.getFirst().type.getSchema();
+      rows.getLast().aggregateInput(new InputRow(schema, row, false, false, stale), true);
+      contribution = rows.getLast().row;
+    }
+    long value = condition.getLiveValue(contribution);
+    return condition.above() ? value : -value;
   }
 
   private long computeContribution(Input source) {
@@ -71,8 +98,10 @@ final class SourceWeigher {
     private final long[] row;
     private final boolean silent;
     private final boolean held;
+    private final boolean stale;
 
-    InputRow(ActorSchema schema, long[] row, boolean silent, boolean held) {
+    InputRow(ActorSchema schema, long[] row, boolean silent, boolean held, boolean stale) {
+      this.stale = stale;
       this.schema = schema;
       this.row = row;
       this.silent = silent;
@@ -106,7 +135,7 @@ final class SourceWeigher {
 
     @Override
     public boolean isStale() {
-      return held;
+      return stale;
     }
   }
 
@@ -128,7 +157,7 @@ final class SourceWeigher {
                       ? NULL
                       : 0)
               .toArray();
-      result = new InputRow(type.getSchema(), row, false, false);
+      result = new InputRow(type.getSchema(), row, false, false, false);
     }
 
     boolean isDerived(int field) {

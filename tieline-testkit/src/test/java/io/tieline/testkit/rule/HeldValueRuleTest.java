@@ -10,6 +10,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -205,6 +206,66 @@ class HeldValueRuleTest {
     fixture.runFor(600);
     second.stopAfterReading(2_000);
     assertThat(fixture.waitForCommand()).isBetween(7_400L, 9_600L);
+  }
+
+  /** Each spike exceeds the margin of the live sources, and turns held before the hold ends. */
+  @ParameterizedTest
+  @CsvSource({"0, '', 0", "37, '', 0", "37, '', 200", "0, feed, 0", "37, feed, 0"})
+  void spikesThatFreezeDuringAHoldDoNotRestartIt(int firstSpikeMeter, String feed, long delayMs) {
+    Gateway live = fixture.startGateway(3, 37, 10, "");
+    List<Gateway> spikes = startSingleMeterGateways(firstSpikeMeter, feed);
+    fixture.applyPowerRule(REGION, 16_000);
+    fixture
+        .cluster
+        .getNetwork()
+        .addRule(
+            SimulatedNetwork.selectBoundary(List.of("b")),
+            _ -> PathConditions.withDelay(delayMs * RuleFixture.MS));
+    live.powerW = 30;
+    for (Gateway spike : spikes) {
+      fixture.runFor(3_000);
+      spike.stopAfterReading(2_000);
+    }
+    assertThat(fixture.waitForCommand()).isBetween(7_000L, 8_200L + 8 * delayMs);
+  }
+
+  @Test
+  void extremesThatFreezeDuringAHoldDoNotRestartIt() {
+    fixture.startGateway(1, 37, 10, "");
+    Gateway live = fixture.startGateway(0, 1, 10, "");
+    List<Gateway> spikes = startSingleMeterGateways(37, "");
+    fixture.applyRule(REGION, "min_voltage_mv", 200_000, 210_000, 16_000);
+    live.voltageMv = 190_000;
+    for (Gateway spike : spikes) {
+      fixture.runFor(3_000);
+      spike.voltageMv = 150_000;
+      spike.stopAfterReading(10);
+    }
+    assertThat(fixture.waitForCommand()).isBetween(7_000L, 8_200L);
+  }
+
+  /** The view's versions are the same as for a spike of the first source. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 38})
+  void aSteadyLoadThatFreezesJustBeforeAnotherStartsRestartsTheHold(int secondMeter) {
+    fixture.startGateway(1, 38, 10, "");
+    Gateway first = fixture.startGateway(39, 40, 10, "");
+    Gateway second = fixture.startGateway(secondMeter, secondMeter + 1, 10, "");
+    fixture.applyPowerRule(REGION, 10_000);
+    first.powerW = 2_000;
+    fixture.runFor(3_000);
+    first.stopAfterReading(2_000);
+    fixture.runFor(60);
+    second.stopAfterReading(2_000);
+    second.running = true;
+    assertThat(fixture.waitForCommand()).isBetween(10_000L, 12_200L);
+  }
+
+  private List<Gateway> startSingleMeterGateways(int firstMeter, String feed) {
+    return IntStream.range(firstMeter, firstMeter + 3)
+        .mapToObj(
+            meter -> fixture.startGateway(meter, meter + 1, 10, feed.isEmpty() ? "" : feed + meter))
+        .toList();
   }
 
   @Test

@@ -35,6 +35,8 @@ final class SourceStatuses {
   SourceStatuses(ActorGraph graph) {
     this.graph = graph;
     sources = graph.getSources();
+    // Listeners belong to the graph that this one replaces.
+    sources.heldListeners.clear();
     views = graph.getViews();
     source = new SourceCursor(sources, graph.types);
     silentAfterMs = graph.getSettings().silentAfterMs();
@@ -242,7 +244,11 @@ final class SourceStatuses {
       graph.evaluator.selectView(view);
       graph.evaluator.retractSource(source);
     }
+    boolean wasHeld = source.isHeld();
     setStatus(handle, (metadata & STATUS_MASK & ~clearedBits) | setBits);
+    if (!sources.heldListeners.isEmpty() && source.isHeld() != wasHeld) {
+      sources.heldListeners.forEach(listener -> listener.onHeldChanged(handle, !wasHeld));
+    }
     source.setVersion(version);
     if (!graph.evaluator.isSuspended()) {
       graph.evaluator.addSource(source);

@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
@@ -12,6 +13,12 @@ import org.agrona.collections.IntArrayList;
  * row of one array: 96 bytes for a type with six fields.
  */
 public final class SourceTable {
+  /** Follows the changes of status that no event causes. It must not change the graph. */
+  public interface HeldListener {
+    /** The source has its new status, and still its former version. */
+    void onHeldChanged(int handle, boolean held);
+  }
+
   /** The view in bits 0-31, the type index in bits 32-39, and the status above. */
   static final int METADATA = 0;
 
@@ -57,6 +64,7 @@ public final class SourceTable {
   final SequenceTracker sequences = new SequenceTracker();
   final SourceClocks clocks = new SourceClocks(this);
   final SourceIds ids = new SourceIds();
+  final List<HeldListener> heldListeners = new ArrayList<>();
   final int stride;
   long[] rows = new long[0];
 
@@ -70,6 +78,14 @@ public final class SourceTable {
   SourceTable(ActorTypes types) {
     this.types = types;
     stride = FIRST_FIELD + types.getMaxFieldCount(true);
+  }
+
+  public void addHeldListener(HeldListener listener) {
+    heldListeners.add(listener);
+  }
+
+  public void removeHeldListener(HeldListener listener) {
+    heldListeners.remove(listener);
   }
 
   public int getCount() {

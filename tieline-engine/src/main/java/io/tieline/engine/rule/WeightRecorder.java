@@ -1,0 +1,132 @@
+package io.tieline.engine.rule;
+
+import io.tieline.engine.partition.owner.PartitionOwner;
+import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.SourceTable;
+import io.tieline.protocol.cluster.ClusterSettings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Records, at the owner of some sources and only during holds, their total live {@linkplain
+ * SourceWeigher weight} over time. A source that turns held is removed from its last reading on.
+ *
+ * <p>A rule's owner cannot compute this from its copy, because it does not know which version first
+ * contained that reading.
+ */
+abstract sealed class WeightRecorder implements SourceTable.HeldListener
+    permits SumRecorder, ExtremeRecorder {
+  /** The silence timeout divided by this is the resolution of {@link #readHistory}. */
+  private static final int BUCKET_COUNT = 120;
+
+  /** The weight from {@code timeMs}, an owner time, until the next step. */
+  static final class Step {
+    final long timeMs;
+    final long version;
+    long weight;
+
+    /** What is still to be subtracted from this step and all later ones. */
+    private long frozenWeight;
+
+    private Step(long timeMs, long version, long weight) {
+      this.timeMs = timeMs;
+      this.version = version;
+      this.weight = weight;
+    }
+  }
+
+  final PartitionOwner owner;
+  final ActorGraph graph;
+  final List<Step> steps = new ArrayList<>();
+
+  /** When recording ends, on the monotonic clock. */
+  long expiryNs;
+
+  private boolean hasFrozenWeights;
+
+  WeightRecorder(PartitionOwner owner) {
+    this.owner = owner;
+    graph = owner.getGraph();
+  }
+
+  static long getBucketMs(ClusterSettings settings) {
+    return Math.ceilDiv(settings.silentAfterMs(), BUCKET_COUNT);
+  }
+
+  void startRecording() {
+    graph.getSources().addHeldListener(this);
+  }
+
+  void stopRecording() {
+    graph.getSources().removeHeldListener(this);
+  }
+
+  /** Records the present weight, after {@code scan} has completed. */
+  abstract void recordScan(SourceScan scan);
+
+  /** Replaces a step with the same time. */
+  final void addStep(long timeMs, long weight) {
+    applyFrozenWeights();
+    if (!steps.isEmpty() && steps.getLast().timeMs == timeMs) {
+      steps.removeLast();
+    }
+    steps.add(new Step(timeMs, graph.getNewestVersion(), FrozenValues.clampWeight(weight)));
+    long retentionMs = SourceScan.getRetentionMs(graph.getSettings()) + SourceScan.MAX_DELAY_MS;
+    if (steps.getFirst().timeMs < timeMs - retentionMs - retentionMs / 8) {
+      steps.subList(0, findFirstStep(timeMs - retentionMs) - 1).clear();
+    }
+  }
+
+  /** Returns the index of the first step at or after {@code timeMs}, or the number of steps. */
+  final int findFirstStep(long timeMs) {
+    int low = 0;
+    for (int high = steps.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (steps.get(middle).timeMs < timeMs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Subtracts {@code weight} from the steps that exist, from {@code firstIndex} on. */
+  final void subtractWeight(int firstIndex, long weight) {
+    if (firstIndex < steps.size()) {
+      Step step = steps.get(firstIndex);
+      step.frozenWeight = FrozenValues.addWeights(step.frozenWeight, weight);
+      hasFrozenWeights = true;
+    }
+  }
+
+  final void applyFrozenWeights() {
+    long frozenWeight = 0;
+    for (int index = 0; hasFrozenWeights && index < steps.size(); index++) {
+      Step step = steps.get(index);
+      frozenWeight = FrozenValues.addWeights(frozenWeight, step.frozenWeight);
+      step.frozenWeight = 0;
+      step.weight = FrozenValues.clampWeight(step.weight - frozenWeight);
+    }
+    hasFrozenWeights = false;
+  }
+
+  /** Returns the lowest weight in each completely recorded bucket, by increasing age. */
+  final long[] readHistory() {
+    applyFrozenWeights();
+    long nowMs = owner.getTimeMs();
+    long bucketMs = getBucketMs(graph.getSettings());
+    long[] weights = new long[(int) ((nowMs - steps.getFirst().timeMs) / bucketMs)];
+    Arrays.fill(weights, FrozenValues.MAX_WEIGHT);
+    long endMs = nowMs;
+    for (Step step : steps.reversed()) {
+      long lastBucket = Math.min(weights.length - 1, (nowMs - step.timeMs) / bucketMs);
+      for (int bucket = (int) ((nowMs - endMs) / bucketMs); bucket <= lastBucket; bucket++) {
+        weights[bucket] = Math.min(weights[bucket], step.weight);
+      }
+      endMs = step.timeMs;
+    }
+    return weights;
+  }
+}
