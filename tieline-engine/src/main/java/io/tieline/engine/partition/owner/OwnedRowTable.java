@@ -198,6 +198,13 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     }
   }
 
+  /** Edits, snapshots and rules publish too. A row must never be read under its former group. */
+  @Override
+  public void onViewsPublished() {
+    groups.regroupViews(view -> onViewPublished(view, 0));
+    groups.renewProofs(groups.getOwnerProof());
+  }
+
   @Override
   public void onFeedChanged(int view, int oldFeedId, int feedId) {
     groups.onFeedChanged(view, oldFeedId, feedId);

@@ -326,7 +326,6 @@ public final class PartitionOwner implements IngestTarget {
       return;
     }
     ready |= tickIndex > 0 && log.isApplied(tickIndex);
-    groups.regroupViews(view -> table.onViewPublished(view, 0));
     feeds.onViewsPublished();
     inputs.onProgress();
     groups.renewProofs(createOwnerProof());

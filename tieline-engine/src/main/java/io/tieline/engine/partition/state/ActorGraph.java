@@ -267,6 +267,7 @@ public final class ActorGraph {
   /** Brings the published row of every view up to date. On a follower, catch up first. */
   public void publishViews() {
     evaluator.publishViews(observer);
+    observer.onViewsPublished();
   }
 
   public VersionHistory getHistory() {

@@ -21,6 +21,9 @@ public interface GraphObserver {
    */
   default void onViewPublished(int view, long changedMask) {}
 
+  /** Every published row is up to date. */
+  default void onViewsPublished() {}
+
   /** {@link SourceTable#getFeedId} changed for one of the view's sources. */
   default void onFeedChanged(int view, int oldFeedId, int feedId) {}
 
