@@ -322,11 +322,6 @@ final class RaftGroup implements Replica {
   }
 
   @Override
-  public boolean isLagging() {
-    return follower.isLagging();
-  }
-
-  @Override
   public boolean hasJoined() {
     return applier.getAppliedIndex() >= joinIndex;
   }

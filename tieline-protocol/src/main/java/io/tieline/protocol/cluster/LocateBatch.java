@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Locates a bounded number of ids of one type, in up to two rounds.
  *
- * <p>In the first round each site answers from any replica, and a match is delivered at once. Ids
+ * <p>In the first round each site answers from its owners, and a match is delivered at once. Ids
  * that no site has go to a second round, in which each site must confirm their absence from state
  * that is current. Only then is an id {@link Directory#UNKNOWN}.
  */

@@ -41,11 +41,6 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
-  public boolean isLagging() {
-    return false;
-  }
-
-  @Override
   public boolean hasJoined() {
     return true;
   }

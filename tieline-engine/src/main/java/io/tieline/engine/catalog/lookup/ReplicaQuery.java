@@ -14,13 +14,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Gets an answer from one replica of each of several partitions, with one request per node.
+ * Gets an answer from the owner of each of several partitions, with one request per node.
  *
- * <p>An ordinary query asks one replica, and the next when that one refuses or is slow. A query for
+ * <p>An ordinary query asks the presumed owner, and the next replica when that one refuses or is slow. A query for
  * current state asks all replicas at once, since only the proven owner will answer.
  */
 final class ReplicaQuery {
-  /** The value of {@code requiredVersion} for which any replica that has joined may answer. */
+  /** The value of {@code requiredVersion} for which an owner answers without a new proof. */
   static final long ANY_VERSION = -1;
 
   private static final long MIN_TIMEOUT_NS = 600_000_000;
@@ -82,7 +82,7 @@ final class ReplicaQuery {
 
   void start(List<PartitionInfo> partitions) {
     partitions.forEach(partition ->
-        candidates.put(partition.id(), new ArrayDeque<>(peers.rankNodes(partition.replicas()))));
+        candidates.put(partition.id(), peers.rankReplicas(partition)));
     askReplicas(List.copyOf(candidates.keySet()));
     scheduleHedge();
   }
@@ -124,7 +124,7 @@ final class ReplicaQuery {
         body,
         ControlCallback.of(
             reply -> {
-              handleReply(reply, resultHandler);
+              handleReply(nodeName, reply, resultHandler);
               finishRequest(nodeName, partitionIds);
             },
             message -> {
@@ -133,9 +133,10 @@ final class ReplicaQuery {
             }));
   }
 
-  private void handleReply(WireReader reply, BiConsumer<List<Integer>, WireReader> resultHandler) {
+  private void handleReply(String nodeName, WireReader reply, BiConsumer<List<Integer>, WireReader> resultHandler) {
     long version = reply.readVarLong();
     List<Integer> covered = reply.readList(WireReader::readVarInt);
+    covered.forEach(partitionId -> peers.recordOwner(partitionId, nodeName));
     if (!finished && !covered.isEmpty() && (!isCurrent() || version == requiredVersion)) {
       resultHandler.accept(covered, reply);
       covered.forEach(candidates::remove);

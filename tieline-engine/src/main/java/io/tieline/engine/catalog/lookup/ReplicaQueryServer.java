@@ -125,7 +125,7 @@ final class ReplicaQueryServer {
     }
     Map<Integer, ActorIndex> indexes = new LinkedHashMap<>();
     for (int partitionId : partitionIds) {
-      ActorIndex index = partitions.findRecentActorIndex(partitionId);
+      ActorIndex index = partitions.findOwnedActorIndex(partitionId);
       if (index != null) {
         indexes.put(partitionId, index);
       }

@@ -1,5 +1,8 @@
 package io.tieline.engine.catalog.lookup;
 
+import java.util.ArrayDeque;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
@@ -38,6 +41,9 @@ final class SitePeers {
   /** By node: its latest reply, unless a call has failed since. */
   private final Map<String, Reply> lastReplies = new HashMap<>();
 
+  /** By partition: the node that last answered for it. */
+  private final Map<Integer, String> lastOwners = new HashMap<>();
+
   private final Set<String> downNodes = new HashSet<>();
   private long lastReplyNs;
 
@@ -67,6 +73,20 @@ final class SitePeers {
                 .thenComparing(suspicionEndsNs::containsKey)
                 .thenComparingLong(name -> IndexLayout.hashId(self.hashCode(), name)))
         .toList();
+  }
+
+  /** Returns the partition's replicas in the order in which to ask them for its owner. */
+  ArrayDeque<String> rankReplicas(PartitionInfo partition) {
+    ArrayDeque<String> names = new ArrayDeque<>(rankNodes(partition.replicas()));
+    String owner = lastOwners.getOrDefault(partition.id(), partition.replicas().getFirst());
+    if (!suspicionEndsNs.containsKey(owner) && names.remove(owner)) {
+      names.addFirst(owner);
+    }
+    return names;
+  }
+
+  void recordOwner(int partitionId, String nodeName) {
+    lastOwners.put(partitionId, nodeName);
   }
 
   void suspectNode(String nodeName) {

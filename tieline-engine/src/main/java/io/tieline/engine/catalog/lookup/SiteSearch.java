@@ -85,7 +85,7 @@ final class SiteSearch {
   void searchPartitions(PartitionHost host) {
     ActorKey[] keys = ReplicaQueryServer.createKeys(typeIndex, ids);
     for (PartitionInfo partition : site.partitions()) {
-      ActorIndex index = confirming ? null : host.findRecentActorIndex(partition.id());
+      ActorIndex index = confirming ? null : host.findOwnedActorIndex(partition.id());
       if (index == null) {
         uncoveredPartitions.add(partition.id());
       } else {
