@@ -42,6 +42,11 @@ final class IngestHandler {
    */
   private static final long OWNER_TIMEOUT_NS = 1_100_000_000;
 
+  /** The same during a node's first seconds, when accepting and answering take far longer. */
+  private static final long STARTUP_OWNER_TIMEOUT_NS = 600_000_000;
+
+  private static final long STARTUP_DURATION_NS = 3_000_000_000L;
+
   /** After slow parsing the owners still get this, so that every attempt saves something. */
   private static final long MIN_OWNER_TIMEOUT_NS = 150_000_000;
 
@@ -71,6 +76,7 @@ final class IngestHandler {
   private final NodeBridge node;
   private final IngestRouter router;
   private final ServerMetrics metrics;
+  private final long startupEndNs = NettyLoop.readClockNs() + STARTUP_DURATION_NS;
   private final BodyReader bodies = new BodyReader();
   private final EventBufferPool buffers = new EventBufferPool();
 
@@ -222,7 +228,7 @@ final class IngestHandler {
   private Future<IngestReply> submitEvents(
       Submission submission, ParsedEvents events, long startNs) {
     long nowNs = NettyLoop.readClockNs();
-    long ownerDeadlineNs = Math.max(nowNs + MIN_OWNER_TIMEOUT_NS, startNs + OWNER_TIMEOUT_NS);
+    long ownerDeadlineNs = Math.max(nowNs + MIN_OWNER_TIMEOUT_NS, startNs + (startNs < startupEndNs ? STARTUP_OWNER_TIMEOUT_NS : OWNER_TIMEOUT_NS));
     return node.callNode(
         (ownerDeadlineNs + NODE_GRACE_NS - nowNs) / NS_PER_MS,
         reply ->
