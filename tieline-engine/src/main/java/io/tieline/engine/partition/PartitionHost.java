@@ -270,13 +270,17 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   }
 
   /**
-   * Like {@link #findActorIndex}, but null unless this node owns the partition and has a recent proof of that. Any other replica
-   * may have missed a move, and a feed would confirm readings that are on their way to the former owner.
+   * Like {@link #findActorIndex}, but null unless this node owns the partition and has a recent
+   * proof of that. Any other replica may have missed a move, and a feed would confirm readings that
+   * are on their way to the former owner.
    */
   public @Nullable ActorIndex findOwnedActorIndex(int partitionId) {
     Replica replica = findReplica(partitionId);
-    return replica != null && replica.isLeader() && replica.getProofNs() >= loop.getNowNs() - MAX_LOOKUP_PROOF_AGE_NS
-        ? findActorIndex(partitionId) : null;
+    return replica != null
+            && replica.isLeader()
+            && replica.getProofNs() >= loop.getNowNs() - MAX_LOOKUP_PROOF_AGE_NS
+        ? findActorIndex(partitionId)
+        : null;
   }
 
   /** Returns the ids of an activated partition whose replica here has joined; otherwise null. */

@@ -228,7 +228,10 @@ final class IngestHandler {
   private Future<IngestReply> submitEvents(
       Submission submission, ParsedEvents events, long startNs) {
     long nowNs = NettyLoop.readClockNs();
-    long ownerDeadlineNs = Math.max(nowNs + MIN_OWNER_TIMEOUT_NS, startNs + (startNs < startupEndNs ? STARTUP_OWNER_TIMEOUT_NS : OWNER_TIMEOUT_NS));
+    long ownerDeadlineNs =
+        Math.max(
+            nowNs + MIN_OWNER_TIMEOUT_NS,
+            startNs + (startNs < startupEndNs ? STARTUP_OWNER_TIMEOUT_NS : OWNER_TIMEOUT_NS));
     return node.callNode(
         (ownerDeadlineNs + NODE_GRACE_NS - nowNs) / NS_PER_MS,
         reply ->

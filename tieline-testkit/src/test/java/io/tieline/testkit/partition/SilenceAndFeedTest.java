@@ -73,6 +73,22 @@ class SilenceAndFeedTest {
   }
 
   @Test
+  void rowThatASnapshotPublishesDependsOnItsNewFeed() {
+    cluster.save(createReading("M1", 1, 100));
+    partition.stalled = true;
+    cluster.submit(0, "gateway", false, List.of(createReading("M1", 2, 200)));
+    int proposalCount = partition.getReplica().proposals.size();
+    submitBacklog();
+    partition.commitProposals(proposalCount);
+    partition.writeLeaderSnapshot();
+
+    ScriptedCluster.Read read = cluster.read("transformer/T1");
+    assertThat(read.value()).containsEntry("power_w", 200L);
+    assertThat(read.proof().hasFeeds()).isTrue();
+    assertThat(read.proof().hasFeedTime()).isFalse();
+  }
+
+  @Test
   void failoversMarkNoMeterSilent() {
     for (int restart = 0; restart < 10; restart++) {
       cluster.save(createReading("M1", ++sequence, 100));

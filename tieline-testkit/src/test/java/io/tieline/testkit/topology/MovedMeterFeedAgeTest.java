@@ -4,12 +4,14 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,7 +22,7 @@ final class MovedMeterFeedAgeTest {
 
   private final TopologyFixture fixture = new TopologyFixture(1, Map.of(), true);
 
-  /** One node of site a reaches only clients, and answers look-ups with the former partition. */
+  /** One node of site a reaches only clients, and its replica still has the meter. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void aLookupAtALaggingFollowerDoesNotUnderstateTheFeedAge(int nodeIndex) {
@@ -37,6 +39,15 @@ final class MovedMeterFeedAgeTest {
     TopologyEditor editor = fixture.createEditor("b");
     var result = editor.applyPlan(fixture.planDraft(editor));
     checkFeedAge("b", 12_000);
+    CompletableFuture<Long> location = new CompletableFuture<>();
+    fixture
+        .cluster
+        .listNodes("a")
+        .get(nodeIndex)
+        .getNode()
+        .getDirectory()
+        .locate(0, List.of("M0"), (index, found) -> location.complete(found));
+    assertThat(fixture.cluster.waitForResult(location)).isEqualTo(Directory.UNREACHABLE);
 
     fixture.cluster.getNetwork().heal();
     fixture.cluster.waitForResult(result);

@@ -16,8 +16,9 @@ import java.util.function.Consumer;
 /**
  * Gets an answer from the owner of each of several partitions, with one request per node.
  *
- * <p>An ordinary query asks the presumed owner, and the next replica when that one refuses or is slow. A query for
- * current state asks all replicas at once, since only the proven owner will answer.
+ * <p>An ordinary query asks the presumed owner, and the next replica when that one refuses or is
+ * slow. A query for current state asks all replicas at once, since only the proven owner will
+ * answer.
  */
 final class ReplicaQuery {
   /** The value of {@code requiredVersion} for which an owner answers without a new proof. */
@@ -81,8 +82,7 @@ final class ReplicaQuery {
   }
 
   void start(List<PartitionInfo> partitions) {
-    partitions.forEach(partition ->
-        candidates.put(partition.id(), peers.rankReplicas(partition)));
+    partitions.forEach(partition -> candidates.put(partition.id(), peers.rankReplicas(partition)));
     askReplicas(List.copyOf(candidates.keySet()));
     scheduleHedge();
   }
@@ -133,7 +133,8 @@ final class ReplicaQuery {
             }));
   }
 
-  private void handleReply(String nodeName, WireReader reply, BiConsumer<List<Integer>, WireReader> resultHandler) {
+  private void handleReply(
+      String nodeName, WireReader reply, BiConsumer<List<Integer>, WireReader> resultHandler) {
     long version = reply.readVarLong();
     List<Integer> covered = reply.readList(WireReader::readVarInt);
     covered.forEach(partitionId -> peers.recordOwner(partitionId, nodeName));
