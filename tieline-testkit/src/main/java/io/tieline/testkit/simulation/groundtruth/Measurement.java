@@ -12,6 +12,9 @@ final class Measurement {
   /** What a device reports when it has no data. */
   static final long NO_DATA_POWER_W = Integer.MAX_VALUE;
 
+  /** The Java router abandons no attempt on an open connection sooner. */
+  private static final long MIN_RESEND_NS = 300_000_000;
+
   final int number;
   final long measuredNs;
   final long powerW;
@@ -102,8 +105,9 @@ final class Measurement {
 
   boolean mayBeSavedAt(long timeNs) {
     // A conflict depends on the time of the attempt, so one without a reply may be saved.
+    boolean mayHaveBeenResent = gateway.retriesInternally() && rejectedNs - sentNs > MIN_RESEND_NS;
     boolean hasUndecidedAttempt =
-        rejectionCount < attemptCount && (mayConflict || resemblesCorrectedClock(rejectedNs));
+        (rejectionCount < attemptCount || mayHaveBeenResent) && (mayConflict || resemblesCorrectedClock(rejectedNs));
     return sentNs <= timeNs
         && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost || hasUndecidedAttempt);
   }
