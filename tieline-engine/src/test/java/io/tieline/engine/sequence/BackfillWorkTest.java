@@ -10,13 +10,17 @@ import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Work per event that grows with a source's history blocks the event loop, which causes elections. */
+/**
+ * Work per event that grows with a source's history blocks the event loop, which causes elections.
+ */
 public class BackfillWorkTest {
   @ParameterizedTest
   @ValueSource(strings = {"ascending", "descending", "shuffled"})
   void workPerEventDoesNotGrowWithTheBacklog(String order) throws ReflectiveOperationException {
-    var method = new IterationCounter().loadClass(getClass().getName())
-        .getMethod("countIterationsPerEvent", int.class, String.class);
+    var method =
+        new IterationCounter()
+            .loadClass(getClass().getName())
+            .getMethod("countIterationsPerEvent", int.class, String.class);
     long shortBacklogCount = (long) method.invoke(null, 100, order);
     long longBacklogCount = (long) method.invoke(null, 1_000, order);
 
@@ -44,7 +48,8 @@ public class BackfillWorkTest {
     sources.backfill = true;
     long startCount = IterationCounter.getCount();
     for (long timestampMs : backlog) {
-      assertThat(sources.recordEvent(0, 0, timestampMs, timestampMs)).isEqualTo(SequenceOutcome.LATE);
+      assertThat(sources.recordEvent(0, 0, timestampMs, timestampMs))
+          .isEqualTo(SequenceOutcome.LATE);
     }
     return (IterationCounter.getCount() - startCount) / eventCount;
   }

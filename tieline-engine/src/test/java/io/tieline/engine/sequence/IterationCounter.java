@@ -15,7 +15,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Loads copies of this package's classes that count their backward branches, a measure of work without a clock. */
+/**
+ * Loads copies of this package's classes that count their backward branches, a measure of work
+ * without a clock.
+ */
 public final class IterationCounter extends ClassLoader {
   private static final AtomicLong COUNT = new AtomicLong();
 
@@ -33,17 +36,22 @@ public final class IterationCounter extends ClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!name.startsWith(IterationCounter.class.getPackageName()) || name.equals(IterationCounter.class.getName())) {
+    if (!name.startsWith(IterationCounter.class.getPackageName())
+        || name.equals(IterationCounter.class.getName())) {
       return super.loadClass(name, resolve);
     }
     Class<?> loaded = findLoadedClass(name);
     if (loaded != null) {
       return loaded;
     }
-    try (InputStream input = Objects.requireNonNull(getResourceAsStream(name.replace('.', '/') + ".class"))) {
+    try (InputStream input =
+        Objects.requireNonNull(getResourceAsStream(name.replace('.', '/') + ".class"))) {
       ClassFile format = ClassFile.of();
-      byte[] bytes = format.transformClass(format.parse(input.readAllBytes()),
-          ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(IterationCounter::createTransform)));
+      byte[] bytes =
+          format.transformClass(
+              format.parse(input.readAllBytes()),
+              ClassTransform.transformingMethodBodies(
+                  CodeTransform.ofStateful(IterationCounter::createTransform)));
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException exception) {
       throw new ClassNotFoundException(name, exception);
@@ -55,8 +63,12 @@ public final class IterationCounter extends ClassLoader {
     return (code, element) -> {
       if (element instanceof LabelTarget target) {
         earlierLabels.add(target.label());
-      } else if (element instanceof BranchInstruction branch && earlierLabels.contains(branch.target())) {
-        code.invokestatic(ClassDesc.of(IterationCounter.class.getName()), "countIteration", ConstantDescs.MTD_void);
+      } else if (element instanceof BranchInstruction branch
+          && earlierLabels.contains(branch.target())) {
+        code.invokestatic(
+            ClassDesc.of(IterationCounter.class.getName()),
+            "countIteration",
+            ConstantDescs.MTD_void);
       }
       code.with(element);
     };

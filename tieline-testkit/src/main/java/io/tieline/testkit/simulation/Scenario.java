@@ -82,9 +82,16 @@ public record Scenario(
     Collections.shuffle(kinds, random);
     // A few runs are long enough for TCP's backoff and the product's slowest timers.
     boolean isLong = random.nextInt(60) == 0;
+    List<FaultKind> enabledKinds =
+        kinds.stream().limit(drawLogUniform(random, 2, 20)).sorted().toList();
+    // Only a rack of three nodes can hold a majority of five voters.
+    boolean hasLargeRacks = enabledKinds.contains(FaultKind.RACK_CRASH) && random.nextInt(3) == 0;
     return new Scenario(
         IntStream.range(0, siteCount)
-            .mapToObj(site -> NODE_COUNTS[random.nextInt(NODE_COUNTS.length)])
+            .mapToObj(site ->
+                site == 0 && hasLargeRacks
+                    ? random.nextInt(7, 10)
+                    : NODE_COUNTS[random.nextInt(NODE_COUNTS.length)])
             .toList(),
         random.nextInt(1, 3),
         random.nextInt(4) == 0,
@@ -106,7 +113,7 @@ public record Scenario(
         random.nextLong(2_500, 6_001),
         random.nextBoolean() ? 30_000 : random.nextLong(1_500, 5_000),
         random.nextInt(8) == 0,
-        kinds.stream().limit(drawLogUniform(random, 2, 20)).sorted().toList(),
+        enabledKinds,
         drawLogUniform(random, 150, 5_000) * (isLong ? 8 : 1),
         isLong ? random.nextLong(20_000, 150_000) : random.nextLong(4_000, 14_000));
   }

@@ -5,10 +5,12 @@ import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.testkit.grid.ChangeFile;
 import io.tieline.testkit.simulation.workload.GridModel;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,10 @@ final class TopologyChanges {
 
   /** Moves meters and transformers to other parents, in any site, once all are reachable. */
   void changeTopology(String site) {
+    if (context.random.nextBoolean()) {
+      startChange(site, this::applyChangeFile);
+      return;
+    }
     startChange(
         site,
         (admin, map) -> {
@@ -46,6 +52,32 @@ final class TopologyChanges {
                     return plan;
                   });
         });
+  }
+
+  /** Runs {@code topology apply --changes}. A file that moves only meters is planned in place. */
+  private CompletableFuture<?> applyChangeFile(AdminClient admin, ClusterMap map) {
+    List<Transformer> before = grid.listTransformers();
+    grid.moveRandomActors(context.random, map.listSiteNames(), context.random.nextInt(4) == 0);
+    var changes =
+        ChangeFile.createChanges(
+            before,
+            grid.listTransformers(),
+            map.listSiteNames(),
+            map.getSettings().applicationSettings());
+    TopologyEditor editor = new TopologyEditor(admin, map);
+    return admin.retryStep(
+        "apply the changes",
+        attempt ->
+            editor
+                .planChangesOnce(changes)
+                .thenCompose(plan -> {
+                  if (!plan.isEmpty()) {
+                    grid.recordTopology(plan.version());
+                  }
+                  return editor
+                      .commitPlanOnce(plan)
+                      .thenCompose(change -> editor.waitUntilFinished(plan, change));
+                }));
   }
 
   /** Applies one file on both {@code sides} of a cut at once. */

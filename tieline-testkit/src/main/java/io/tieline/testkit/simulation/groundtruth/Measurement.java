@@ -107,7 +107,8 @@ final class Measurement {
     // A conflict depends on the time of the attempt, so one without a reply may be saved.
     boolean mayHaveBeenResent = gateway.retriesInternally() && rejectedNs - sentNs > MIN_RESEND_NS;
     boolean hasUndecidedAttempt =
-        (rejectionCount < attemptCount || mayHaveBeenResent) && (mayConflict || resemblesCorrectedClock(rejectedNs));
+        (rejectionCount < attemptCount || mayHaveBeenResent)
+            && (mayConflict || resemblesCorrectedClock(rejectedNs));
     return sentNs <= timeNs
         && (rejectedNs == NEVER || acknowledgedNs != NEVER || mayBeLost || hasUndecidedAttempt);
   }

@@ -1,6 +1,8 @@
 package io.tieline.testkit.verification.fault;
 
 import io.tieline.admin.AdminSession;
+import io.tieline.api.Graph;
+import io.tieline.api.TopologyChanges;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
@@ -8,8 +10,10 @@ import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.testkit.grid.ChangeFile;
 import io.tieline.testkit.verification.history.Workload.WatchedView;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -54,8 +59,12 @@ public final class TopologyFaults {
    */
   void commitMove() throws IOException, InterruptedException {
     Collections.shuffle(transformers, random);
+    List<Transformer> before = List.copyOf(transformers);
+    // A file of changes is planned in place only if it lists few meters.
+    boolean listsChanges = random.nextBoolean();
+    int candidateCount = listsChanges ? transformers.size() / 3 : transformers.size();
     Map<List<String>, Integer> unpairedIndexes = new HashMap<>();
-    for (int index = 0; index < transformers.size(); index++) {
+    for (int index = 0; index < candidateCount; index++) {
       Transformer transformer = transformers.get(index);
       List<String> key =
           List.of(
@@ -71,7 +80,21 @@ public final class TopologyFaults {
         transformers.set(otherIndex, replaceMeters(transformers.get(otherIndex), transformer));
       }
     }
-    moveCompletion = commitTopology(admin, urls, new Topology(transformers));
+    moveCompletion =
+        listsChanges
+            ? commitChanges(before)
+            : commitTopology(admin, urls, new Topology(transformers));
+  }
+
+  private FaultScope.Step commitChanges(List<Transformer> before)
+      throws IOException, InterruptedException {
+    List<String> sites = before.stream().map(Transformer::site).distinct().sorted().toList();
+    TopologyChanges changes = ChangeFile.createChanges(before, transformers, sites, Map.of());
+    return commitPlan(
+        admin,
+        urls,
+        (client, editor) ->
+            client.retryStep("plan the changes", attempt -> editor.planChangesOnce(changes)));
   }
 
   /** Changes the cluster's topology to {@code topology}, and waits until that is finished. */
@@ -84,13 +107,26 @@ public final class TopologyFaults {
   private static FaultScope.Step commitTopology(
       AdminSession admin, List<String> urls, Topology topology)
       throws IOException, InterruptedException {
+    Graph target = GridGraph.build(topology);
+    return commitPlan(
+        admin,
+        urls,
+        (client, editor) ->
+            editor
+                .readTopology()
+                .thenApply(current -> TopologyPlanner.planChange(current, target)));
+  }
+
+  private static FaultScope.Step commitPlan(
+      AdminSession admin,
+      List<String> urls,
+      BiFunction<AdminClient, TopologyEditor, CompletableFuture<TopologyPlan>> planner)
+      throws IOException, InterruptedException {
     ClusterMap map = admin.fetchMap(urls);
     TopologyEditor editor =
         admin.runOperation(
             client -> CompletableFuture.completedFuture(new TopologyEditor(client, map)));
-    TopologyPlan plan =
-        TopologyPlanner.planChange(
-            admin.runOperation(client -> editor.readTopology()), GridGraph.build(topology));
+    TopologyPlan plan = admin.runOperation(client -> planner.apply(client, editor));
     if (plan.isEmpty()) {
       return () -> {};
     }

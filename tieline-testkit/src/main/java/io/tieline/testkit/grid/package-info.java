@@ -1,0 +1,2 @@
+/** Input files of the grid application. */
+package io.tieline.testkit.grid;
