@@ -29,8 +29,23 @@ The router took that partition's refusal for a move in progress and confirmed th
 a feed age of 97 ms, 470 ms after its last reading.
 
 A tombstone now answers `DEPARTED`, and such a reading holds back its feed. If the next look-up returns the same partition, the route stays
-outdated and the retries are delayed. Asking only owners would stall every look-up during an election, and was not built. By reasoning, the first
-reading on such a route still does not hold back the feed until the former owner has answered it.
+outdated and the retries are delayed. That left the first reading on such a route uncovered, and the opposite error: a follower in the new site could deny
+having the meter, which releases the feed there.
+
+| Option | Result |
+|---|---|
+| A route is untrusted until its owner has answered | Does not cover the denial, nor a former owner that never answers |
+| A follower answers for 200 ms after a heartbeat | The heartbeat may itself be old, and a move can be faster |
+| Only an owner answers, with a proof younger than an election timeout (chosen) | Covers both errors, and removed `Replica.isLagging`. The meters of a partition without an owner cannot be located, so a gateway that starts then confirms nothing in that site |
+
+## Seven seeds with a low feed age
+
+Traces of the router showed no wrong confirmation, which was the first guess. Printing each copy's proof did: five views had no feed time at all.
+
+- Edits, snapshots and rules publish rows, but only the owner's progress step regrouped them, and under a backlog that step waits for up to 150 ms. A view
+  that had just gained a meter kept the proof of its former feeds. Every publication now regroups. That fixed four seeds, and delayed a fifth.
+- A reader kept the feed time of an earlier proof whose owner time was 1 ms newer, although the row had since gained an older feed. A proof's own feed
+  time now wins. That fixed the other three.
 
 ## A meter that a rollback duplicates (open)
 
