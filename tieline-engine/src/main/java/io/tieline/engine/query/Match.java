@@ -26,12 +26,16 @@ public record Match(
 
     @Override
     public int compareTo(Rank other) {
-      if (severity != other.severity) {
-        return Long.compare(other.severity, severity);
+      return compareTo(other.severity, other.id);
+    }
+
+    int compareTo(long otherSeverity, CharSequence otherId) {
+      if (severity != otherSeverity) {
+        return Long.compare(otherSeverity, severity);
       }
-      return id.length() == other.id.length()
-          ? id.compareTo(other.id)
-          : id.length() - other.id.length();
+      return id.length() == otherId.length()
+          ? CharSequence.compare(id, otherId)
+          : id.length() - otherId.length();
     }
 
     WireWriter write(WireWriter output) {

@@ -62,8 +62,8 @@ public final class QueryPage {
     return lastRank == null || severity >= lastRank.severity();
   }
 
-  boolean canContain(Rank rank) {
-    return lastRank == null || rank.compareTo(lastRank) < 0;
+  boolean canContain(long severity, CharSequence id) {
+    return lastRank == null || lastRank.compareTo(severity, id) > 0;
   }
 
   void addMatch(Match match) {
@@ -90,7 +90,7 @@ public final class QueryPage {
     totalCount += input.readVarLong();
     topologyChanging |= input.readBoolean();
     for (Match match : input.readList(Match::read)) {
-      if (canContain(match.rank())) {
+      if (canContain(match.rank().severity(), match.rank().id())) {
         addMatch(match);
       }
     }

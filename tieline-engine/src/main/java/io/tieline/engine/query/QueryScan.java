@@ -17,10 +17,12 @@ import io.tieline.engine.query.Match.Rank;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.link.RowLayout;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Predicate;
 
-/** Evaluates a query on the actors that a walk visits in one partition. */
+/**
+ * Evaluates a query on the actors that a walk visits in one partition. Only an actor that enters
+ * the page is allocated for, because the collector's pauses delay events.
+ */
 final class QueryScan implements GraphWalk.Visitor {
   private record Declaration(int typeIndex, Query query) {}
 
@@ -36,6 +38,7 @@ final class QueryScan implements GraphWalk.Visitor {
   private final long[] viewRow = new long[RowLayout.MAX_LENGTH];
   private final Row viewFields = field -> viewRow[RowLayout.FIRST_FIELD + field];
   private final Candidate candidate = new Candidate();
+  private final StringBuilder id = new StringBuilder();
   private long wallClockOffsetMs;
 
   QueryScan(int partitionId, ActorGraph graph, QueryRequest request, QueryPage page) {
@@ -48,7 +51,7 @@ final class QueryScan implements GraphWalk.Visitor {
     viewTypeIndex = declaration.typeIndex();
     query = declaration.query();
     after = request.after();
-    search = request.search().toUpperCase(Locale.ROOT);
+    search = convertToUpperCase(new StringBuilder(request.search())).toString();
   }
 
   private static Declaration findDeclaration(ActorGraph graph, QueryRequest request) {
@@ -74,7 +77,8 @@ final class QueryScan implements GraphWalk.Visitor {
   @Override
   public boolean enterView(int view, List<Integer> path) {
     if (path.getLast() != viewTypeIndex
-        || (query.sourceFilter() == null && !matchesSearch(views.getNode(view).address().id()))) {
+        || (query.sourceFilter() == null
+            && !matchesSearch(id.replace(0, id.length(), views.getNode(view).address().id())))) {
       return false;
     }
     views.readPublishedRow(view, viewRow);
@@ -90,14 +94,16 @@ final class QueryScan implements GraphWalk.Visitor {
       return;
     }
     Input source = graph.readSource(handle);
-    if (!filter.test(source) || !(search.isEmpty() || matchesSearch(sources.getId(handle)))) {
+    if (!filter.test(source) || !(search.isEmpty() || matchesSearch(readId(handle)))) {
       return;
     }
     page.totalCount++;
     candidate.selectActor(sources.getView(handle), source);
     long severity = query.severity().applyAsLong(candidate);
     // Most sources are outside the page by their severity alone, and need no decoded id.
-    if (severity <= after.severity() && page.canContain(severity)) {
+    if (severity <= after.severity()
+        && page.canContain(severity)
+        && isOnPage(severity, readId(handle))) {
       candidate.addSourceTimes(handle);
       addCandidate(graph.getSourceAddress(handle), severity);
     }
@@ -107,31 +113,47 @@ final class QueryScan implements GraphWalk.Visitor {
   public void leaveView(int view) {
     if (query.sourceFilter() == null) {
       page.totalCount++;
-      addCandidate(views.getNode(view).address(), query.severity().applyAsLong(candidate));
+      ActorAddress address = views.getNode(view).address();
+      long severity = query.severity().applyAsLong(candidate);
+      if (isOnPage(severity, address.id())) {
+        addCandidate(address, severity);
+      }
     }
   }
 
-  private boolean matchesSearch(String id) {
-    return search.isEmpty() || id.toUpperCase(Locale.ROOT).contains(search);
+  private StringBuilder readId(int handle) {
+    id.setLength(0);
+    sources.appendId(handle, id);
+    return id;
+  }
+
+  private static StringBuilder convertToUpperCase(StringBuilder text) {
+    for (int index = 0; index < text.length(); index++) {
+      text.setCharAt(index, Character.toUpperCase(text.charAt(index)));
+    }
+    return text;
+  }
+
+  private boolean matchesSearch(StringBuilder text) {
+    return convertToUpperCase(text).indexOf(search) >= 0;
+  }
+
+  private boolean isOnPage(long severity, CharSequence actorId) {
+    return after.compareTo(severity, actorId) < 0 && page.canContain(severity, actorId);
   }
 
   private void addCandidate(ActorAddress address, long severity) {
-    Rank rank = new Rank(severity, address.id());
-    if (rank.compareTo(after) > 0 && page.canContain(rank)) {
-      page.addMatch(
-          new Match(
-              rank,
-              address.type(),
-              partitionId,
-              query.sinceUnixMs().applyAsLong(candidate),
-              query.sourceFilter() == null
-                  ? ""
-                  : views.getNode(candidate.view).address().toString(),
-              candidate.lostFeedName,
-              query.columns().stream()
-                  .map(column -> column.value().applyAsLong(candidate))
-                  .toList()));
-    }
+    page.addMatch(
+        new Match(
+            new Rank(severity, address.id()),
+            address.type(),
+            partitionId,
+            query.sinceUnixMs().applyAsLong(candidate),
+            query.sourceFilter() == null ? "" : views.getNode(candidate.view).address().toString(),
+            candidate.lostFeedName,
+            query.columns().stream()
+                .map(column -> column.value().applyAsLong(candidate))
+                .toList()));
   }
 
   /** A flyweight that shows the selected view or source to the application. */

@@ -81,6 +81,18 @@ final class SourceIds {
     return new String(keys, getIdOffset(handle), getIdLength(handle), StandardCharsets.UTF_8);
   }
 
+  /** Appends the id to {@code text}. An ASCII id needs no allocation. */
+  void appendId(int handle, StringBuilder text) {
+    int end = getIdOffset(handle) + getIdLength(handle);
+    for (int index = getIdOffset(handle); index < end; index++) {
+      if (keys[index] < 0) {
+        text.append(new String(keys, index, end - index, StandardCharsets.UTF_8));
+        return;
+      }
+      text.append((char) keys[index]);
+    }
+  }
+
   int getTypeIndex(int handle) {
     return keys[keyOffsets[handle] + 1] & 0xFF;
   }

@@ -92,6 +92,11 @@ public final class SourceTable {
     return count;
   }
 
+  /** Appends the source's id to {@code text}. */
+  public void appendId(int handle, StringBuilder text) {
+    ids.appendId(handle, text);
+  }
+
   public String getId(int handle) {
     return ids.getId(handle);
   }
