@@ -325,6 +325,11 @@ final class CopyTable extends ObservableRowTable {
   }
 
   @Override
+  public long getRowHistoryId(int slot) {
+    return getCopy(slot).historyId;
+  }
+
+  @Override
   public int readRow(int slot, long[] destination) {
     return rows.readRow(slot, destination);
   }

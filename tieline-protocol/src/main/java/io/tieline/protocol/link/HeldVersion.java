@@ -24,7 +24,7 @@ public record HeldVersion(long historyId, long version, boolean moved) {
   }
 
   /** Returns whether a proof from one of the histories also holds for later rows of the other. */
-  static boolean sharesLineage(long historyId, long otherHistoryId) {
+  public static boolean sharesLineage(long historyId, long otherHistoryId) {
     return ((historyId ^ otherHistoryId) & LINEAGE_MASK) == 0;
   }
 

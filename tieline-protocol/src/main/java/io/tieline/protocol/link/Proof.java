@@ -14,15 +14,23 @@ import java.util.function.LongUnaryOperator;
  * @param estimatedWallClockMs if a time is missing, the logged wall-clock time of the last proof;
  *     otherwise, or if unknown, 0
  * @param reason the dependency that limits {@code timeNs}
+ * @param retention what a reader may keep of an earlier proof
  */
 public record Proof(
-    long timeNs, long feedTimeNs, boolean hasFeeds, long estimatedWallClockMs, StaleReason reason) {
-  public static final long NO_TIME = Long.MIN_VALUE;
+    long timeNs, long feedTimeNs, boolean hasFeeds, long estimatedWallClockMs, StaleReason reason, Retention retention) {
+ public static final long NO_TIME = Long.MIN_VALUE;
   public static final Proof NONE = new Proof(NO_TIME, 0, StaleReason.OWNER_UNREACHABLE);
 
   public Proof {
+ hasFeeds |= retention == Retention.OWNER_TIME;
     feedTimeNs = hasFeeds ? Math.min(feedTimeNs, timeNs) : timeNs;
     estimatedWallClockMs = feedTimeNs == NO_TIME ? estimatedWallClockMs : 0;
+  }
+
+  /** Creates a proof whose retention is limited only by a feed without a time or an estimate. */
+  public Proof(long timeNs, long feedTimeNs, boolean hasFeeds, long estimatedWallClockMs, StaleReason reason) {
+    this(timeNs, feedTimeNs, hasFeeds, estimatedWallClockMs, reason,
+        hasFeeds && feedTimeNs == NO_TIME && estimatedWallClockMs == 0 ? Retention.OWNER_TIME : Retention.BOTH_TIMES);
   }
 
   /** Creates the proof of a row without feeds. */
@@ -52,49 +60,49 @@ public record Proof(
         Math.min(feedTimeNs, other.feedTimeNs),
         hasFeeds || other.hasFeeds,
         otherHasOlderEstimate ? other.estimatedWallClockMs : estimatedWallClockMs,
-        otherIsOlder ? other.reason : reason);
+        otherIsOlder ? other.reason : reason, retention.combineWith(other.retention));
   }
 
   /**
-   * Returns whether {@code earlier}, a proof of the same row, is newer or has the feed time that
-   * this one lacks. Its feed time alone replaces only an estimate, since the row may have new
-   * feeds.
+   * Returns whether {@code earlier}, a proof of the same row, has a time that this one lacks and may retain. {@link #NONE} also lacks the row's retention.
    */
   boolean isImprovedBy(Proof earlier) {
-    return earlier.timeNs > timeNs || (estimatedWallClockMs != 0 && earlier.hasFeedTime());
+    return switch (retention) {
+      case BOTH_TIMES -> earlier.timeNs > timeNs
+          || (estimatedWallClockMs != 0 && earlier.hasFeedTime())
+          || (earlier.retention != retention && equals(NONE));
+      case OWNER_TIME -> earlier.timeNs > timeNs;
+      case NONE -> false;
+    };
   }
 
   /** Returns this proof, with the times of {@code earlier} if {@link #isImprovedBy} holds. */
   public Proof retainTimes(Proof earlier) {
-    return isImprovedBy(earlier)
-        ? new Proof(
-            Math.max(timeNs, earlier.timeNs),
-            hasUnconfirmedFeed() ? NO_TIME : earlier.feedTimeNs,
-            hasFeeds || earlier.hasFeeds,
-            hasUnconfirmedFeed() ? 0 : earlier.estimatedWallClockMs,
-            reason)
-        : this;
+    if (!isImprovedBy(earlier)) {
+      return this;
+    }
+    Proof feedProof = retention == Retention.BOTH_TIMES ? earlier : this;
+    return new Proof(Math.max(timeNs, earlier.timeNs), feedProof.feedTimeNs, hasFeeds || earlier.hasFeeds,
+        feedProof.estimatedWallClockMs, reason, retention.combineWith(earlier.retention));
   }
 
-  /** Returns whether the row has a new feed, which no earlier proof covers. */
-  public boolean hasUnconfirmedFeed() {
-    return hasFeeds && !hasFeedTime() && estimatedWallClockMs == 0;
+  public Proof withRetention(Retention newRetention) {
+    return newRetention == retention ? this : new Proof(timeNs, feedTimeNs, hasFeeds, estimatedWallClockMs, reason, newRetention);
   }
 
   public Proof withReason(StaleReason newReason) {
     return newReason == reason
         ? this
-        : new Proof(timeNs, feedTimeNs, hasFeeds, estimatedWallClockMs, newReason);
+        : new Proof(timeNs, feedTimeNs, hasFeeds, estimatedWallClockMs, newReason, retention);
   }
 
   /**
-   * Returns whether either time is older than that of {@code other}. An unconfirmed feed is the
-   * oldest.
+   * Returns whether either time is older than that of {@code other}, or the retention is stricter.
    */
-  boolean hasOlderTime(Proof other) {
+  public boolean hasOlderTime(Proof other) {
     return timeNs < other.timeNs
         || feedTimeNs < other.feedTimeNs
-        || (hasUnconfirmedFeed() && !other.hasUnconfirmedFeed());
+        || retention.compareTo(other.retention) > 0;
   }
 
   Proof convertTimes(LongUnaryOperator converter) {
@@ -103,12 +111,9 @@ public record Proof(
             converter.applyAsLong(timeNs),
             hasFeedTime() ? converter.applyAsLong(feedTimeNs) : NO_TIME,
             hasFeeds,
-            estimatedWallClockMs,
-            reason)
-        : this;
-  }
+            estimatedWallClockMs, reason, retention) : this; }
 
-  Proof shiftTime(long offsetNs) {
+ Proof shiftTime(long offsetNs) {
     return offsetNs == 0 ? this : convertTimes(originalNs -> originalNs + offsetNs);
   }
 }

@@ -31,14 +31,9 @@ final class ProofGroup {
     this.retainedProof = retainedProof;
   }
 
-  /** Returns whether {@code retained} says more than {@code current} and may stand in for it. */
-  static boolean isBetter(Proof retained, Proof current) {
-    return current.isImprovedBy(retained) && current.reason() != StaleReason.TOPOLOGY_CHANGING;
-  }
-
   Proof selectProof() {
     Proof retained = retainedProof;
-    return retained != null && isBetter(retained, source.proof)
+    return retained != null
         ? source.proof.retainTimes(retained)
         : source.proof;
   }
@@ -46,12 +41,6 @@ final class ProofGroup {
   /** Updates {@link #proof}. Without a path to the owner, that is the reason for its age. */
   void refreshProof(boolean ownerReachable) {
     Proof selected = selectProof();
-    StaleReason reason = source.proof.reason();
-    if (reason == StaleReason.TOPOLOGY_CHANGING && retainedProof != null) {
-      retainedProof = Proof.NONE;
-    } else if (reason != StaleReason.TOPOLOGY_CHANGING && !ownerReachable) {
-      reason = StaleReason.OWNER_UNREACHABLE;
-    }
-    proof = selected.withReason(reason);
+    proof = ownerReachable ? selected : selected.withReason(StaleReason.OWNER_UNREACHABLE);
   }
 }

@@ -50,7 +50,7 @@ final class ProofGroups {
   }
 
   private ProofGroup selectGroup(@Nullable ProofGroup previous, ProofSource source) {
-    if (previous == null || !ProofGroup.isBetter(previous.selectProof(), source.proof)) {
+    if (previous == null || !source.proof.isImprovedBy(previous.selectProof())) {
       if (source.plainGroup == null) {
         source.plainGroup = createGroup(source, null);
       }

@@ -66,6 +66,11 @@ public interface RowTable {
 
   long getVersion(int slot);
 
+  /** Returns the history to which the version of a present row belongs. */
+  default long getRowHistoryId(int slot) {
+    return getHistoryId();
+  }
+
   /** At an owner, returns the history of all rows. When it changes, every version increases. */
   default long getHistoryId() {
     return 0;

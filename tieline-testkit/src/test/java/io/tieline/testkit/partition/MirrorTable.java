@@ -24,7 +24,10 @@ final class MirrorTable extends ObservableRowTable {
     }
   }
 
-  private final RowColumns rows = new RowColumns();
+  /** The history of all rows. */
+long historyId;
+
+private final RowColumns rows = new RowColumns();
   private int[] proofGroups = {};
   private final List<Copy> copies = new ArrayList<>();
   private final Map<ActorAddress, Integer> slots = new HashMap<>();
@@ -97,6 +100,11 @@ final class MirrorTable extends ObservableRowTable {
   }
 
   @Override
+public long getHistoryId() {
+return historyId;
+}
+
+@Override
   public long getVersion(int slot) {
     return Math.max(0, rows.getVersion(slot));
   }

@@ -1,4 +1,10 @@
 package io.tieline.testkit.partition;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
+import java.util.Arrays;
+import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.link.Proof;
 
 import static io.tieline.protocol.link.ViewStatus.FRESH;
 import static io.tieline.protocol.link.ViewStatus.STALE;
@@ -134,6 +140,54 @@ class RemoteInputTest {
     assertThat(explain(1, "transformer/B").causes().getLast().message())
         .contains("lost feed gateway", "MB");
     assertThat(explain(1, "transformer/A").kind()).isEqualTo(Kind.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rolledBackInputEndsEveryEarlierProof(boolean parentFailsOver) {
+    MirrorTable mirror = cluster.getMirror(1);
+    long[] oldRow = new long[RowLayout.MAX_LENGTH];
+    oldRow = Arrays.copyOf(oldRow, mirror.readRow(0, oldRow));
+    cluster.save(createReading("MB", 2, 4_000));
+    cluster.runForMs(100);
+    Proof earlier = cluster.read("region/RA").proof();
+
+    cluster.cutPartitionIds.add(1);
+    mirror.historyId = 1L << 40;
+    mirror.setRow(0, mirror.getVersion(0) + 1, oldRow, 0);
+    mirror.setProofs(Map.of(0, new Proof(Proof.NO_TIME, 1, StaleReason.INPUT_UNREACHABLE)));
+    cluster.runForMs(20);
+    if (parentFailsOver) {
+      cluster.getPartition(0).failOver();
+      cluster.runForMs(20);
+    }
+
+    Read region = cluster.read("region/RA");
+    assertThat(region.value()).containsEntry("power_w", 21L);
+    assertThat(region.proof().retainTimes(earlier).hasTime()).isFalse();
+
+    cluster.cutPartitionIds.clear();
+    cluster.runForMs(200);
+    assertThat(cluster.read("region/RA").status()).isEqualTo(FRESH);
+    earlier = cluster.read("region/RA").proof();
+    cluster.getPartition(0).failOver();
+    cluster.runForMs(10);
+    assertThat(cluster.read("region/RA").proof().retainTimes(earlier).hasTime()).isTrue();
+  }
+
+  @Test
+  void newFeedOfAnInputEndsTheEarlierFeedTimeAcrossAFailover() {
+    Proof earlier = cluster.read("region/RA").proof();
+    cluster.save("gateway", List.of(cluster.createCurrentReading("MB", 2, 4_000)));
+    cluster.runForMs(40);
+    cluster.cutPartitionIds.add(1);
+    cluster.getPartition(0).failOver();
+    cluster.runForMs(20);
+
+    Read region = cluster.read("region/RA");
+    assertThat(region.value()).containsEntry("power_w", 4_001L);
+    assertThat(region.proof().retainTimes(earlier).timeNs()).isEqualTo(earlier.timeNs());
+    assertThat(region.proof().retainTimes(earlier).hasFeedTime()).isFalse();
   }
 
   private Explanation explain(int partitionId, String view) {

@@ -1,4 +1,5 @@
 package io.tieline.testkit.partition;
+import io.tieline.protocol.link.Proof;
 
 import static io.tieline.protocol.link.ViewStatus.DEGRADED;
 import static io.tieline.protocol.link.ViewStatus.FRESH;
@@ -210,6 +211,32 @@ class SilenceAndFeedTest {
     cluster.runForMs(20);
     assertThat(cluster.read("transformer/T1").status()).isEqualTo(FRESH);
     assertThat(cluster.read("transformer/T1").version()).isEqualTo(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "existing"})
+  void feedThatTookAMeterBeforeAFailoverInheritsNoFeedTime(String feed) {
+    runFeed("existing", "M2", 300);
+    runFeed("former", "M1", 400);
+    Proof earlier = cluster.read("transformer/T1").proof();
+    cluster.save(feed, List.of(cluster.createCurrentReading("M1", ++sequence, 200)));
+    partition.deposeLeader();
+    electLeaderAndWait();
+
+    assertThat(cluster.read("transformer/T1").proof().retainTimes(earlier).hasFeedTime()).isFalse();
+    cluster.runForMs(1_000);
+    assertThat(cluster.read("transformer/T1").proof().retainTimes(earlier).hasFeedTime()).isFalse();
+  }
+
+  @Test
+  void feedThatConfirmedItsMetersKeepsItsFeedTimeAcrossAFailover() {
+    runFeed("gateway", "M1", 400);
+    Proof earlier = cluster.read("transformer/T1").proof();
+    partition.restartFollowerFromSnapshot();
+    partition.deposeLeader();
+    electLeaderAndWait();
+
+    assertThat(cluster.read("transformer/T1").proof().retainTimes(earlier).feedTimeNs()).isEqualTo(earlier.feedTimeNs());
   }
 
   @Test

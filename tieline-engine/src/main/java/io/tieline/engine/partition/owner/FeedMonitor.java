@@ -1,4 +1,5 @@
 package io.tieline.engine.partition.owner;
+import io.tieline.protocol.link.Retention;
 
 import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.engine.partition.explain.FeedSummary.State;
@@ -88,9 +89,23 @@ final class FeedMonitor {
     /** When this owner last proposed to restore the feed. */
     private long restoredNs = Proof.NO_TIME;
 
+    /** The newest {@link Feed#getJoinNumber} that this owner has seen, first at {@link #joinNs}. */
+    private long joinNumber;
+
+    private long joinNs;
+
     FeedProof(long firstSeenNs, long firstDeadlineNs) {
       this.firstDeadlineNs = firstDeadlineNs;
       this.firstSeenNs = firstSeenNs;
+    }
+
+    /** Returns whether the log lacks a confirmation from after {@link #joinNs}. */
+    boolean checkJoin(Feed feed, long nowNs) {
+      if (joinNumber != feed.getJoinNumber()) {
+        joinNumber = feed.getJoinNumber();
+        joinNs = nowNs;
+      }
+      return joinNumber != 0;
     }
   }
 
@@ -317,15 +332,16 @@ final class FeedMonitor {
         referenceNs == Proof.NO_TIME
             ? Proof.NO_TIME
             : Math.max(proof.firstSeenNs, referenceNs + scaleTimeoutNs(MAX_LEAD_PERCENT));
+    boolean joinPending = proof.checkJoin(feed, log.getNowNs());
     // A new or transit feed has no estimate, so that readers retain no earlier feed time for it.
-    long unconfirmedEstimateMs = proof.firstSeenNs == Proof.NO_TIME ? inheritedProofWallClockMs : 0;
+    long unconfirmedEstimateMs = proof.firstSeenNs == Proof.NO_TIME && !joinPending ? inheritedProofWallClockMs : 0;
     long estimateMs = feed.isLost() ? feed.getProofWallClockMs() : unconfirmedEstimateMs;
-    return new Proof(
-        feed.isLost() && !unpublishedLosses.contains(feed.getName()) ? Long.MAX_VALUE : limitNs,
+    Proof result = new Proof( feed.isLost() && !unpublishedLosses.contains(feed.getName()) ? Long.MAX_VALUE : limitNs,
         proof.provenNs,
         true,
         feed.isTransitFeed() ? 0 : estimateMs,
         StaleReason.FEED_BEHIND);
+ return joinPending ? result.withRetention(Retention.OWNER_TIME) : result;
   }
 
   long getRestoredNs(int feedId) {
@@ -377,6 +393,9 @@ final class FeedMonitor {
       if (canMerge(feed)) {
         ActorGraph.writeFeedStatus(
             output, feed.getName(), FeedStatus.MERGED, feed.getReleaseVersion());
+      }
+      if (proof.checkJoin(feed, log.getNowNs()) && getPublishedNs(proof) > proof.joinNs) {
+        ActorGraph.writeFeedStatus(output, feed.getName(), FeedStatus.JOIN_CONFIRMED, proof.joinNumber);
       }
       boolean lost = isExpired(proof) || (feed.isLost() && !proof.restorable);
       if (lost != feed.isLost()) {

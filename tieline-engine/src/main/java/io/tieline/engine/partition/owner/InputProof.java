@@ -1,4 +1,6 @@
 package io.tieline.engine.partition.owner;
+import java.util.EnumMap;
+import io.tieline.protocol.link.Retention;
 
 import io.tieline.engine.partition.owner.InputTable.Group;
 import io.tieline.protocol.link.Proof;
@@ -13,14 +15,20 @@ final class InputProof {
 
   private final int number;
   private final Map<Group, Integer> inputCounts = new LinkedHashMap<>();
-  private Proof applied;
+  
+/** The number of inputs with each {@link Retention} that is not the default. */
+private final Map<Retention, Integer> retentionCounts = new EnumMap<>(Retention.class);
+
+private final Proof loggedEstimate;
+private Proof applied;
   private Proof captured;
 
   /** {@code number} is dense among the partition's instances. */
   InputProof(int number, long estimatedWallClockMs) {
     this.number = number;
-    applied = new Proof(Proof.NO_TIME, estimatedWallClockMs, StaleReason.INPUT_UNREACHABLE);
-    captured = applied;
+    loggedEstimate = new Proof(Proof.NO_TIME, estimatedWallClockMs, StaleReason.INPUT_UNREACHABLE);
+    applied = loggedEstimate;
+captured = applied;
   }
 
   int getNumber() {
@@ -36,7 +44,17 @@ final class InputProof {
     inputCounts.merge(group, delta, (count, added) -> count + added == 0 ? null : count + added);
   }
 
-  /** Combines the captured proofs of the groups. The owners' time never decreases. */
+  /** Records that one input's retention has changed. A stricter one applies immediately. */
+  void replaceRetention(Retention oldRetention, Retention retention) {
+    retentionCounts.computeIfPresent(oldRetention, (key, count) -> count == 1 ? null : count - 1);
+    if (retention != Retention.BOTH_TIMES) {
+      retentionCounts.merge(retention, 1, Integer::sum);
+      applied = applied.withRetention(applied.retention().combineWith(retention));
+      captured = captured.withRetention(captured.retention().combineWith(retention));
+    }
+  }
+
+  /** Combines the captured proofs of the groups, and the times that their retention keeps. */
   void capture(long nowNs) {
     Group oldest = null;
     Proof combined = null;
@@ -52,19 +70,25 @@ final class InputProof {
     boolean keepsReason =
         oldest.proof.reason() != StaleReason.OWNER_UNREACHABLE
             && nowNs - oldest.table.lastUpdateNs < LIVE_TABLE_NS;
+    Retention retention = Retention.BOTH_TIMES;
+    for (Retention inputRetention : retentionCounts.keySet()) {
+      retention = retention.combineWith(inputRetention);
+    }
     if (!combined.hasTime()) {
       // The logged estimate covers inputs whose table has no proof at all.
-      combined = applied;
+      combined = retention == Retention.BOTH_TIMES ? applied : loggedEstimate;
       for (Group group : inputCounts.keySet()) {
-        if (group.proof.hasUnconfirmedFeed()) {
+        if (group.proof.retention() != Retention.BOTH_TIMES) {
           combined = combined.combineWith(group.proof);
         }
       }
     }
-    captured =
-        combined
-            .retainTimes(applied)
+    captured = combined.withRetention(retention).retainTimes(applied)
             .withReason(keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
+    if (captured.hasOlderTime(applied)) {
+      // The rows of a sweep can be published before its last entry is applied.
+      applied = captured.combineWith(applied);
+    }
   }
 
   boolean hasChanged() {

@@ -1,4 +1,5 @@
 package io.tieline.engine.partition.owner;
+import io.tieline.protocol.link.Retention;
 
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;
@@ -78,14 +79,15 @@ final class InputTable implements RowTable.Listener {
     return groups.get(number + 1);
   }
 
-  /** Captures the proof of each group that has members, and returns whether a status changed. */
+  /** Captures the proof of each group that has members, and returns whether a status or retention changed. */
   boolean captureProofs() {
     boolean statusChanged = false;
     for (Group group : groups) {
       if (group.memberCount == 0) {
         continue;
       }
-      group.proof = group.number < 0 ? Proof.NONE : rows.getProof(group.number);
+      Retention oldRetention = group.proof.retention();
+group.proof = group.number < 0 ? Proof.NONE : rows.getProof(group.number);
       Status status;
       if (group.proof.hasTime()) {
         group.lastProvenNs = group.proof.timeNs();
@@ -93,7 +95,7 @@ final class InputTable implements RowTable.Listener {
       } else {
         status = log.isExpired(group.lastProvenNs) ? Status.STALE : Status.UNKNOWN;
       }
-      statusChanged |= status != group.status;
+      statusChanged |= status != group.status || group.proof.retention() != oldRetention;
       group.status = status;
     }
     return statusChanged;

@@ -1,4 +1,6 @@
 package io.tieline.engine.partition.owner;
+import io.tieline.protocol.link.HeldVersion;
+import io.tieline.protocol.link.Retention;
 
 import io.tieline.engine.partition.owner.InputTable.Group;
 import io.tieline.engine.partition.owner.InputTable.Status;
@@ -49,6 +51,9 @@ final class RemoteInputs {
   /** The inputs whose table has another row than the log, at a version that is not higher. */
   private final BitSet divergentViews = new BitSet();
 
+  /** The inputs whose retention is {@link Retention#NONE}, which a later proof ends. */
+  private final BitSet rolledBackViews = new BitSet();
+
   private final InputCodec codec;
   private final WireWriter records = new WireWriter();
   private final long[] row = new long[RowLayout.MAX_LENGTH];
@@ -56,6 +61,7 @@ final class RemoteInputs {
   // By view index.
   private final int[] slots;
   private final Group[] groups;
+private final Retention[] retentions;
 
   /**
    * The version of the row that this owner last proposed, whose successors are logged as deltas.
@@ -63,6 +69,10 @@ final class RemoteInputs {
   private final long[] proposedVersions;
 
   private final InputProof[] proofsByView;
+
+  
+  /** No input has changed its lineage after this time. */
+  private long lineageChangeNs;
 
   private boolean sweepInFlight;
   private boolean sweepRequested;
@@ -90,6 +100,9 @@ final class RemoteInputs {
 
     slots = new int[views.getCount()];
     groups = new Group[views.getCount()];
+retentions = new Retention[views.getCount()];
+Arrays.fill(retentions, Retention.BOTH_TIMES);
+lineageChangeNs = log.getStartNs();
     proposedVersions = new long[views.getCount()];
     Arrays.fill(proposedVersions, Copy.NO_VERSION);
     proofsByView = new InputProof[views.getCount()];
@@ -127,7 +140,8 @@ final class RemoteInputs {
     slots[view] = table.rows.acquire(node.address());
     table.addInput(slots[view], view);
     joinGroup(view, table.findGroup(slots[view]), log.getNowNs());
-    remoteViews.set(view);
+    setRetention(view, views.getRetention(view));
+remoteViews.set(view);
     changedViews.set(view);
   }
 
@@ -171,6 +185,7 @@ final class RemoteInputs {
     sweepScheduled = false;
     sweepRequested = false;
     changedViews.or(divergentViews);
+changedViews.or(rolledBackViews);
 
     for (int view = changedViews.nextSetBit(0);
         view >= 0;
@@ -246,7 +261,8 @@ final class RemoteInputs {
     while (view >= 0) {
       for (int count = 0; view >= 0 && count < InputCodec.BLOCK_VIEW_COUNT; count++) {
         addRowRecord(view);
-        if (statusCheckViews.get(view)) {
+addRetentionRecord(view);
+if (statusCheckViews.get(view)) {
           addStatusRecord(view);
         }
         view = changedViews.nextSetBit(view + 1);
@@ -283,6 +299,36 @@ final class RemoteInputs {
       }
       // An unchanged version could not show whether the entry was applied.
       proposedVersions[view] = version == loggedVersion ? Copy.NO_VERSION : version;
+    }
+  }
+
+  /**
+   * A row of another lineage may lack events that earlier proofs vouch for, until it has a proof
+   * from after all of those. The record is in the entry of the row, so every later owner has both.
+   */
+  private void addRetentionRecord(int view) {
+    Group group = groups[view];
+    if (group.number < 0) {
+      return;
+    }
+    long historyId = group.table.rows.getRowHistoryId(slots[view]);
+    boolean lineageChanged = !HeldVersion.sharesLineage(historyId, views.getHistoryId(view));
+    if (lineageChanged) {
+      lineageChangeNs = log.getNowNs();
+    }
+    boolean rolledBack = lineageChanged || (rolledBackViews.get(view) && group.proof.timeNs() <= lineageChangeNs);
+    setRetention(view, rolledBack ? Retention.NONE : group.proof.retention());
+    if (lineageChanged || retentions[view] != views.getRetention(view)) {
+      codec.addRetention(view, historyId, retentions[view]);
+    }
+  }
+
+  private void setRetention(int view, Retention retention) {
+    Retention oldRetention = retentions[view];
+    if (retention != oldRetention) {
+      retentions[view] = retention;
+      rolledBackViews.set(view, retention == Retention.NONE);
+      views.getNode(view).parents().forEachInt(parent -> proofsByView[parent].replaceRetention(oldRetention, retention));
     }
   }
 

@@ -1,4 +1,5 @@
 package io.tieline.engine.partition.state;
+import io.tieline.protocol.link.HeldVersion;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
@@ -280,6 +281,9 @@ public final class ActorGraph {
    */
   void startHistory(long index, long historyId, long minimumVersion, long clockFloor) {
     entries.catchUp();
+    if (!HeldVersion.sharesLineage(history.getId(), historyId)) {
+      feeds.rejoinAllFeeds();
+    }
     versionOffset =
         history.startNext(historyId, getNewestVersion(), minimumVersion, clockFloor) - index;
     resetVersions(index);

@@ -17,7 +17,11 @@ public enum FeedStatus {
    * The released sources of a transit feed return to their feed. The record has the release version
    * instead of a time, and has no effect after a later release.
    */
-  MERGED;
+  MERGED,
+  /**
+   * The feed has confirmed since a source last joined it. The record has the join number instead of a time, and has no effect after a later join.
+   */
+  JOIN_CONFIRMED;
 
   static final FeedStatus[] VALUES = values();
 }

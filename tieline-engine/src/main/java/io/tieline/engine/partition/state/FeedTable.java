@@ -1,4 +1,5 @@
 package io.tieline.engine.partition.state;
+import java.util.Objects;
 
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.runtime.wire.WireReader;
@@ -40,8 +41,9 @@ public final class FeedTable {
     private boolean lost;
     private long proofWallClockMs;
     long releaseVersion;
+ long joinNumber;
 
-    private Feed(int id, String name) {
+ private Feed(int id, String name) {
       this.id = id;
       this.name = name;
     }
@@ -66,6 +68,11 @@ public final class FeedTable {
     /** Returns the version of a transit feed's last release; 0 if no source waits to return. */
     public long getReleaseVersion() {
       return releaseVersion;
+    }
+
+    /** Identifies the last time that a source joined the feed; 0 once it has confirmed since. */
+    public long getJoinNumber() {
+      return joinNumber;
     }
 
     /** Returns the number of this partition's sources that are behind the feed. */
@@ -93,6 +100,7 @@ public final class FeedTable {
 
   private final List<@Nullable Feed> feedsById = new ArrayList<>();
   private final Map<String, Feed> feedsByName = new HashMap<>();
+ private long lastJoinNumber;
 
   FeedTable() {
     feedsById.add(null);
@@ -175,7 +183,14 @@ public final class FeedTable {
     if (feedId != NO_FEED) {
       members.addSource(feedId, handle);
       addReferences(feedId, 1);
+      Objects.requireNonNull(findFeed(feedId)).joinNumber = ++lastJoinNumber;
     }
+  }
+
+  /** Treats every source as new to its feed, after a loss of events that the feeds had confirmed. */
+  void rejoinAllFeeds() {
+    lastJoinNumber++;
+    feedsByName.values().forEach(feed -> feed.joinNumber = lastJoinNumber);
   }
 
   /** Changes the number of references to a feed, and removes it if none remains. */
@@ -198,23 +213,25 @@ public final class FeedTable {
   }
 
   void writeSnapshot(WireWriter output) {
-    output.writeVarLong(feedsByName.size());
+    output.writeVarLong(lastJoinNumber).writeVarLong(feedsByName.size());
     for (Feed feed : feedsById) {
       if (feed != null) {
         output.writeVarLong(feed.id).writeString(feed.name).writeVarLong(feed.sourceCount);
         output.writeBoolean(feed.lost).writeVarLong(feed.proofWallClockMs);
-        output.writeVarLong(feed.releaseVersion);
+        output.writeVarLong(feed.releaseVersion).writeVarLong(feed.joinNumber);
       }
     }
   }
 
   /** Fills an empty table. */
   void restoreSnapshot(WireReader input, int formatVersion) {
+ lastJoinNumber = formatVersion > 1 ? input.readVarLong() : 0;
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       Feed feed = addFeed(input.readIndex(ID_LIMIT), input.readString());
       feed.sourceCount = input.readVarInt();
       feed.setStatus(input.readBoolean(), input.readVarLong());
       feed.releaseVersion = formatVersion > 1 ? input.readVarLong() : 0;
+ feed.joinNumber = formatVersion > 1 ? input.readVarLong() : 0;
     }
   }
 }

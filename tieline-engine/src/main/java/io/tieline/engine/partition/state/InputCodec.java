@@ -1,4 +1,5 @@
 package io.tieline.engine.partition.state;
+import io.tieline.protocol.link.Retention;
 
 import static io.tieline.engine.partition.state.ViewTable.ROW;
 
@@ -14,7 +15,7 @@ import io.tieline.runtime.wire.WireWriter;
  * applied.
  */
 public final class InputCodec {
-  /** The limit on the number of views in a block; each may have two records. */
+  /** The limit on the number of views in a block; each may have three records. */
   public static final int BLOCK_VIEW_COUNT = 32;
 
   /** {@link RowLayout#FIRST_FIELD} in the rows of format version 1. */
@@ -24,12 +25,14 @@ public final class InputCodec {
   private static final int KIND_FRESH = 1;
   private static final int KIND_STALE = 2;
   private static final int KIND_PROVEN = 3;
-  private static final int KIND_BITS = 2;
+  private static final int KIND_RETENTION = 4;
+private static final int KIND_BITS = 3;
+private static final int V1_KIND_BITS = 2;
 
   private final ViewTable views;
 
   /** The view and the kind of each record of the present block. */
-  private final int[] headers = new int[2 * BLOCK_VIEW_COUNT];
+  private final int[] headers = new int[3 * BLOCK_VIEW_COUNT];
 
   private final WireWriter payloads = new WireWriter();
   private final long[] oldRow = new long[RowLayout.MAX_LENGTH];
@@ -78,6 +81,12 @@ public final class InputCodec {
     payloads.writeVarLong(proofWallClockMs);
   }
 
+  /** Records what the readers of an input's parents may retain, for an owner without a link. */
+  public void addRetention(int view, long historyId, Retention retention) {
+    addHeader(view, KIND_RETENTION);
+    payloads.writeLong(historyId).writeByte(retention.ordinal());
+  }
+
   /** Records that an owned view has a proof that covers its new inputs. */
   public void addProven(int view) {
     addHeader(view, KIND_PROVEN);
@@ -103,6 +112,7 @@ public final class InputCodec {
   /** Applies every block that remains in {@code input}, the body of an entry of {@code type}. */
   void applyBlocks(EntryType type, WireReader input, ViewEvaluator evaluator, long version) {
     boolean topologyChanged = false;
+int kindBits = type == EntryType.INPUTS_V1 ? V1_KIND_BITS : KIND_BITS;
     while (input.hasRemaining()) {
       int count = input.readIndex(headers.length + 1);
       for (int index = 0, header = 0; index < count; index++) {
@@ -110,11 +120,16 @@ public final class InputCodec {
         headers[index] = header;
       }
       for (int index = 0; index < count; index++) {
-        views.loadInput(headers[index] >>> KIND_BITS);
+        views.loadInput(headers[index] >>> kindBits);
       }
       for (int index = 0; index < count; index++) {
-        int view = headers[index] >>> KIND_BITS;
-        int kind = headers[index] & ((1 << KIND_BITS) - 1);
+        int view = headers[index] >>> kindBits;
+        int kind = headers[index] & ((1 << kindBits) - 1);
+        if (kind == KIND_RETENTION) {
+          views.historyIds[view] = input.readLong();
+          views.retentions[view] = input.readByte();
+          continue;
+        }
         boolean retracted = evaluator.startInputChange(view, version);
         long topologyVersion = views.getRowTopologyVersion(view);
         long changedMask = applyRecord(type, input, view, kind);

@@ -134,7 +134,9 @@ final class SourceStatuses {
       Feed feed = graph.getFeeds().findFeed(name);
       if (feed != null && status == FeedStatus.MERGED) {
         mergeTransitFeed(feed, argument, version);
-      } else if (feed != null) {
+      } else if (feed != null && status == FeedStatus.JOIN_CONFIRMED) {
+ feed.joinNumber = feed.joinNumber == argument ? 0 : feed.joinNumber;
+ } else if (feed != null) {
         applyFeedStatus(feed, status, argument, version);
       }
       Feed transit = graph.getFeeds().findTransitFeed(name);

@@ -1,4 +1,5 @@
 package io.tieline.engine.partition.state;
+import io.tieline.protocol.link.Retention;
 
 import static io.tieline.api.ActorSchema.NULL;
 
@@ -50,6 +51,12 @@ public final class ViewTable {
 
   /** The wall-clock time of a stale remote input's last proof; 0 if unknown. */
   long[] proofWallClocksMs = new long[0];
+
+  /** The history of a remote input's row, as far as its lineage is concerned. */
+  long[] historyIds = new long[0];
+
+  /** The ordinal of the {@link Retention} of a remote input's row. */
+  long[] retentions = new long[0];
 
   /** The topology version that defined a view; for a remote input, the one expected of its row. */
   long[] topologyVersions = new long[0];
@@ -159,6 +166,14 @@ public final class ViewTable {
 
   public long getRemoteVersion(int view) {
     return remoteVersions[view];
+  }
+
+  public long getHistoryId(int view) {
+    return historyIds[view];
+  }
+
+  public Retention getRetention(int view) {
+    return Retention.fromOrdinal((int) retentions[view]);
   }
 
   public long getProofWallClockMs(int view) {
@@ -347,6 +362,8 @@ public final class ViewTable {
 
     silenceDeadlinesMs = Arrays.copyOf(silenceDeadlinesMs, capacity);
     remoteVersions = Arrays.copyOf(remoteVersions, capacity);
+historyIds = Arrays.copyOf(historyIds, capacity);
+retentions = Arrays.copyOf(retentions, capacity);
     topologyVersions = Arrays.copyOf(topologyVersions, capacity);
     proofWallClocksMs = Arrays.copyOf(proofWallClocksMs, capacity);
     for (int parameter = 0; parameter < parameters.length; parameter++) {
