@@ -30,3 +30,16 @@ were silent, left the region fresh for ever with frozen values.
 | Every reading of a moving meter can hold back its feed | A move that waited for a cut site made the near side's views stale, against P6. Without that wait, and without the checker's exemption for such readings, 8 of 600 seeds understated the feed age | Only the importer waits, for 0.4 s. A meter that is frozen for a move is outside its feed's proof |
 
 Marking a frozen meter as unreachable in the replicated state would close that last gap by share, like a lost feed.
+
+## Proofs that outlived their rows
+
+Readers and parents keep a proof while a new owner has none. Reading the code showed three ways in which a later row is not covered by it, and
+directed tests reproduced each; ground-truth seed 60000139 then showed the first.
+
+| Case | Rejected | Now |
+|---|---|---|
+| An input's site is rolled back | Lowering only the parent's proof: its readers and its successor keep theirs. A new history at the parent: partitions that link each other would alternate for ever | The parent logs each input's history id and retention |
+| A feed takes a source just before a failover | Treating only new feeds so: an existing feed can be further behind than the source's former one | Each join is numbered in the replicated state, until a tick logs a later confirmation |
+| A parent fails over just after such an input's row | | The logged retention |
+
+The cost is a `degraded` view, until the next confirmation, if a failover follows a join within about 0.3 s. 2,400 new seeds passed.

@@ -40,7 +40,7 @@ final class LinkFormat {
   private static final int HAS_TIME = 1;
   private static final int HAS_FEEDS = 2;
   private static final int HAS_ESTIMATE = 4;
- private static final int RETENTION_SHIFT = 3;
+  private static final int RETENTION_SHIFT = 3;
 
   private static final int KIND_BITS = 3;
   private static final long NS_PER_US = 1_000;
@@ -96,7 +96,8 @@ final class LinkFormat {
     int flags =
         (proof.hasTime() ? HAS_TIME : 0)
             | (proof.hasFeeds() ? HAS_FEEDS : 0)
-            | (proof.hasFeedTime() ? 0 : HAS_ESTIMATE) | proof.retention().ordinal() << RETENTION_SHIFT;
+            | (proof.hasFeedTime() ? 0 : HAS_ESTIMATE)
+            | proof.retention().ordinal() << RETENTION_SHIFT;
     output.writeVarLong(proof.reason().ordinal()).writeByte(flags);
     if (proof.hasTime()) {
       writeTime(output, proof.timeNs());
@@ -111,13 +112,14 @@ final class LinkFormat {
   static Proof readProof(WireReader input) {
     StaleReason reason = input.readEnum(REASONS);
     int flags = input.readByte();
- Retention retention = Retention.fromOrdinal(flags >> RETENTION_SHIFT);
+    Retention retention = Retention.fromOrdinal(flags >> RETENTION_SHIFT);
     boolean hasFeeds = (flags & HAS_FEEDS) != 0;
     long timeNs = (flags & HAS_TIME) != 0 ? readTime(input) : Proof.NO_TIME;
     if ((flags & HAS_ESTIMATE) != 0) {
       return new Proof(timeNs, Proof.NO_TIME, hasFeeds, input.readVarLong(), reason, retention);
     }
-    return new Proof(timeNs, hasFeeds ? timeNs + readTime(input) : timeNs, hasFeeds, 0, reason, retention);
+    return new Proof(
+        timeNs, hasFeeds ? timeNs + readTime(input) : timeNs, hasFeeds, 0, reason, retention);
   }
 
   /** Writes a bit mask of the fields that are not zero, then their values. */

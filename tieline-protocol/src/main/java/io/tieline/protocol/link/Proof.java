@@ -17,20 +17,37 @@ import java.util.function.LongUnaryOperator;
  * @param retention what a reader may keep of an earlier proof
  */
 public record Proof(
-    long timeNs, long feedTimeNs, boolean hasFeeds, long estimatedWallClockMs, StaleReason reason, Retention retention) {
- public static final long NO_TIME = Long.MIN_VALUE;
+    long timeNs,
+    long feedTimeNs,
+    boolean hasFeeds,
+    long estimatedWallClockMs,
+    StaleReason reason,
+    Retention retention) {
+  public static final long NO_TIME = Long.MIN_VALUE;
   public static final Proof NONE = new Proof(NO_TIME, 0, StaleReason.OWNER_UNREACHABLE);
 
   public Proof {
- hasFeeds |= retention == Retention.OWNER_TIME;
+    hasFeeds |= retention == Retention.OWNER_TIME;
     feedTimeNs = hasFeeds ? Math.min(feedTimeNs, timeNs) : timeNs;
     estimatedWallClockMs = feedTimeNs == NO_TIME ? estimatedWallClockMs : 0;
   }
 
   /** Creates a proof whose retention is limited only by a feed without a time or an estimate. */
-  public Proof(long timeNs, long feedTimeNs, boolean hasFeeds, long estimatedWallClockMs, StaleReason reason) {
-    this(timeNs, feedTimeNs, hasFeeds, estimatedWallClockMs, reason,
-        hasFeeds && feedTimeNs == NO_TIME && estimatedWallClockMs == 0 ? Retention.OWNER_TIME : Retention.BOTH_TIMES);
+  public Proof(
+      long timeNs,
+      long feedTimeNs,
+      boolean hasFeeds,
+      long estimatedWallClockMs,
+      StaleReason reason) {
+    this(
+        timeNs,
+        feedTimeNs,
+        hasFeeds,
+        estimatedWallClockMs,
+        reason,
+        hasFeeds && feedTimeNs == NO_TIME && estimatedWallClockMs == 0
+            ? Retention.OWNER_TIME
+            : Retention.BOTH_TIMES);
   }
 
   /** Creates the proof of a row without feeds. */
@@ -60,17 +77,20 @@ public record Proof(
         Math.min(feedTimeNs, other.feedTimeNs),
         hasFeeds || other.hasFeeds,
         otherHasOlderEstimate ? other.estimatedWallClockMs : estimatedWallClockMs,
-        otherIsOlder ? other.reason : reason, retention.combineWith(other.retention));
+        otherIsOlder ? other.reason : reason,
+        retention.combineWith(other.retention));
   }
 
   /**
-   * Returns whether {@code earlier}, a proof of the same row, has a time that this one lacks and may retain. {@link #NONE} also lacks the row's retention.
+   * Returns whether {@code earlier}, a proof of the same row, has a time that this one lacks and
+   * may retain. {@link #NONE} also lacks the row's retention.
    */
   boolean isImprovedBy(Proof earlier) {
     return switch (retention) {
-      case BOTH_TIMES -> earlier.timeNs > timeNs
-          || (estimatedWallClockMs != 0 && earlier.hasFeedTime())
-          || (earlier.retention != retention && equals(NONE));
+      case BOTH_TIMES ->
+          earlier.timeNs > timeNs
+              || (estimatedWallClockMs != 0 && earlier.hasFeedTime())
+              || (earlier.retention != retention && equals(NONE));
       case OWNER_TIME -> earlier.timeNs > timeNs;
       case NONE -> false;
     };
@@ -82,12 +102,19 @@ public record Proof(
       return this;
     }
     Proof feedProof = retention == Retention.BOTH_TIMES ? earlier : this;
-    return new Proof(Math.max(timeNs, earlier.timeNs), feedProof.feedTimeNs, hasFeeds || earlier.hasFeeds,
-        feedProof.estimatedWallClockMs, reason, retention.combineWith(earlier.retention));
+    return new Proof(
+        Math.max(timeNs, earlier.timeNs),
+        feedProof.feedTimeNs,
+        hasFeeds || earlier.hasFeeds,
+        feedProof.estimatedWallClockMs,
+        reason,
+        retention.combineWith(earlier.retention));
   }
 
   public Proof withRetention(Retention newRetention) {
-    return newRetention == retention ? this : new Proof(timeNs, feedTimeNs, hasFeeds, estimatedWallClockMs, reason, newRetention);
+    return newRetention == retention
+        ? this
+        : new Proof(timeNs, feedTimeNs, hasFeeds, estimatedWallClockMs, reason, newRetention);
   }
 
   public Proof withReason(StaleReason newReason) {
@@ -111,9 +138,13 @@ public record Proof(
             converter.applyAsLong(timeNs),
             hasFeedTime() ? converter.applyAsLong(feedTimeNs) : NO_TIME,
             hasFeeds,
-            estimatedWallClockMs, reason, retention) : this; }
+            estimatedWallClockMs,
+            reason,
+            retention)
+        : this;
+  }
 
- Proof shiftTime(long offsetNs) {
+  Proof shiftTime(long offsetNs) {
     return offsetNs == 0 ? this : convertTimes(originalNs -> originalNs + offsetNs);
   }
 }

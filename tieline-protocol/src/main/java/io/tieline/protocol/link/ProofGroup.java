@@ -33,9 +33,7 @@ final class ProofGroup {
 
   Proof selectProof() {
     Proof retained = retainedProof;
-    return retained != null
-        ? source.proof.retainTimes(retained)
-        : source.proof;
+    return retained != null ? source.proof.retainTimes(retained) : source.proof;
   }
 
   /** Updates {@link #proof}. Without a path to the owner, that is the reason for its age. */

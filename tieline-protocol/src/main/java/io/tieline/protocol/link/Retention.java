@@ -1,9 +1,11 @@
 package io.tieline.protocol.link;
+
 import io.tieline.runtime.wire.MalformedDataException;
 
 /**
  * Which times of an earlier proof still hold for a later row. A reader keeps those while the row's
- * own proof is older or missing, as after a failover. Ordinals are stored, and ascend in strictness.
+ * own proof is older or missing, as after a failover. Ordinals are stored, and ascend in
+ * strictness.
  */
 public enum Retention {
   BOTH_TIMES,

@@ -25,9 +25,9 @@ final class MirrorTable extends ObservableRowTable {
   }
 
   /** The history of all rows. */
-long historyId;
+  long historyId;
 
-private final RowColumns rows = new RowColumns();
+  private final RowColumns rows = new RowColumns();
   private int[] proofGroups = {};
   private final List<Copy> copies = new ArrayList<>();
   private final Map<ActorAddress, Integer> slots = new HashMap<>();
@@ -100,11 +100,11 @@ private final RowColumns rows = new RowColumns();
   }
 
   @Override
-public long getHistoryId() {
-return historyId;
-}
+  public long getHistoryId() {
+    return historyId;
+  }
 
-@Override
+  @Override
   public long getVersion(int slot) {
     return Math.max(0, rows.getVersion(slot));
   }

@@ -1,10 +1,4 @@
 package io.tieline.testkit.partition;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import java.util.Arrays;
-import io.tieline.protocol.link.RowLayout;
-import io.tieline.protocol.link.Proof;
 
 import static io.tieline.protocol.link.ViewStatus.FRESH;
 import static io.tieline.protocol.link.ViewStatus.STALE;
@@ -17,11 +11,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.Explanation.Kind;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.testkit.partition.ScriptedCluster.Read;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two partitions, each with a region that links the transformers of both. */
 class RemoteInputTest {

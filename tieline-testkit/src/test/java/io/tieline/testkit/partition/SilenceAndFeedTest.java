@@ -1,5 +1,4 @@
 package io.tieline.testkit.partition;
-import io.tieline.protocol.link.Proof;
 
 import static io.tieline.protocol.link.ViewStatus.DEGRADED;
 import static io.tieline.protocol.link.ViewStatus.FRESH;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.StaleReason;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -236,7 +236,8 @@ class SilenceAndFeedTest {
     partition.deposeLeader();
     electLeaderAndWait();
 
-    assertThat(cluster.read("transformer/T1").proof().retainTimes(earlier).feedTimeNs()).isEqualTo(earlier.feedTimeNs());
+    assertThat(cluster.read("transformer/T1").proof().retainTimes(earlier).feedTimeNs())
+        .isEqualTo(earlier.feedTimeNs());
   }
 
   @Test

@@ -97,13 +97,20 @@ final class InterruptedChangeTest {
   private void checkCut(TopologyEditor editor, TopologyPlan plan, int partitionId, Phase phase) {
     CompletableFuture<Boolean> result = editor.applyPlan(plan);
     fixture.waitForPhase(plan, partitionId, phase);
+    // Only the coordinator has RELEASED. The last replies of site b may then be in flight already.
+    boolean siteFinished =
+        cluster.getNewestMap("b").getSites().get(1).partitions().stream()
+            .map(partition -> fixture.findStatus(partition.id()))
+            .noneMatch(status -> status == null || status.isInProgress());
     cluster.getNetwork().isolate("b");
     fixture.world.runFor(1_500 * MS);
 
     fixture.checkSaving(0, 6, 9, 12, 15);
     fixture.runWhileLive(3_000, "a", "region_local/R0@a", "region_local/R1@a");
     fixture.runWhileLive(3_000, "b", "region_local/R0@b", "region_local/R1@b");
-    assertThat(result).isNotDone();
+    assertThat(!result.isDone() || (phase == Phase.RELEASED && siteFinished))
+        .as("the change waits for site b")
+        .isTrue();
     cluster.getNetwork().heal();
     cluster.waitForResult(result);
     fixture.checkConvergence();

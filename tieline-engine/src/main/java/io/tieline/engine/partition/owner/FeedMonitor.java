@@ -1,5 +1,4 @@
 package io.tieline.engine.partition.owner;
-import io.tieline.protocol.link.Retention;
 
 import io.tieline.engine.partition.explain.FeedSummary;
 import io.tieline.engine.partition.explain.FeedSummary.State;
@@ -11,6 +10,7 @@ import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.Retention;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -334,14 +334,17 @@ final class FeedMonitor {
             : Math.max(proof.firstSeenNs, referenceNs + scaleTimeoutNs(MAX_LEAD_PERCENT));
     boolean joinPending = proof.checkJoin(feed, log.getNowNs());
     // A new or transit feed has no estimate, so that readers retain no earlier feed time for it.
-    long unconfirmedEstimateMs = proof.firstSeenNs == Proof.NO_TIME && !joinPending ? inheritedProofWallClockMs : 0;
+    long unconfirmedEstimateMs =
+        proof.firstSeenNs == Proof.NO_TIME && !joinPending ? inheritedProofWallClockMs : 0;
     long estimateMs = feed.isLost() ? feed.getProofWallClockMs() : unconfirmedEstimateMs;
-    Proof result = new Proof( feed.isLost() && !unpublishedLosses.contains(feed.getName()) ? Long.MAX_VALUE : limitNs,
-        proof.provenNs,
-        true,
-        feed.isTransitFeed() ? 0 : estimateMs,
-        StaleReason.FEED_BEHIND);
- return joinPending ? result.withRetention(Retention.OWNER_TIME) : result;
+    Proof result =
+        new Proof(
+            feed.isLost() && !unpublishedLosses.contains(feed.getName()) ? Long.MAX_VALUE : limitNs,
+            proof.provenNs,
+            true,
+            feed.isTransitFeed() ? 0 : estimateMs,
+            StaleReason.FEED_BEHIND);
+    return joinPending ? result.withRetention(Retention.OWNER_TIME) : result;
   }
 
   long getRestoredNs(int feedId) {
@@ -395,7 +398,8 @@ final class FeedMonitor {
             output, feed.getName(), FeedStatus.MERGED, feed.getReleaseVersion());
       }
       if (proof.checkJoin(feed, log.getNowNs()) && getPublishedNs(proof) > proof.joinNs) {
-        ActorGraph.writeFeedStatus(output, feed.getName(), FeedStatus.JOIN_CONFIRMED, proof.joinNumber);
+        ActorGraph.writeFeedStatus(
+            output, feed.getName(), FeedStatus.JOIN_CONFIRMED, proof.joinNumber);
       }
       boolean lost = isExpired(proof) || (feed.isLost() && !proof.restorable);
       if (lost != feed.isLost()) {

@@ -1,10 +1,10 @@
 package io.tieline.engine.partition.owner;
-import java.util.EnumMap;
-import io.tieline.protocol.link.Retention;
 
 import io.tieline.engine.partition.owner.InputTable.Group;
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.Retention;
 import io.tieline.protocol.link.StaleReason;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -15,12 +15,12 @@ final class InputProof {
 
   private final int number;
   private final Map<Group, Integer> inputCounts = new LinkedHashMap<>();
-  
-/** The number of inputs with each {@link Retention} that is not the default. */
-private final Map<Retention, Integer> retentionCounts = new EnumMap<>(Retention.class);
 
-private final Proof loggedEstimate;
-private Proof applied;
+  /** The number of inputs with each {@link Retention} that is not the default. */
+  private final Map<Retention, Integer> retentionCounts = new EnumMap<>(Retention.class);
+
+  private final Proof loggedEstimate;
+  private Proof applied;
   private Proof captured;
 
   /** {@code number} is dense among the partition's instances. */
@@ -28,7 +28,7 @@ private Proof applied;
     this.number = number;
     loggedEstimate = new Proof(Proof.NO_TIME, estimatedWallClockMs, StaleReason.INPUT_UNREACHABLE);
     applied = loggedEstimate;
-captured = applied;
+    captured = applied;
   }
 
   int getNumber() {
@@ -83,7 +83,10 @@ captured = applied;
         }
       }
     }
-    captured = combined.withRetention(retention).retainTimes(applied)
+    captured =
+        combined
+            .withRetention(retention)
+            .retainTimes(applied)
             .withReason(keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
     if (captured.hasOlderTime(applied)) {
       // The rows of a sweep can be published before its last entry is applied.

@@ -1,7 +1,7 @@
 package io.tieline.engine.partition.owner;
-import io.tieline.protocol.link.Retention;
 
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.Retention;
 import io.tieline.protocol.link.RowTable;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -79,7 +79,10 @@ final class InputTable implements RowTable.Listener {
     return groups.get(number + 1);
   }
 
-  /** Captures the proof of each group that has members, and returns whether a status or retention changed. */
+  /**
+   * Captures the proof of each group that has members, and returns whether a status or retention
+   * changed.
+   */
   boolean captureProofs() {
     boolean statusChanged = false;
     for (Group group : groups) {
@@ -87,7 +90,7 @@ final class InputTable implements RowTable.Listener {
         continue;
       }
       Retention oldRetention = group.proof.retention();
-group.proof = group.number < 0 ? Proof.NONE : rows.getProof(group.number);
+      group.proof = group.number < 0 ? Proof.NONE : rows.getProof(group.number);
       Status status;
       if (group.proof.hasTime()) {
         group.lastProvenNs = group.proof.timeNs();

@@ -1,6 +1,4 @@
 package io.tieline.engine.partition.owner;
-import io.tieline.protocol.link.HeldVersion;
-import io.tieline.protocol.link.Retention;
 
 import io.tieline.engine.partition.owner.InputTable.Group;
 import io.tieline.engine.partition.owner.InputTable.Status;
@@ -9,7 +7,9 @@ import io.tieline.engine.partition.state.InputCodec;
 import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.protocol.link.Copy;
+import io.tieline.protocol.link.HeldVersion;
 import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.Retention;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.RowTables;
@@ -61,7 +61,7 @@ final class RemoteInputs {
   // By view index.
   private final int[] slots;
   private final Group[] groups;
-private final Retention[] retentions;
+  private final Retention[] retentions;
 
   /**
    * The version of the row that this owner last proposed, whose successors are logged as deltas.
@@ -70,7 +70,6 @@ private final Retention[] retentions;
 
   private final InputProof[] proofsByView;
 
-  
   /** No input has changed its lineage after this time. */
   private long lineageChangeNs;
 
@@ -100,9 +99,9 @@ private final Retention[] retentions;
 
     slots = new int[views.getCount()];
     groups = new Group[views.getCount()];
-retentions = new Retention[views.getCount()];
-Arrays.fill(retentions, Retention.BOTH_TIMES);
-lineageChangeNs = log.getStartNs();
+    retentions = new Retention[views.getCount()];
+    Arrays.fill(retentions, Retention.BOTH_TIMES);
+    lineageChangeNs = log.getStartNs();
     proposedVersions = new long[views.getCount()];
     Arrays.fill(proposedVersions, Copy.NO_VERSION);
     proofsByView = new InputProof[views.getCount()];
@@ -141,7 +140,7 @@ lineageChangeNs = log.getStartNs();
     table.addInput(slots[view], view);
     joinGroup(view, table.findGroup(slots[view]), log.getNowNs());
     setRetention(view, views.getRetention(view));
-remoteViews.set(view);
+    remoteViews.set(view);
     changedViews.set(view);
   }
 
@@ -185,7 +184,7 @@ remoteViews.set(view);
     sweepScheduled = false;
     sweepRequested = false;
     changedViews.or(divergentViews);
-changedViews.or(rolledBackViews);
+    changedViews.or(rolledBackViews);
 
     for (int view = changedViews.nextSetBit(0);
         view >= 0;
@@ -261,8 +260,8 @@ changedViews.or(rolledBackViews);
     while (view >= 0) {
       for (int count = 0; view >= 0 && count < InputCodec.BLOCK_VIEW_COUNT; count++) {
         addRowRecord(view);
-addRetentionRecord(view);
-if (statusCheckViews.get(view)) {
+        addRetentionRecord(view);
+        if (statusCheckViews.get(view)) {
           addStatusRecord(view);
         }
         view = changedViews.nextSetBit(view + 1);
@@ -316,7 +315,8 @@ if (statusCheckViews.get(view)) {
     if (lineageChanged) {
       lineageChangeNs = log.getNowNs();
     }
-    boolean rolledBack = lineageChanged || (rolledBackViews.get(view) && group.proof.timeNs() <= lineageChangeNs);
+    boolean rolledBack =
+        lineageChanged || (rolledBackViews.get(view) && group.proof.timeNs() <= lineageChangeNs);
     setRetention(view, rolledBack ? Retention.NONE : group.proof.retention());
     if (lineageChanged || retentions[view] != views.getRetention(view)) {
       codec.addRetention(view, historyId, retentions[view]);
@@ -328,7 +328,10 @@ if (statusCheckViews.get(view)) {
     if (retention != oldRetention) {
       retentions[view] = retention;
       rolledBackViews.set(view, retention == Retention.NONE);
-      views.getNode(view).parents().forEachInt(parent -> proofsByView[parent].replaceRetention(oldRetention, retention));
+      views
+          .getNode(view)
+          .parents()
+          .forEachInt(parent -> proofsByView[parent].replaceRetention(oldRetention, retention));
     }
   }
 

@@ -1,5 +1,4 @@
 package io.tieline.engine.partition.state;
-import io.tieline.protocol.link.HeldVersion;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorType;
@@ -8,6 +7,7 @@ import io.tieline.api.Input;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.link.HeldVersion;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;

@@ -19,7 +19,8 @@ public enum FeedStatus {
    */
   MERGED,
   /**
-   * The feed has confirmed since a source last joined it. The record has the join number instead of a time, and has no effect after a later join.
+   * The feed has confirmed since a source last joined it. The record has the join number instead of
+   * a time, and has no effect after a later join.
    */
   JOIN_CONFIRMED;
 

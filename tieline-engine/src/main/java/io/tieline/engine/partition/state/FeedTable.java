@@ -1,5 +1,4 @@
 package io.tieline.engine.partition.state;
-import java.util.Objects;
 
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.runtime.wire.WireReader;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +41,9 @@ public final class FeedTable {
     private boolean lost;
     private long proofWallClockMs;
     long releaseVersion;
- long joinNumber;
+    long joinNumber;
 
- private Feed(int id, String name) {
+    private Feed(int id, String name) {
       this.id = id;
       this.name = name;
     }
@@ -100,7 +100,7 @@ public final class FeedTable {
 
   private final List<@Nullable Feed> feedsById = new ArrayList<>();
   private final Map<String, Feed> feedsByName = new HashMap<>();
- private long lastJoinNumber;
+  private long lastJoinNumber;
 
   FeedTable() {
     feedsById.add(null);
@@ -187,7 +187,9 @@ public final class FeedTable {
     }
   }
 
-  /** Treats every source as new to its feed, after a loss of events that the feeds had confirmed. */
+  /**
+   * Treats every source as new to its feed, after a loss of events that the feeds had confirmed.
+   */
   void rejoinAllFeeds() {
     lastJoinNumber++;
     feedsByName.values().forEach(feed -> feed.joinNumber = lastJoinNumber);
@@ -225,13 +227,13 @@ public final class FeedTable {
 
   /** Fills an empty table. */
   void restoreSnapshot(WireReader input, int formatVersion) {
- lastJoinNumber = formatVersion > 1 ? input.readVarLong() : 0;
+    lastJoinNumber = formatVersion > 1 ? input.readVarLong() : 0;
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       Feed feed = addFeed(input.readIndex(ID_LIMIT), input.readString());
       feed.sourceCount = input.readVarInt();
       feed.setStatus(input.readBoolean(), input.readVarLong());
       feed.releaseVersion = formatVersion > 1 ? input.readVarLong() : 0;
- feed.joinNumber = formatVersion > 1 ? input.readVarLong() : 0;
+      feed.joinNumber = formatVersion > 1 ? input.readVarLong() : 0;
     }
   }
 }

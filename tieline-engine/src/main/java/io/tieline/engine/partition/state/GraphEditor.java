@@ -148,8 +148,8 @@ final class GraphEditor {
     }
     if (oldView >= 0 && oldViews.getNode(oldView).remotePartitionId() == node.remotePartitionId()) {
       views.remoteVersions[view] = oldViews.remoteVersions[oldView];
-views.historyIds[view] = oldViews.historyIds[oldView];
-views.retentions[view] = oldViews.retentions[oldView];
+      views.historyIds[view] = oldViews.historyIds[oldView];
+      views.retentions[view] = oldViews.retentions[oldView];
     } else {
       views.setRowTopologyVersion(view, RowLayout.MIXED_TOPOLOGY);
     }

@@ -1,8 +1,8 @@
 package io.tieline.engine.partition.state;
-import io.tieline.protocol.link.Retention;
 
 import static io.tieline.engine.partition.state.ViewTable.ROW;
 
+import io.tieline.protocol.link.Retention;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.runtime.wire.WireReader;
@@ -26,8 +26,8 @@ public final class InputCodec {
   private static final int KIND_STALE = 2;
   private static final int KIND_PROVEN = 3;
   private static final int KIND_RETENTION = 4;
-private static final int KIND_BITS = 3;
-private static final int V1_KIND_BITS = 2;
+  private static final int KIND_BITS = 3;
+  private static final int V1_KIND_BITS = 2;
 
   private final ViewTable views;
 
@@ -112,7 +112,7 @@ private static final int V1_KIND_BITS = 2;
   /** Applies every block that remains in {@code input}, the body of an entry of {@code type}. */
   void applyBlocks(EntryType type, WireReader input, ViewEvaluator evaluator, long version) {
     boolean topologyChanged = false;
-int kindBits = type == EntryType.INPUTS_V1 ? V1_KIND_BITS : KIND_BITS;
+    int kindBits = type == EntryType.INPUTS_V1 ? V1_KIND_BITS : KIND_BITS;
     while (input.hasRemaining()) {
       int count = input.readIndex(headers.length + 1);
       for (int index = 0, header = 0; index < count; index++) {

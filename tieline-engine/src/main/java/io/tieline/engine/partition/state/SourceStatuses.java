@@ -135,8 +135,8 @@ final class SourceStatuses {
       if (feed != null && status == FeedStatus.MERGED) {
         mergeTransitFeed(feed, argument, version);
       } else if (feed != null && status == FeedStatus.JOIN_CONFIRMED) {
- feed.joinNumber = feed.joinNumber == argument ? 0 : feed.joinNumber;
- } else if (feed != null) {
+        feed.joinNumber = feed.joinNumber == argument ? 0 : feed.joinNumber;
+      } else if (feed != null) {
         applyFeedStatus(feed, status, argument, version);
       }
       Feed transit = graph.getFeeds().findTransitFeed(name);

@@ -1,9 +1,9 @@
 package io.tieline.engine.partition.state;
-import io.tieline.protocol.link.Retention;
 
 import static io.tieline.api.ActorSchema.NULL;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.protocol.link.Retention;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -362,8 +362,8 @@ public final class ViewTable {
 
     silenceDeadlinesMs = Arrays.copyOf(silenceDeadlinesMs, capacity);
     remoteVersions = Arrays.copyOf(remoteVersions, capacity);
-historyIds = Arrays.copyOf(historyIds, capacity);
-retentions = Arrays.copyOf(retentions, capacity);
+    historyIds = Arrays.copyOf(historyIds, capacity);
+    retentions = Arrays.copyOf(retentions, capacity);
     topologyVersions = Arrays.copyOf(topologyVersions, capacity);
     proofWallClocksMs = Arrays.copyOf(proofWallClocksMs, capacity);
     for (int parameter = 0; parameter < parameters.length; parameter++) {

@@ -33,7 +33,7 @@ record ViewTableCodec(ViewTable views, ActorTypes types) {
         .writeLongs(views.topologyVersions, 0, count)
         .writeBytes(views.unprovenViews.toByteArray());
     output.writeBytes(views.arrivingViews.toByteArray());
-output.writeLongs(views.historyIds, 0, count).writeLongs(views.retentions, 0, count);
+    output.writeLongs(views.historyIds, 0, count).writeLongs(views.retentions, 0, count);
   }
 
   /** Fills an empty table. The caller restores the lists of sources. */
@@ -60,10 +60,10 @@ output.writeLongs(views.historyIds, 0, count).writeLongs(views.retentions, 0, co
     input.readLongs(views.topologyVersions, 0, count);
     views.unprovenViews.or(BitSet.valueOf(input.readBytes()));
     views.arrivingViews.or(BitSet.valueOf(input.readBytes()));
-if (formatVersion > 1) {
-input.readLongs(views.historyIds, 0, count);
-input.readLongs(views.retentions, 0, count);
-}
+    if (formatVersion > 1) {
+      input.readLongs(views.historyIds, 0, count);
+      input.readLongs(views.retentions, 0, count);
+    }
   }
 
   private int computeVersion1ExtremeCapacity(SnapshotRows stored) {
