@@ -29,6 +29,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Lost feeds](lost-feeds.md) | Two times in a proof, and a status by share |
 | | [Moving sources](moving-sources.md) | A transit feed holds the proof of a frozen source |
 | | [Edits in place](edits-in-place.md) | Deltas on a serving owner, and withheld mixed rows |
+| | [Reconciliation](reconciliation.md) | Catalogs archive changes, and a partition that lost one gets it again |
 | | [First split](first-split.md) | Open: a split is slow on a saturated machine; suspending parent look-ups did not fix it |
 | | [Broker sources](broker-sources.md) | What Kafka and MQTT let a feed prove |
 | | [Alerts](alerts.md) | Metrics for feeds and rules, checked in Prometheus |

@@ -47,9 +47,9 @@ Traces of the router showed no wrong confirmation, which was the first guess. Pr
 - A reader kept the feed time of an earlier proof whose owner time was 1 ms newer, although the row had since gained an older feed. A proof's own feed
   time now wins. That fixed the other three.
 
-## A meter that a rollback duplicates (open)
+## A meter that a rollback duplicates
 
 If the gateway keeps its route, the restored copy is held and its view is not `fresh`; `MovedMeterFeedAgeTest` checks that. In a simulation in
 which the gateway then restarted with the same feed name, it found the restored copy. The other copy's transformer read `fresh` with a feed
 age of 178 ms, without that meter's readings, until the meter turned silent after 6 s. Neither owner knows of the other copy, and a look-up ends at
-its first match. A fix must make the router wait for every site or detect the duplicate in the cluster. Neither is built.
+its first match. [Reconciliation](reconciliation.md) has the fix.

@@ -5,6 +5,7 @@ import io.tieline.engine.catalog.balance.SiteController;
 import io.tieline.engine.catalog.balance.SplitPolicy;
 import io.tieline.engine.catalog.lookup.LookupService;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -77,6 +78,41 @@ public final class CatalogService implements SiteController.Catalog {
         (request, reply) -> proposeUpdate(SiteMapDelta.read(request), reply));
     server.register(AdminMethods.CHANGE_SETTINGS, Role.ADMIN, this::handleChangeSettings);
     server.register(AdminMethods.CHECK_TOPOLOGY, Role.NODE, this::handleCheckTopology);
+    registerArchiveMethods(server);
+  }
+
+  private void registerArchiveMethods(ControlServer server) {
+    server.register(
+        AdminMethods.WRITE_ARCHIVE,
+        Role.ADMIN,
+        (request, reply) -> {
+          if (catalog == null) {
+            reply.onFailure(describeNotLeader());
+          } else {
+            catalog.proposeArchiveRecord(ArchiveKey.read(request), request.readBytes(), reply);
+          }
+        });
+    server.register(
+        AdminMethods.LIST_ARCHIVE,
+        Role.ADMIN,
+        (request, reply) ->
+            readCurrentSite(
+                reply,
+                site ->
+                    reply.onSuccess(
+                        Objects.requireNonNull(catalog).getArchive().writeKeys(new WireWriter()))));
+    server.register(
+        AdminMethods.READ_ARCHIVE,
+        Role.ADMIN,
+        (request, reply) -> {
+          ArchiveKey key = ArchiveKey.read(request);
+          byte[] bytes = catalog == null ? null : catalog.getArchive().findRecord(key);
+          if (bytes == null) {
+            reply.onFailure("this node has no such record of topology change " + key.version());
+          } else {
+            reply.onSuccess(new WireWriter().writeBytes(bytes));
+          }
+        });
   }
 
   /** Creates the state machine of the group with number 0. */

@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A site's catalog: one replicated {@link SiteMap} with compare-and-set. Each command is a {@link
- * SiteMapDelta}, which has no effect unless the map has its base version.
+ * SiteMapDelta}, which has no effect unless the map has its base version, or a record for the
+ * {@link ChangeArchive}.
  *
  * <p>A leader whose node has cached a newer map than the log holds proposes that map. This is how a
  * new catalog gets version 1, and how one that was recovered from an old replica catches up.
@@ -25,12 +27,16 @@ final class CatalogStateMachine implements StateMachine {
   private static final byte FORMAT_VERSION = 2;
   private static final int MAX_PENDING_COUNT = 64;
 
+  /** Starts a command that adds a record to the archive, in place of a delta's format version. */
+  private static final byte ARCHIVE_COMMAND = 0;
+
   private final Replica replica;
   private final NodeDirectory directory;
   private final EventLoop loop;
   private final Timer publishTimer;
   private final Map<Long, ControlCallback> pendingUpdates = new TreeMap<>();
   private @Nullable SiteMap site;
+  private ChangeArchive archive = new ChangeArchive();
 
   /** After a forced recovery: this node's cached map, if it has changes that the log has lost. */
   private @Nullable SiteMap recoveredSite;
@@ -53,7 +59,20 @@ final class CatalogStateMachine implements StateMachine {
 
   /** Proposes {@code delta}. The reply is a success only once it has taken effect. */
   void proposeUpdate(SiteMapDelta delta, ControlCallback reply) {
-    byte[] command = delta.write(new WireWriter().writeByte(FORMAT_VERSION)).toByteArray();
+    proposeCommand(delta.write(new WireWriter().writeByte(FORMAT_VERSION)).toByteArray(), reply);
+  }
+
+  void proposeArchiveRecord(ArchiveKey key, byte[] bytes, ControlCallback reply) {
+    proposeCommand(
+        key.write(new WireWriter().writeByte(ARCHIVE_COMMAND)).writeBytes(bytes).toByteArray(),
+        reply);
+  }
+
+  ChangeArchive getArchive() {
+    return archive;
+  }
+
+  private void proposeCommand(byte[] command, ControlCallback reply) {
     if (command.length > Replica.MAX_COMMAND_BYTES) {
       reply.onFailure(
           "catalog change has "
@@ -72,6 +91,15 @@ final class CatalogStateMachine implements StateMachine {
 
   @Override
   public void apply(long index, byte[] command) {
+    if (command[0] == ARCHIVE_COMMAND) {
+      WireReader input = new WireReader(command, 1, command.length - 1);
+      archive.addRecord(ArchiveKey.read(input), input.readBytes());
+      ControlCallback reply = pendingUpdates.remove(index);
+      if (reply != null) {
+        reply.onSuccess(new WireWriter(0));
+      }
+      return;
+    }
     SiteMapDelta delta = SiteMapDelta.read(checkFormat(new WireReader(command)));
     SiteMap updated = delta.applyTo(site);
     if (updated != null) {
@@ -93,11 +121,13 @@ final class CatalogStateMachine implements StateMachine {
     if (site != null) {
       MapCodec.writeSite(output, site);
     }
+    archive.writeSnapshot(output);
   }
 
   @Override
   public void restoreSnapshot(long index, WireReader input) {
     site = checkFormat(input).readBoolean() ? MapCodec.readSite(input) : null;
+    archive = ChangeArchive.restoreSnapshot(input);
     recoveredSite = null;
     publishTimer.scheduleBy(loop.getNowNs());
   }

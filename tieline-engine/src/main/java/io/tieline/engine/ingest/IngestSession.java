@@ -1,5 +1,6 @@
 package io.tieline.engine.ingest;
 
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;
@@ -14,6 +15,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class IngestSession implements ConnectionListener {
   private final Timer timer;
   private final WireWriter replies = new WireWriter();
   private final long[] eventCounts;
+  private final Int2ObjectHashMap<EditVersions> announcedVersions = new Int2ObjectHashMap<>();
   private int pendingCount;
   private @Nullable BatchReply lastBatch;
 
@@ -107,6 +110,10 @@ final class IngestSession implements ConnectionListener {
         startReply(IngestMessage.STOPPED, partitionId).writeString(stopMessage);
       }
     } else {
+      EditVersions versions = target.getEditVersions();
+      if (!versions.equals(announcedVersions.put(partitionId, versions))) {
+        versions.write(startReply(IngestMessage.EDIT_VERSIONS, partitionId));
+      }
       startReply(IngestMessage.OWNER, partitionId)
           .writeString(feed)
           .writeBoolean(!feed.isEmpty() && target.hasFeed(feed))

@@ -35,6 +35,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private final ApplicationRunner runner;
   private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
   private final OwnerTimeEstimator ownerTime;
+  private final WriteFence fence;
   private boolean leading;
   private @Nullable PartitionOwner owner;
   private @Nullable RuleEvaluator rules;
@@ -62,6 +63,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     this.replica = replica;
     this.state = state;
     ownerTime = new OwnerTimeEstimator(loop, replica);
+    fence = new WriteFence(loop, replica.getGroupId(), state.getChange(), host::getMap);
     runner = new ApplicationRunner(host, loop, replica, state, this);
   }
 
@@ -92,7 +94,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   /** Returns the owner once its first tick is in the log, so that batches share that commit. */
   @Nullable PartitionOwner findIngestTarget() {
-    return owner != null && owner.proposeFirstTick() ? owner : null;
+    return owner != null && owner.proposeFirstTick() && !fence.refusesEvents() ? owner : null;
   }
 
   void submitCommand(byte[] command, ControlCallback callback) {
@@ -127,7 +129,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   }
 
   boolean isChanging() {
-    return state.getChange().getStatus().isInProgress();
+    return state.getChange().getStatus().isInProgress() || fence.isBehind();
   }
 
   @Nullable PartitionState findOwnedState() {

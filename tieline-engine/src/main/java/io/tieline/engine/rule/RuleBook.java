@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -274,7 +275,7 @@ public final class RuleBook {
 
   /** Stops the rules of {@code actors} from deciding and changing, so that they can be exported. */
   public void freezeRules(Set<ActorAddress> actors) {
-    rules.values().forEach(state -> state.moving |= actors.contains(state.rule.view()));
+    rules.values().forEach(state -> state.moving = actors.contains(state.rule.view()));
   }
 
   /**
@@ -294,14 +295,14 @@ public final class RuleBook {
   }
 
   /** Stages concatenated results of {@link #exportRules}, or throws and changes nothing. */
-  public void importRules(WireReader input, Set<ActorAddress> arrivingActors, long timeMs) {
+  public void importRules(WireReader input, Predicate<ActorAddress> isArriving, long timeMs) {
     List<Arrival> imports = new ArrayList<>();
     long lastSequence = 0;
     while (input.hasRemaining()) {
       lastSequence = Math.max(lastSequence, input.readVarLong());
       imports.add(Arrival.read(input, timeMs));
       ActorAddress view = imports.getLast().state().rule.view();
-      if (!arrivingActors.contains(view)) {
+      if (!isArriving.test(view)) {
         throw new IllegalArgumentException("the edit does not import " + view);
       }
     }
@@ -309,8 +310,12 @@ public final class RuleBook {
     imports.forEach(arrival -> arrivals.putIfAbsent(arrival.state().rule.name(), arrival));
   }
 
-  /** Drops the exported rules and starts the imported ones, at the activation of an edit. */
-  public void completeMoves(long index) {
+  /**
+   * Drops the exported rules and starts the imported ones whose view {@code isOwned}, at the
+   * activation of an edit.
+   */
+  public void completeMoves(long index, Predicate<ActorAddress> isOwned) {
+    arrivals.values().removeIf(arrival -> !isOwned.test(arrival.state().rule.view()));
     rules.values().stream().filter(state -> state.moving).forEach(audit::removePendingCommand);
     rules.values().removeIf(state -> state.moving);
     arrivals.forEach((name, arrival) -> {

@@ -1,8 +1,6 @@
 package io.tieline.engine.topology;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.engine.partition.change.ChangeStatus;
-import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.topology.ClusterTopology.Part;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -103,11 +101,7 @@ final class AncestorReader {
                 TopologyService.ANCESTORS_METHOD,
                 request,
                 reply -> {
-                  Part part =
-                      new Part(
-                          ChangeStatus.read(reply),
-                          reply.readVarLong(),
-                          PartitionTopology.read(reply));
+                  Part part = Part.read(reply);
                   Part previous = parts.put(id, part);
                   changed |=
                       part.status().isInProgress()

@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.ChangeStatus;
@@ -94,6 +95,8 @@ final class ChangeSteps {
                   .thenCompose(chunk ->
                       importChunk(transfer.destinationId(), frozen, chunk)
                           .thenCombine(
+                              archiveChunk(transfer, position, chunk), (next, archived) -> next)
+                          .thenCombine(
                               // Without states, the origin may no longer have the transit feeds.
                               chunk.states().length == 0
                                   ? CompletableFuture.completedFuture(true)
@@ -106,6 +109,25 @@ final class ChangeSteps {
 
   private record ExportChunk(
       int nextPosition, byte[] states, byte[] rules, List<TransitAge> ages) {}
+
+  /** The origin's site keeps the states, in case the destination's site loses the import. */
+  private CompletableFuture<?> archiveChunk(Transfer transfer, int position, ExportChunk chunk) {
+    ArchiveClient archive = new ArchiveClient(admin);
+    return AdminClient.runForEach(
+        transfer.crossesSites()
+            ? List.of(ArchiveKey.Kind.STATES, ArchiveKey.Kind.RULES)
+            : List.<ArchiveKey.Kind>of(),
+        kind ->
+            archive.writeExport(
+                maps.get().getHomeSite(transfer.originId()),
+                new ArchiveKey(
+                    change.version(),
+                    change.changeId(),
+                    kind,
+                    List.of(transfer.destinationId(), transfer.originId()),
+                    position),
+                kind == ArchiveKey.Kind.STATES ? chunk.states() : chunk.rules()));
+  }
 
   private CompletableFuture<Integer> importChunk(
       int partitionId, ChangeStatus frozen, ExportChunk chunk) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.change.PartitionTopology;
@@ -36,6 +37,7 @@ final class ClusterReader {
   private final Map<Integer, ClusterTopology.Part> parts = new TreeMap<>();
   private final Set<Integer> unreachableSites = new TreeSet<>();
   private ClusterMap map;
+  private Map<Integer, ChangeProgress> abandonedProgress = Map.of();
 
   /** {@code listsSources} selects the ids of the partitions whose sources are read. */
   ClusterReader(AdminClient admin, ClusterMap map, IntPredicate listsSources) {
@@ -43,6 +45,11 @@ final class ClusterReader {
     this.map = map;
     this.listsSources = listsSources;
     partitions = new PartitionClient(admin, () -> this.map);
+  }
+
+  /** Lets a partition be read during a change, if it still has its status in {@code progress}. */
+  void allowUnfinishedChanges(Map<Integer, ChangeProgress> progress) {
+    abandonedProgress = progress;
   }
 
   ClusterMap getMap() {
@@ -194,7 +201,8 @@ final class ClusterReader {
 
   /** A prepared edit is in doubt while its coordinator is unreachable. */
   private void checkStatus(int partitionId, ChangeStatus status, @Nullable ChangeStatus expected) {
-    if (status.isInProgress()
+    ChangeProgress allowed = abandonedProgress.get(partitionId);
+    if ((status.isInProgress() && (allowed == null || !allowed.status().equals(status)))
         || !status.equals(expected)
         || (status.phase() == Phase.PREPARED
             && unreachableSites.contains(PartitionInfo.getSiteIndex(status.coordinatorId())))) {

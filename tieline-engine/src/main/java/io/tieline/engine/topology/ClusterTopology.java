@@ -9,18 +9,22 @@ import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteVersions;
+import io.tieline.runtime.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +37,50 @@ import java.util.stream.Stream;
 public record ClusterTopology(
     ClusterMap map, Map<Integer, Part> partitions, List<Integer> unreachableSites) {
   /** {@code newestVersion} is the highest version among the partition's actors. */
-  public record Part(ChangeStatus status, long newestVersion, PartitionTopology topology) {}
+  public record Part(ChangeStatus status, long newestVersion, PartitionTopology topology) {
+    /** Decodes a reply of {@link TopologyService#ANCESTORS_METHOD}. */
+    static Part read(WireReader input) {
+      return new Part(ChangeStatus.read(input), input.readVarLong(), PartitionTopology.read(input));
+    }
+  }
+
+  /** Returns the partitions that lack a committed change; see {@link Reconciler}. */
+  List<Integer> listPartitionsBehind() {
+    return partitions.entrySet().stream()
+        .filter(entry ->
+            entry
+                .getValue()
+                .status()
+                .isBehind(
+                    entry.getValue().topology().versions(),
+                    EditVersions.findPublished(map, entry.getKey())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Throws {@link AdminException} unless this is the newest committed topology. */
+  void requireReconciled() {
+    List<Integer> partitionIds = listPartitionsBehind();
+    if (!partitionIds.isEmpty()) {
+      throw new AdminException(
+          "waiting for the reconciliation of the partitions "
+              + partitionIds
+              + ", which have lost a topology change");
+    }
+  }
+
+  PartitionTopology getTopology(int partitionId) {
+    return Objects.requireNonNull(partitions.get(partitionId)).topology();
+  }
+
+  /** Returns a copy in which {@code editor} has replaced the topology of each partition. */
+  ClusterTopology mapTopologies(BiFunction<Integer, PartitionTopology, PartitionTopology> editor) {
+    Map<Integer, Part> parts = new TreeMap<>();
+    partitions.forEach((id, part) ->
+        parts.put(
+            id, new Part(part.status(), part.newestVersion(), editor.apply(id, part.topology()))));
+    return new ClusterTopology(map, parts, unreachableSites);
+  }
 
   /**
    * Returns the views of each partition. They have no placement paths. An input in another

@@ -3,7 +3,6 @@ package io.tieline.engine.topology;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.ViewEntry;
-import io.tieline.engine.topology.ClusterTopology.Part;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,17 +43,7 @@ final class DuplicateActors {
             }
           }
         });
-    Map<Integer, Part> parts = new TreeMap<>();
-    current
-        .partitions()
-        .forEach((id, part) ->
-            parts.put(
-                id,
-                new Part(
-                    part.status(),
-                    part.newestVersion(),
-                    removeObsoleteActors(id, part.topology()))));
-    remainder = new ClusterTopology(current.map(), parts, current.unreachableSites());
+    remainder = current.mapTopologies(this::removeObsoleteActors);
   }
 
   private PartitionTopology removeObsoleteActors(int partitionId, PartitionTopology topology) {
@@ -95,13 +84,11 @@ final class DuplicateActors {
               view.sourceType(),
               ids));
     }
-    return new PartitionTopology(
+    return topology.withViews(
         views,
         topology.siteLinks().stream()
             .filter(link -> getPartitionId(link.input()) == partitionId)
-            .toList(),
-        topology.rules(),
-        topology.sourceCount());
+            .toList());
   }
 
   private int getPartitionId(ActorAddress actor) {

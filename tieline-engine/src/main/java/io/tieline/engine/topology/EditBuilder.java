@@ -2,11 +2,14 @@ package io.tieline.engine.topology;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeSchedule;
+import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.PartitionVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class EditBuilder {
   private final int partitionId;
   private final Set<SiteLink> oldSiteLinks;
+  private final EditVersions oldVersions;
   private final List<ViewEntry> oldViews;
   private final Map<ActorAddress, Integer> oldPositions = new HashMap<>();
   private final List<ViewEntry> views = new ArrayList<>();
@@ -33,11 +37,15 @@ final class EditBuilder {
   private boolean changed;
   private boolean gainsActors;
   private boolean rebuilds;
+  private @Nullable EditRecovery recovery;
+  private PartitionVersions originVersions;
 
   EditBuilder(int partitionId, PartitionTopology topology) {
     this.partitionId = partitionId;
     oldSiteLinks = new HashSet<>(topology.siteLinks());
     oldViews = topology.views();
+    oldVersions = topology.versions();
+    originVersions = oldVersions.originVersions();
     oldViews.forEach(view -> oldPositions.put(view.address(), oldPositions.size()));
   }
 
@@ -102,11 +110,21 @@ final class EditBuilder {
     departures.add(new Move(address, destinationId));
   }
 
+  void setRecovery(EditRecovery recovery) {
+    this.recovery = recovery;
+    changed = true;
+  }
+
+  void addOriginVersions(PartitionVersions versions) {
+    originVersions = originVersions.mergeWith(versions);
+  }
+
   boolean isChanged() {
     return changed || !siteLinks.equals(oldSiteLinks);
   }
 
-  PartitionEdit createEdit(long minimumVersion, ChangeSchedule schedule) {
+  PartitionEdit createEdit(
+      long version, long transferVersion, long minimumVersion, ChangeSchedule schedule) {
     boolean inPlace =
         !rebuilds
             && unprovenViews.isEmpty()
@@ -122,7 +140,10 @@ final class EditBuilder {
         unprovenViews,
         gainsActors ? minimumVersion : 0,
         schedule,
-        inPlace);
+        inPlace,
+        oldVersions,
+        new EditVersions(version, transferVersion, 0, originVersions),
+        recovery);
   }
 
   private boolean keepsLinks(ViewEntry view) {
@@ -137,7 +158,8 @@ final class EditBuilder {
     for (ViewEntry view : views) {
       ViewEntry old = Objects.requireNonNull(findOldEntry(view.address()));
       if (old.topologyVersion() != view.topologyVersion()
-          || !old.parameters().equals(view.parameters())) {
+          || !old.parameters().equals(view.parameters())
+          || !view.sourceIds().isEmpty()) {
         changedViews.add(
             new ViewEntry(
                 view.address(),

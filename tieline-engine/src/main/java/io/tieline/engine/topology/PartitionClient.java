@@ -46,6 +46,10 @@ public final class PartitionClient {
     return new PartitionClient(otherAdmin, maps, owners);
   }
 
+  AdminClient getAdmin() {
+    return admin;
+  }
+
   /** Fails with {@link IllegalArgumentException} if the partition refuses the command. */
   public CompletableFuture<Boolean> submitCommand(int partitionId, byte[] command) {
     return admin.retryStep(

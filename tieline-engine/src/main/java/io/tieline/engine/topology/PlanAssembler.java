@@ -4,7 +4,9 @@ import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeSchedule.Transfer;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.rule.RuleBook;
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.PartitionVersions;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteSummary;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** Collects the edits of all partitions, and adds what each site needs to coordinate them. */
 final class PlanAssembler {
@@ -26,6 +29,8 @@ final class PlanAssembler {
   private final Map<Integer, EditBuilder> builders = new TreeMap<>();
   private final Set<Transfer> transfers = new LinkedHashSet<>();
   private final List<PinnedView> pinnedViews = new ArrayList<>();
+  private final Map<Integer, Long> abandonedVersions = new TreeMap<>();
+  private boolean needsRelinking;
 
   PlanAssembler(ClusterTopology current, long version) {
     this.current = current;
@@ -40,7 +45,48 @@ final class PlanAssembler {
   }
 
   void addTransfer(int originId, int destinationId) {
-    transfers.add(new Transfer(originId, destinationId));
+    Transfer transfer = new Transfer(originId, destinationId);
+    if (transfers.add(transfer)) {
+      getBuilder(destinationId)
+          .addOriginVersions(
+              current
+                  .getTopology(originId)
+                  .versions()
+                  .originVersions()
+                  .mergeWith(
+                      PartitionVersions.create(
+                          List.of(originId), id -> transfer.crossesSites() ? version : 0)));
+    }
+  }
+
+  void abandonChange(int partitionId, long abandonedVersion) {
+    abandonedVersions.merge(partitionId, abandonedVersion, Math::max);
+  }
+
+  /**
+   * Makes {@link LinkRepairer} follow up with a change, by listing each edited site as skipped by
+   * itself.
+   */
+  void requestRelinking() {
+    needsRelinking = true;
+  }
+
+  private long getEditVersion(int partitionId) {
+    return getBuilder(partitionId).isChanged()
+        ? version
+        : current.getTopology(partitionId).versions().editVersion();
+  }
+
+  private long getTransferVersion(int partitionId) {
+    long appliedVersion = current.getTopology(partitionId).versions().transferVersion();
+    return appliedVersion < EditVersions.findPublished(current.map(), partitionId).transferVersion()
+            || abandonedVersions.containsKey(partitionId)
+            || current.getTopology(partitionId).versions().abandonedVersion() > 0
+            || transfers.stream()
+                .anyMatch(
+                    transfer -> transfer.crossesSites() && transfer.hasEndIn(List.of(partitionId)))
+        ? version
+        : appliedVersion;
   }
 
   /** For a plan that moves no view, and may not list them all. */
@@ -56,6 +102,7 @@ final class PlanAssembler {
   /** {@code digests} gives the digests that the target has for a site. */
   TopologyPlan createPlan(IntFunction<SiteSummary> digests, TopologyDiff diff) {
     List<SiteMap> sites = current.map().getSites();
+    current.listPartitionsBehind().forEach(id -> getBuilder(id).markChanged());
     SiteVersions requiredVersions =
         current
             .getRequiredVersions()
@@ -74,8 +121,10 @@ final class PlanAssembler {
       boolean edited =
           site.partitions().stream().anyMatch(info -> getBuilder(info.id()).isChanged());
       List<Integer> skippedSites =
-          current.unreachableSites().stream()
-              .filter(index -> edited || site.summary().skippedSites().contains(index))
+          Stream.concat(
+                  current.unreachableSites().stream()
+                      .filter(index -> edited || site.summary().skippedSites().contains(index)),
+                  edited && needsRelinking ? Stream.of(site.getIndex()) : Stream.<Integer>empty())
               .toList();
       summaries.put(
           site.getIndex(),
@@ -97,7 +146,13 @@ final class PlanAssembler {
             .map(index -> sites.get(index).name())
             .toList();
     return new TopologyPlan(
-        current, version, requiredVersions, createEdits(summaries), diff, pendingSites);
+        current,
+        version,
+        requiredVersions,
+        createEdits(summaries),
+        diff,
+        pendingSites,
+        abandonedVersions);
   }
 
   private Map<Integer, PartitionEdit> createEdits(Map<Integer, SiteSummary> summaries) {
@@ -109,6 +164,20 @@ final class PlanAssembler {
                 .orElse(0);
     List<Integer> editedIds =
         builders.keySet().stream().filter(id -> getBuilder(id).isChanged()).toList();
+    PartitionVersions editVersions =
+        PartitionVersions.create(builders.keySet(), this::getEditVersion);
+    PartitionVersions transferVersions =
+        PartitionVersions.create(builders.keySet(), this::getTransferVersion);
+    summaries.replaceAll((siteIndex, summary) -> {
+      SiteSummary former = current.map().getSites().get(siteIndex).summary();
+      return new SiteSummary(
+          summary.actorDigest(),
+          summary.linkDigest(),
+          summary.requiredVersions(),
+          summary.skippedSites(),
+          former.editVersions().mergeWith(editVersions),
+          former.transferVersions().mergeWith(transferVersions));
+    });
     Map<Integer, PartitionEdit> edits = new TreeMap<>();
     for (int partitionId : editedIds) {
       int siteIndex = PartitionInfo.getSiteIndex(partitionId);
@@ -117,6 +186,8 @@ final class PlanAssembler {
       PartitionEdit edit =
           getBuilder(partitionId)
               .createEdit(
+                  version,
+                  transferVersions.getVersion(partitionId),
                   minimumVersion,
                   summary == null
                       ? ChangeSchedule.EMPTY
@@ -124,7 +195,7 @@ final class PlanAssembler {
                           editedIds, List.copyOf(transfers), listPinnedViews(siteIndex), summary));
       RuleBook.checkRemovals(
           Objects.requireNonNull(current.partitions().get(partitionId)).topology().rules(),
-          edit.listRemovedActors());
+          edit.listDeletedActors());
       edits.put(partitionId, edit);
     }
     return edits;

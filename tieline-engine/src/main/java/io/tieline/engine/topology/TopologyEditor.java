@@ -158,8 +158,14 @@ public final class TopologyEditor {
             Phase.LOCKED);
     return lockPartitions(preparer, plan, change)
         .thenCompose(ignored ->
-            AdminClient.runForEach(
-                List.copyOf(plan.edits().values()), edit -> stageEdit(preparer, change, edit)))
+            ChangeSteps.waitForAll(
+                AdminClient.runForEach(
+                    List.copyOf(plan.edits().values()), edit -> stageEdit(preparer, change, edit)),
+                new ArchiveClient(preparer.getAdmin())
+                    .writeEdits(
+                        plan.isEmpty() ? List.of() : plan.base().listReachableSites(),
+                        change,
+                        plan.edits())))
         .thenCompose(ignored ->
             plan.isEmpty()
                 ? CompletableFuture.completedFuture(true)
@@ -197,10 +203,15 @@ public final class TopologyEditor {
       return CompletableFuture.completedFuture(true);
     }
     Function<Integer, CompletableFuture<Boolean>> lock =
-        id ->
-            preparer.submitCommand(
-                id,
-                ChangeCommands.encodeLock(change, Objects.requireNonNull(parts.get(id)).status()));
+        id -> {
+          ChangeStatus expected = Objects.requireNonNull(parts.get(id)).status();
+          Long abandonedVersion = plan.abandonedVersions().get(id);
+          return preparer.submitCommand(
+              id,
+              abandonedVersion == null
+                  ? ChangeCommands.encodeLock(change, expected)
+                  : ChangeCommands.encodeAbandon(change, expected, abandonedVersion));
+        };
     List<Integer> ids = List.copyOf(parts.keySet());
     return AdminClient.runForEach(conflictingIds, lock)
         // Of two changes that read the same statuses, only one gets past the first partition.

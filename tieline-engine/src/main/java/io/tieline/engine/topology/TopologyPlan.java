@@ -14,6 +14,8 @@ import java.util.Map;
  * @param edits by ascending partition id; the first partition is the coordinator
  * @param pendingSites the names of the unreachable sites whose last known topology differs from the
  *     target, and which the plan leaves as they are
+ * @param abandonedVersions by partition id, a committed change that cannot finish and whose lock
+ *     the plan takes
  */
 public record TopologyPlan(
     ClusterTopology base,
@@ -21,7 +23,8 @@ public record TopologyPlan(
     SiteVersions requiredVersions,
     Map<Integer, PartitionEdit> edits,
     TopologyDiff diff,
-    List<String> pendingSites) {
+    List<String> pendingSites,
+    Map<Integer, Long> abandonedVersions) {
 
   /** Returns whether the reachable sites already have the target topology. */
   public boolean isEmpty() {

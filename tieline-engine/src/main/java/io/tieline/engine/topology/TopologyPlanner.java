@@ -116,6 +116,7 @@ public final class TopologyPlanner {
    */
   public static TopologyPlan planMove(
       ClusterTopology current, Map<ActorAddress, Integer> destinationIds) {
+    current.requireReconciled();
     Map<ActorAddress, Integer> partitionIds = current.locateViews();
     destinationIds.forEach((address, partitionId) -> {
       Integer originId = partitionIds.put(address, partitionId);
@@ -138,6 +139,7 @@ public final class TopologyPlanner {
    * needs only what {@link AncestorReader} reads.
    */
   static @Nullable TopologyPlan planLinks(ClusterTopology current, TopologyChanges changes) {
+    current.requireReconciled();
     Graph graph = current.toGraph();
     Graph target =
         SourceRelinker.relinkSources(

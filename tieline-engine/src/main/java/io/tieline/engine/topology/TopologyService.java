@@ -3,6 +3,7 @@ package io.tieline.engine.topology;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
@@ -54,6 +55,9 @@ public final class TopologyService {
    */
   static final String ANCESTORS_METHOD = "topology.ancestors";
 
+  /** Request: a partition id. Reply: its {@link ChangeProgress}. */
+  static final String PROGRESS_METHOD = "topology.progress";
+
   /** Request: a partition id, a site index. Succeeds if this node reaches that site. */
   static final String PROBE_METHOD = "topology.probe";
 
@@ -76,6 +80,7 @@ public final class TopologyService {
   private final PartitionClient partitions;
   private final Timer checkTimer;
   private final LinkRepairer repairer;
+  private final Reconciler reconciler;
   private final PhaseWaiter phaseWaiter;
 
   // The ids of the changes for which a coordinator is running.
@@ -99,6 +104,7 @@ public final class TopologyService {
     repairer =
         new LinkRepairer(
             loop, directory, host, admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
+    reconciler = new Reconciler(loop, directory, server, host, partitions);
     checkTimer = loop.createTimer(this::checkPartitions);
     Runnable requestCheck = () -> checkTimer.scheduleBy(loop.getNowNs());
     directory.addMapListener(requestCheck);
@@ -110,6 +116,10 @@ public final class TopologyService {
         STATUS_METHOD,
         (partitionId, state, request, reply) -> state.getChange().getStatus().write(reply));
     registerWaitingMethod(server, EXPORT_METHOD, this::writeExport);
+    registerMethod(
+        server,
+        PROGRESS_METHOD,
+        (partitionId, state, request, reply) -> state.getChange().getProgress().write(reply));
     registerMethod(server, READ_METHOD, TopologyService::writeTopology);
     registerMethod(server, ANCESTORS_METHOD, TopologyService::writeAncestors);
     ProofTransfer.registerMethods(server, host);
@@ -253,6 +263,7 @@ public final class TopologyService {
 
   private void checkPartitions() {
     repairer.requestProbe();
+    reconciler.checkPartitions();
     phaseWaiter.checkRequests();
     SiteMap site = directory.getOwnSite();
     for (int partitionId : host.listPartitionIds()) {

@@ -50,9 +50,18 @@ public final class AdminClient {
   private final long retryTimeoutNs;
 
   /** By site: the node whose catalog answered last. */
-  private final Map<String, NodeInfo> catalogLeaders = new HashMap<>();
+  private final Map<String, NodeInfo> catalogLeaders;
 
   public AdminClient(EventLoop loop, ControlClient control, long retryTimeoutNs) {
+    this(loop, control, retryTimeoutNs, new HashMap<>());
+  }
+
+  private AdminClient(
+      EventLoop loop,
+      ControlClient control,
+      long retryTimeoutNs,
+      Map<String, NodeInfo> catalogLeaders) {
+    this.catalogLeaders = catalogLeaders;
     this.loop = loop;
     this.control = control;
     this.retryTimeoutNs = retryTimeoutNs;
@@ -60,7 +69,7 @@ public final class AdminClient {
 
   /** Returns a client on the same connections that retries for at most {@code timeoutNs}. */
   public AdminClient withRetryTimeout(long timeoutNs) {
-    return new AdminClient(loop, control, Math.min(retryTimeoutNs, timeoutNs));
+    return new AdminClient(loop, control, Math.min(retryTimeoutNs, timeoutNs), catalogLeaders);
   }
 
   public EventLoop getLoop() {
@@ -241,6 +250,17 @@ public final class AdminClient {
    * result. A change whose reply was lost is applied again, so it must be idempotent.
    */
   public CompletableFuture<SiteMap> updateSite(SiteMap known, UnaryOperator<SiteMap> change) {
+    return retryAtCatalog(known, node -> updateSiteOnce(node, change));
+  }
+
+  /** Sends an idempotent request to the leader of the catalog of {@code known}, with retries. */
+  public <T> CompletableFuture<T> callCatalog(
+      SiteMap known, String method, WireWriter body, Function<WireReader, T> decoder) {
+    return retryAtCatalog(known, node -> call(node.endpoint(), method, body, decoder));
+  }
+
+  private <T> CompletableFuture<T> retryAtCatalog(
+      SiteMap known, Function<NodeInfo, CompletableFuture<T>> request) {
     NodeInfo lastLeader = catalogLeaders.get(known.name());
     AtomicReference<SiteMap> newest = new AtomicReference<>(known);
     return retryStep(
@@ -268,7 +288,7 @@ public final class AdminClient {
                                 ? fetched
                                 : held));
           }
-          return updateSiteOnce(node, change);
+          return request.apply(node);
         });
   }
 

@@ -23,5 +23,14 @@ public final class AdminMethods {
    */
   public static final String CHANGE_SETTINGS = "catalog.set";
 
+  /** Adds a record to the catalog's archive of topology changes. */
+  public static final String WRITE_ARCHIVE = "catalog.archive-write";
+
+  /** Returns the keys of the archive's records. */
+  public static final String LIST_ARCHIVE = "catalog.archive-list";
+
+  /** Returns one record of the archive. */
+  public static final String READ_ARCHIVE = "catalog.archive-read";
+
   private AdminMethods() {}
 }

@@ -13,11 +13,40 @@ import java.util.List;
  *     includes every change that this summary includes
  * @param skippedSites the indexes of the sites that were unreachable during a change of this site,
  *     and whose views may therefore still link its former topology
+ * @param editVersions {@link EditVersions#editVersion} of every site's partitions, as of this
+ *     site's last change
+ * @param transferVersions the same for {@link EditVersions#transferVersion}
  */
 public record SiteSummary(
-    long actorDigest, long linkDigest, SiteVersions requiredVersions, List<Integer> skippedSites) {
+    long actorDigest,
+    long linkDigest,
+    SiteVersions requiredVersions,
+    List<Integer> skippedSites,
+    PartitionVersions editVersions,
+    PartitionVersions transferVersions) {
   /** The summary of a site without actors. */
   public static final SiteSummary EMPTY = new SiteSummary(0, 0, SiteVersions.EMPTY, List.of());
+
+  /**
+   * The first byte of an encoded summary, or 0 for {@link #EMPTY}. Version 1 has no partition
+   * versions.
+   */
+  private static final int FORMAT_VERSION = 2;
+
+  /** Creates a summary without partition versions. */
+  public SiteSummary(
+      long actorDigest,
+      long linkDigest,
+      SiteVersions requiredVersions,
+      List<Integer> skippedSites) {
+    this(
+        actorDigest,
+        linkDigest,
+        requiredVersions,
+        skippedSites,
+        PartitionVersions.EMPTY,
+        PartitionVersions.EMPTY);
+  }
 
   public boolean hasSameDigests(SiteSummary other) {
     return actorDigest == other.actorDigest && linkDigest == other.linkDigest;
@@ -25,20 +54,24 @@ public record SiteSummary(
 
   public WireWriter write(WireWriter output) {
     if (equals(EMPTY)) {
-      return output.writeBoolean(false);
+      return output.writeByte(0);
     }
-    return requiredVersions
-        .write(output.writeBoolean(true).writeLong(actorDigest).writeLong(linkDigest))
+    requiredVersions
+        .write(output.writeByte(FORMAT_VERSION).writeLong(actorDigest).writeLong(linkDigest))
         .writeList(skippedSites, (writer, index) -> writer.writeVarLong(index));
+    return transferVersions.write(editVersions.write(output));
   }
 
   public static SiteSummary read(WireReader input) {
-    return !input.readBoolean()
+    int formatVersion = input.readIndex(FORMAT_VERSION + 1);
+    return formatVersion == 0
         ? EMPTY
         : new SiteSummary(
             input.readLong(),
             input.readLong(),
             SiteVersions.read(input),
-            input.readList(WireReader::readVarInt));
+            input.readList(WireReader::readVarInt),
+            formatVersion > 1 ? PartitionVersions.read(input) : PartitionVersions.EMPTY,
+            formatVersion > 1 ? PartitionVersions.read(input) : PartitionVersions.EMPTY);
   }
 }

@@ -154,7 +154,7 @@ final class Feed implements PartitionQueue.TokenListener {
     while (!pending.isEmpty() && pending.element().barrierNs != Long.MAX_VALUE) {
       Token token = pending.element();
       boolean acknowledged = true;
-      boolean refused = false;
+      boolean refused = router.hasObsoleteOrigin(queue);
       for (IngestStream stream : streams) {
         acknowledged &= stream.isAcknowledged(queue, token.value, token.barrierNs);
         Lane lane = stream.findLane(queue.queueIndex);

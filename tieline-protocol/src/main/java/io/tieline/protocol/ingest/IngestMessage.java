@@ -32,7 +32,12 @@ public enum IngestMessage {
   /** To a node: an unnamed feed whose writer has closed. There is no reply. */
   CLOSE_FEED,
   /** To a client: why the partition's leader is stopped. It follows a {@link #NOT_OWNER}. */
-  STOPPED;
+  STOPPED,
+  /**
+   * To a client: the partition's edit versions, before its first {@link #OWNER} on the connection
+   * and after each change.
+   */
+  EDIT_VERSIONS;
 
   private static final IngestMessage[] VALUES = values();
 

@@ -43,6 +43,7 @@ public final class IngestRouter {
   final Directory directory;
   final BatchBuilder.Pool builders;
   final List<FeedCloser> feedClosers = new ArrayList<>();
+  final RollbackDetector rollbackDetector = new RollbackDetector();
   private final RouterOptions options;
   private final Timer flushTimer;
   private final Timer tickTimer;
@@ -236,6 +237,11 @@ public final class IngestRouter {
         feeds.remove(stream.feed);
       }
     }
+  }
+
+  /** Returns whether no feed may be confirmed to {@code queue}; see {@link RollbackDetector}. */
+  boolean hasObsoleteOrigin(PartitionQueue queue) {
+    return rollbackDetector.hasObsoleteOrigin(queue.partitionId, loop.getNowNs());
   }
 
   int getFreeCount() {

@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.cluster.EditVersions;
 import org.jspecify.annotations.Nullable;
 
 /** The ingest side of a partition at its owner. */
@@ -45,4 +46,12 @@ public interface IngestTarget {
    * lost; {@link #hasFeed} shows its outcome.
    */
   void closeFeed(String feed);
+
+  /**
+   * Returns the versions by which a client detects that this partition, or another, was rolled
+   * back.
+   */
+  default EditVersions getEditVersions() {
+    return EditVersions.INITIAL;
+  }
 }

@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.runtime.Connection;
 import io.tieline.runtime.ConnectionListener;
@@ -123,7 +124,13 @@ final class NodeChannel implements ConnectionListener {
       PartitionQueue queue = router.getRepliedQueue(input.readVarInt());
       if (type == IngestMessage.STOPPED) {
         queue.route.onStopped(input.readString());
+      } else if (type == IngestMessage.EDIT_VERSIONS) {
+        router.rollbackDetector.onVersions(
+            queue.partitionId, EditVersions.read(input), loop.getNowNs());
       } else {
+        if (type == IngestMessage.OWNER) {
+          router.rollbackDetector.onReply(queue.partitionId, loop.getNowNs());
+        }
         queue.onMessage(this, type, input);
       }
     }

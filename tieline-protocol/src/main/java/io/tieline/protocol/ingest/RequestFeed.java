@@ -89,6 +89,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
       PartitionQueue queue = entry.getKey();
       Lane lane = stream.findLane(queue.queueIndex);
       if ((lane == null || lane.refusalNs == Long.MIN_VALUE)
+          && !stream.router.hasObsoleteOrigin(queue)
           && stream.isAcknowledged(queue, entry.getValue(), Long.MAX_VALUE - 1)) {
         queue.confirmFeed(stream.feed, entry.getValue());
         entries.remove();
@@ -103,6 +104,7 @@ final class RequestFeed implements PartitionQueue.TokenListener {
   long findTokenAfterBatch(Lane lane) {
     long token = unconfirmedTokens.getOrDefault(lane.queue, FeedToken.NO_TOKEN);
     return lane.hasSingleBatch()
+            && !stream.router.hasObsoleteOrigin(lane.queue)
             && lane.refusalNs == Long.MIN_VALUE
             && !stream.hasUnroutedEvents(lane.queue, token, Long.MAX_VALUE - 1)
         ? token

@@ -22,7 +22,12 @@ final class MeterGateway {
   private static final long REPEAT_FLAG = 128;
 
   private final SimulatedWorld world;
-  private final IngestStream stream;
+  private final SimulatedCluster cluster;
+  private final String site;
+  private final String feed;
+  private final long timestampStepMs;
+  private final long firstTimestampMs;
+  private IngestStream stream;
   private final LongSupplier activeMeters;
 
   /** By meter: the time of each acknowledgement, and the sequences that have one. */
@@ -32,21 +37,49 @@ final class MeterGateway {
   private final int[] sentCounts = new int[GridDraft.MAX_METER_COUNT];
   private final long[] rejectionTimesNs = new long[GridDraft.MAX_METER_COUNT];
   private boolean stopped;
+  private boolean paused;
   boolean repeatsReadings = true;
 
-  /** {@code activeMeters} gives the mask of the meters that report. */
-  MeterGateway(SimulatedCluster cluster, String site, String feed, LongSupplier activeMeters) {
+  /**
+   * {@code activeMeters} gives the mask of the meters that report. Without {@code hasClocks}, a
+   * timestamp is the sequence.
+   */
+  MeterGateway(
+      SimulatedCluster cluster,
+      String site,
+      String feed,
+      boolean hasClocks,
+      LongSupplier activeMeters) {
+    timestampStepMs = hasClocks ? 200 * 7 / 8 : 1;
+    firstTimestampMs =
+        hasClocks ? SimulatedWorld.convertToWallClockMs(cluster.getWorld().getTimeNs()) : 0;
     this.activeMeters = activeMeters;
+    this.cluster = cluster;
+    this.site = site;
+    this.feed = feed;
     world = cluster.getWorld();
     for (int meter = 0; meter < GridDraft.MAX_METER_COUNT; meter++) {
       acknowledgementTimesNs.add(new ArrayList<>());
       acknowledgedSequences.add(new BitSet());
     }
+    stream = openStream();
+    sendReadings();
+  }
+
+  /** Continues in a new process, which has no routes. */
+  void restart() {
+    paused = true;
+    cluster.waitUntil("every reading has a result", 10_000 * MS, this::isIdle);
+    stream.close();
+    stream = openStream();
+    paused = false;
+  }
+
+  private IngestStream openStream() {
     SimulatedClient client = cluster.addClient(site);
     cluster.waitUntil(
         "the gateway has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
-    stream = client.getIngestRouter().openStream(0, feed, false, this::recordResult);
-    sendReadings();
+    return client.getIngestRouter().openStream(0, feed, false, this::recordResult);
   }
 
   /** Returns the number of readings of {@code meter} that were acknowledged before the time. */
@@ -81,7 +114,7 @@ final class MeterGateway {
       return;
     }
     EventBuffer events = new EventBuffer(3);
-    for (long mask = activeMeters.getAsLong(); mask != 0; mask &= mask - 1) {
+    for (long mask = paused ? 0 : activeMeters.getAsLong(); mask != 0; mask &= mask - 1) {
       int meter = Long.numberOfTrailingZeros(mask);
       // Every eighth sequence is skipped, so that the deduplication state has gaps.
       int sequence = ++sentCounts[meter] * 8 / 7;
@@ -95,13 +128,13 @@ final class MeterGateway {
     world.schedule(200 * MS, this::sendReadings);
   }
 
-  private static void addReading(EventBuffer events, int meter, int sequence, long flag) {
+  private void addReading(EventBuffer events, int meter, int sequence, long flag) {
     long[] fields = {1L << meter, ActorSchema.NULL, ActorSchema.NULL};
     events.addEvent(
         "M" + meter,
         0,
         sequence,
-        sequence,
+        firstTimestampMs + sequence * timestampStepMs,
         fields,
         (long) sequence << SEQUENCE_SHIFT | flag | meter);
   }

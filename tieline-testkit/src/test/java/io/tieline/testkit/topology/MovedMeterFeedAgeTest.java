@@ -38,7 +38,7 @@ final class MovedMeterFeedAgeTest {
     fixture.draft.transformers[0] = 4;
     TopologyEditor editor = fixture.createEditor("b");
     var result = editor.applyPlan(fixture.planDraft(editor));
-    checkFeedAge("b", 12_000);
+    fixture.checkFeedAge("b", METER, 12_000);
     CompletableFuture<Long> location = new CompletableFuture<>();
     fixture
         .cluster
@@ -72,31 +72,12 @@ final class MovedMeterFeedAgeTest {
     nodes.forEach(SimulatedNode::start);
     for (int elapsedMs = 0; elapsedMs < 8_000; elapsedMs += 10) {
       Freshness freshness = fixture.getFreshness("c", "transformer/T0");
-      if (freshness.status() == ViewStatus.FRESH) {
+      if (freshness.status() == ViewStatus.FRESH
+          && fixture.getSnapshot("c", "transformer/T0").getField("meter_count") == 3) {
         assertThat(freshness.feedAgeMs()).isGreaterThanOrEqualTo(elapsedMs);
       }
       fixture.world.runFor(10 * MS);
     }
-    assertThat(fixture.getSnapshot("c", "transformer/T0").getField("held_meter_count")).isOne();
-  }
-
-  /** Checks that the feed age of a fresh copy covers the time since its last new reading. */
-  private void checkFeedAge(String site, int durationMs) {
-    long readingCount = -1;
-    int lastReadingMs = 0;
-    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
-      fixture.world.runFor(10 * MS);
-      long newReadingCount = fixture.getSnapshot(site, METER).getField("reading_count");
-      if (newReadingCount != readingCount) {
-        readingCount = newReadingCount;
-        lastReadingMs = elapsedMs;
-      }
-      Freshness freshness = fixture.getFreshness(site, METER);
-      if (freshness.status() == ViewStatus.FRESH) {
-        assertThat(freshness.feedAgeMs())
-            .as("%s after %d ms", freshness, elapsedMs)
-            .isGreaterThanOrEqualTo(elapsedMs - lastReadingMs - 200);
-      }
-    }
+    assertThat(fixture.getSnapshot("c", "transformer/T0").getField("meter_count")).isEqualTo(2);
   }
 }

@@ -4,38 +4,45 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.protocol.link.StaleReason;
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** All disks of one site return to a time before a change that the other sites keep. */
+/** All disks of one site return to a time before or during a change that the other sites keep. */
 final class RolledBackChangeTest {
-  private final TopologyFixture fixture = new TopologyFixture(1, Map.of(), true);
+  private final TopologyFixture fixture =
+      new TopologyFixture(1, Map.of(), true, new GridDraft(), true);
 
-  @ParameterizedTest
-  @CsvSource({"a, false", "b, false", "a, true", "b, true"})
-  void noViewMixesTopologiesAndTheFileRepairsThem(String site, boolean movesTransformer) {
+  RolledBackChangeTest() {
     // Readings that the rollback loses would fail the fixture's counts.
     fixture.checksUpdates = false;
     fixture.stopRepeatedReadings();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, false", "b, false", "a, true", "b, true"})
+  void theNodesRestoreTheNewestTopologyAndNoViewMixesTwo(String site, boolean movesTransformer) {
     Map<ActorAddress, Long> oldMasks = GridDraft.computeMasks(fixture.buildDraft());
-    List<SimulatedNode> nodes = fixture.cluster.listNodes(site);
-    List<Map<String, byte[]>> images =
-        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    Runnable rollback = captureDisks(site);
     fixture.draft.transformers[0] = 4;
     fixture.draft.sites[1] = movesTransformer ? "b" : "a";
+    long countBeforeMove = fixture.getSnapshot("c", "meter/M0").getField("reading_count");
     fixture.applyDraft();
     fixture.world.runFor(1_000 * MS);
     Map<ActorAddress, Long> masks = GridDraft.computeMasks(fixture.buildDraft());
 
-    for (int index = 0; index < nodes.size(); index++) {
-      nodes.get(index).losePower();
-      nodes.get(index).getDisk().restoreImage(images.get(index));
-    }
-    nodes.forEach(SimulatedNode::start);
+    rollback.run();
+    int sentCount = fixture.getGateway("a").getSentCount(0);
     for (int elapsedMs = 0; elapsedMs < 8_000; elapsedMs += 100) {
       fixture.world.runFor(100 * MS);
       masks.forEach((view, mask) -> {
@@ -47,21 +54,141 @@ final class RolledBackChangeTest {
         }
       });
     }
-    assertThat(fixture.getFreshness("c", "region/R0").reason())
-        .isEqualTo(StaleReason.TOPOLOGY_CHANGING);
+    int laterCount = fixture.getGateway("a").getSentCount(0) - sentCount;
+    checkReconciled();
+    assertThat(fixture.getSnapshot("c", "meter/M0").getField("reading_count"))
+        .isGreaterThanOrEqualTo(countBeforeMove + laterCount);
+  }
 
+  /**
+   * Site a cannot learn that M0 has left it, and a restarted gateway that reaches both sides finds
+   * M0 there.
+   */
+  @Test
+  void aGatewayThatWritesToTheObsoleteCopyDoesNotKeepTheOtherFresh() {
+    Runnable rollback = captureDisks("a");
+    fixture.draft.transformers[0] = 4;
     fixture.applyDraft();
+    fixture.world.runFor(1_000 * MS);
+    List<String> isolatedNodes =
+        fixture.cluster.listNodes("a").stream().map(SimulatedNode::getName).toList();
+    List<String> otherNodes =
+        fixture.cluster.listNodes().stream()
+            .map(SimulatedNode::getName)
+            .filter(name -> !isolatedNodes.contains(name))
+            .toList();
+    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(isolatedNodes, otherNodes));
+    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(otherNodes, isolatedNodes));
+    rollback.run();
+    fixture.world.runFor(2_000 * MS);
+
+    fixture.getGateway("a").restart();
+    fixture.checkFeedAge("c", "meter/M0", 3_000);
+    fixture.checkSaving(0, 1, 3);
+    assertThat(fixture.getFreshness("c", "transformer/T4").status()).isNotEqualTo(ViewStatus.FRESH);
+
+    long frozenCount = fixture.getSnapshot("c", "meter/M0").getField("reading_count");
+    fixture.cluster.getNetwork().heal();
+    fixture.cluster.waitUntil(
+        "T4 is fresh",
+        10_000 * MS,
+        () -> fixture.getFreshness("c", "transformer/T4").status() == ViewStatus.FRESH);
+    assertThat(fixture.getSnapshot("b", "meter/M0").getField("reading_count"))
+        .isGreaterThan(frozenCount);
+    fixture.world.runFor(2_000 * MS);
+    checkReconciled();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, FROZEN", "a, DELEGATED", "b, FROZEN", "b, SEALED", "b, SITE_RELEASED"})
+  void aRollbackDuringAChangeDoesNotBlockIt(String site, Phase phase) {
+    Runnable rollback = captureDisks(site);
+    startChange(site.equals("a") ? 1 : 0, phase);
+    rollback.run();
+    waitUntilFresh();
+    checkReconciled();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, FROZEN", "a, SEALED", "b, PREPARED", "b, FROZEN", "b, SITE_RELEASED"})
+  void aSiteThatReturnsToTheMiddleOfAChangeFinishesIt(String site, Phase phase) {
+    startChange(GridDraft.SITES.indexOf(site), phase);
+    Runnable rollback = captureDisks(site);
+    fixture.world.runFor(3_000 * MS);
+    fixture.draft.transformers[0] = 6;
+    fixture.applyDraft();
+    rollback.run();
+    waitUntilFresh();
+    checkReconciled();
+  }
+
+  /**
+   * Moves actors both ways between sites a and b, and returns when a partition of the site has
+   * reached {@code phase}.
+   */
+  private void startChange(int siteIndex, Phase phase) {
+    fixture.draft.transformers[0] = 4;
+    fixture.draft.transformers[15] = 2;
+    fixture.draft.sites[1] = "b";
+    TopologyEditor editor = fixture.createEditor("c");
+    TopologyPlan plan = fixture.planDraft(editor);
+    var unused = editor.applyPlan(plan);
+    fixture.waitForPhase(
+        plan,
+        plan.edits().keySet().stream()
+            .filter(id -> PartitionInfo.getSiteIndex(id) == siteIndex)
+            .findFirst()
+            .orElseThrow(),
+        phase);
+  }
+
+  /** Returns the action that restarts the site from its present disks. */
+  private Runnable captureDisks(String site) {
+    List<SimulatedNode> nodes = fixture.cluster.listNodes(site);
+    List<Map<String, byte[]>> images =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    return () -> {
+      for (int index = 0; index < nodes.size(); index++) {
+        nodes.get(index).losePower();
+        nodes.get(index).getDisk().restoreImage(images.get(index));
+      }
+      nodes.forEach(SimulatedNode::start);
+    };
+  }
+
+  /**
+   * A meter whose import was staged across the restart is held until its clock has been steady for
+   * 10 s.
+   */
+  private void waitUntilFresh() {
+    Set<ActorAddress> views = GridDraft.computeMasks(fixture.buildDraft()).keySet();
     fixture.world.runFor(5_000 * MS);
+    fixture.cluster.waitUntil(
+        "every view is fresh",
+        10_000 * MS,
+        () ->
+            views.stream()
+                .map(ActorAddress::toString)
+                .allMatch(view ->
+                    fixture.getSubscription("c", view).getSnapshot() != null
+                        && fixture.getFreshness("c", view).status() == ViewStatus.FRESH));
+    fixture.world.runFor(500 * MS);
+  }
+
+  private void checkReconciled() {
     for (String reader : GridDraft.SITES) {
-      masks.forEach((view, mask) -> {
-        assertThat(fixture.getFreshness(reader, view.toString()).reason())
-            .as("%s in %s", view, reader)
-            .isNull();
-        assertThat(fixture.getSnapshot(reader, view.toString()).getField("power_w"))
-            .as("%s", view)
-            .isEqualTo(mask);
-      });
+      GridDraft.computeMasks(fixture.buildDraft())
+          .forEach((view, mask) -> {
+            assertThat(fixture.getFreshness(reader, view.toString()).status())
+                .as("%s in %s: %s", view, reader, fixture.getFreshness(reader, view.toString()))
+                .isEqualTo(ViewStatus.FRESH);
+            assertThat(fixture.getSnapshot(reader, view.toString()).getField("power_w"))
+                .as("%s", view)
+                .isEqualTo(mask);
+          });
     }
-    fixture.checkSaving(0, 3);
+    assertThat(fixture.planDraft(fixture.createEditor("c")).edits()).isEmpty();
+    assertThat(fixture.getGateway("a").isRejected(0)).isFalse();
+    fixture.checkSaving(0, 3, 15);
   }
 }

@@ -69,6 +69,19 @@ final class TopologyFixture {
   }
 
   TopologyFixture(long seed, Map<String, String> settings, boolean usesFeeds, GridDraft draft) {
+    this(seed, settings, usesFeeds, draft, false);
+  }
+
+  /**
+   * A meter without a clock is held for 10 s after its readings were lost, so tests of losses set
+   * {@code hasClocks}.
+   */
+  TopologyFixture(
+      long seed,
+      Map<String, String> settings,
+      boolean usesFeeds,
+      GridDraft draft,
+      boolean hasClocks) {
     this.draft = draft;
     this.settings = settings;
     world = new SimulatedWorld(seed);
@@ -89,7 +102,11 @@ final class TopologyFixture {
       long siteMeters = List.of(0xFFFL | -1L << 24, 0x3FL << 12, 0x3FL << 18).get(gateways.size());
       gateways.add(
           new MeterGateway(
-              cluster, site, usesFeeds ? "feed-" + site : "", () -> activeMeters & siteMeters));
+              cluster,
+              site,
+              usesFeeds ? "feed-" + site : "",
+              hasClocks,
+              () -> activeMeters & siteMeters));
       readers.put(site, cluster.addClient(site));
       GridDraft.listAddresses()
           .forEach(address ->
@@ -104,6 +121,10 @@ final class TopologyFixture {
 
   void stopRepeatedReadings() {
     gateways.forEach(gateway -> gateway.repeatsReadings = false);
+  }
+
+  MeterGateway getGateway(String site) {
+    return gateways.get(GridDraft.SITES.indexOf(site));
   }
 
   Graph buildDraft() {
@@ -353,5 +374,25 @@ final class TopologyFixture {
 
   private SimulatedClient getReader(String site) {
     return Objects.requireNonNull(readers.get(site));
+  }
+
+  /** Checks that the feed age of a fresh copy covers the time since its last new reading. */
+  void checkFeedAge(String site, String meter, int durationMs) {
+    long readingCount = -1;
+    int lastReadingMs = 0;
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      world.runFor(10 * MS);
+      long newReadingCount = getSnapshot(site, meter).getField("reading_count");
+      if (newReadingCount != readingCount) {
+        readingCount = newReadingCount;
+        lastReadingMs = elapsedMs;
+      }
+      Freshness freshness = getFreshness(site, meter);
+      if (freshness.status() == ViewStatus.FRESH) {
+        assertThat(freshness.feedAgeMs())
+            .as("%s after %d ms", freshness, elapsedMs)
+            .isGreaterThanOrEqualTo(elapsedMs - lastReadingMs - 200);
+      }
+    }
   }
 }

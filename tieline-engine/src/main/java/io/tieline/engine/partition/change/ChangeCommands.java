@@ -30,7 +30,9 @@ public final class ChangeCommands {
     /** Like an advance to {@link Phase#PREPARED}, which in release 0.1.0 refused to move a rule. */
     PREPARE,
     IMPORT_RULES,
-    ADVANCE
+    ADVANCE,
+    /** Like {@link #LOCK}, and also takes the lock from a committed change that cannot finish. */
+    ABANDON
   }
 
   private ChangeCommands() {}
@@ -38,6 +40,18 @@ public final class ChangeCommands {
   /** Locks a partition for {@code change}, if its status is still {@code expected}. */
   public static byte[] encodeLock(ChangeStatus change, ChangeStatus expected) {
     return expected.write(startCommand(Operation.LOCK, change)).toByteArray();
+  }
+
+  /**
+   * Like {@link #encodeLock}, for a partition that the committed change {@code abandonedVersion}
+   * edits.
+   */
+  public static byte[] encodeAbandon(
+      ChangeStatus change, ChangeStatus expected, long abandonedVersion) {
+    return expected
+        .write(startCommand(Operation.ABANDON, change))
+        .writeVarLong(abandonedVersion)
+        .toByteArray();
   }
 
   /** Returns the commands that stage {@code edit} in a locked partition and then validate it. */

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.change;
 
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.SiteVersions;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -60,6 +61,23 @@ public record ChangeStatus(
    */
   public boolean hasReached(ChangeStatus change) {
     return version > change.version || (isSameChange(change) && !phase.isBefore(change.phase));
+  }
+
+  /** Returns whether a partition with this status and {@code versions} must be reconciled. */
+  public boolean isBehind(EditVersions versions, EditVersions published) {
+    return versions.abandonedVersion() > 0
+        || hasLost(versions.editVersion(), published.editVersion())
+        || hasLostTransfer(versions, published);
+  }
+
+  /** Returns whether such a partition may own actors that another site owns too. */
+  public boolean hasLostTransfer(EditVersions versions, EditVersions published) {
+    return hasLost(versions.transferVersion(), published.transferVersion());
+  }
+
+  /** A site publishes a change before its partitions activate it. */
+  private boolean hasLost(long appliedVersion, long publishedVersion) {
+    return appliedVersion < publishedVersion && !(version == publishedVersion && isInProgress());
   }
 
   public ChangeStatus withPhase(Phase newPhase) {

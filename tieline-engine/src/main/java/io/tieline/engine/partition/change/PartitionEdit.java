@@ -1,6 +1,7 @@
 package io.tieline.engine.partition.change;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
@@ -8,6 +9,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a topology change does to one partition. A source that the edit does not name stays with its
@@ -22,6 +24,9 @@ import java.util.stream.Collectors;
  * @param schedule {@link ChangeSchedule#EMPTY} except in each site's first edited partition
  * @param inPlace whether the partition keeps its views and links. {@code views} then has only the
  *     entries that change, without their inputs, and {@code siteLinks} is empty
+ * @param baseVersions the partition's versions before the edit
+ * @param versions its versions after the edit
+ * @param recovery null unless the change is a reconciliation
  */
 public record PartitionEdit(
     int partitionId,
@@ -32,7 +37,10 @@ public record PartitionEdit(
     List<ActorAddress> unprovenViews,
     long minimumVersion,
     ChangeSchedule schedule,
-    boolean inPlace) {
+    boolean inPlace,
+    EditVersions baseVersions,
+    EditVersions versions,
+    @Nullable EditRecovery recovery) {
   /**
    * A former owner goes on marking a frozen source as silent, and updating a view, until it
    * activates. The new owner's versions start this far above the exported one: 18 hours of 1,000
@@ -64,6 +72,11 @@ public record PartitionEdit(
         .collect(Collectors.toSet());
   }
 
+  /** Returns the actors that must have no rule, because an operator's change removes them. */
+  public Set<ActorAddress> listDeletedActors() {
+    return recovery == null ? listRemovedActors() : Set.of();
+  }
+
   public Set<ActorAddress> listArrivingActors() {
     return arrivals.stream().map(Move::address).collect(Collectors.toSet());
   }
@@ -80,7 +93,7 @@ public record PartitionEdit(
   }
 
   public WireWriter write(WireWriter output) {
-    return schedule
+    schedule
         .write(
             output
                 .writeVarLong(partitionId)
@@ -91,6 +104,8 @@ public record PartitionEdit(
                 .writeList(unprovenViews, MapCodec::writeAddress)
                 .writeVarLong(minimumVersion))
         .writeBoolean(inPlace);
+    versions.write(baseVersions.write(output));
+    return recovery == null ? output : recovery.write(output);
   }
 
   public static PartitionEdit read(WireReader input) {
@@ -103,6 +118,9 @@ public record PartitionEdit(
         input.readList(MapCodec::readAddress),
         input.readVarLong(),
         ChangeSchedule.read(input),
-        input.hasRemaining() && input.readBoolean());
+        input.hasRemaining() && input.readBoolean(),
+        input.hasRemaining() ? EditVersions.read(input) : EditVersions.INITIAL,
+        input.hasRemaining() ? EditVersions.read(input) : EditVersions.INITIAL,
+        input.hasRemaining() ? EditRecovery.read(input) : null);
   }
 }

@@ -1,6 +1,7 @@
 package io.tieline.engine.partition.change;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -18,9 +19,14 @@ public record PartitionTopology(
     List<ViewEntry> views,
     List<SiteLink> siteLinks,
     Map<String, ActorAddress> rules,
-    int sourceCount) {
+    int sourceCount,
+    EditVersions versions) {
+  public PartitionTopology withViews(List<ViewEntry> newViews, List<SiteLink> newSiteLinks) {
+    return new PartitionTopology(newViews, newSiteLinks, rules, sourceCount, versions);
+  }
+
   public WireWriter write(WireWriter output) {
-    return output
+    output
         .writeList(views, ViewEntry::write)
         .writeList(siteLinks, SiteLink::write)
         .writeList(
@@ -28,6 +34,7 @@ public record PartitionTopology(
             (writer, rule) ->
                 MapCodec.writeAddress(writer.writeString(rule.getKey()), rule.getValue()))
         .writeVarLong(sourceCount);
+    return versions.write(output);
   }
 
   public static PartitionTopology read(WireReader input) {
@@ -37,6 +44,7 @@ public record PartitionTopology(
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       rules.put(input.readString(), MapCodec.readAddress(input));
     }
-    return new PartitionTopology(views, siteLinks, rules, input.readVarInt());
+    return new PartitionTopology(
+        views, siteLinks, rules, input.readVarInt(), EditVersions.read(input));
   }
 }

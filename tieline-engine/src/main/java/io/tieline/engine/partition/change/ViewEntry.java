@@ -39,6 +39,18 @@ public record ViewEntry(
     return remotePartitionId != LOCAL;
   }
 
+  /** {@code sources} must be of one type. */
+  public ViewEntry withSources(List<ActorAddress> sources) {
+    return new ViewEntry(
+        address,
+        remotePartitionId,
+        topologyVersion,
+        parameters,
+        inputs,
+        sources.isEmpty() ? "" : sources.getFirst().type(),
+        sources.stream().map(ActorAddress::id).toList());
+  }
+
   public List<ActorAddress> listSources() {
     return sourceIds.stream().map(id -> new ActorAddress(sourceType, id)).toList();
   }

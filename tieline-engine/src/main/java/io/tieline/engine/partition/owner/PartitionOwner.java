@@ -10,6 +10,7 @@ import io.tieline.engine.partition.state.EventApplier;
 import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.GraphObserver;
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget;
@@ -235,6 +236,11 @@ public final class PartitionOwner implements IngestTarget {
         backfillWindow.addBatch(index, length, loop.getNowNs());
       }
     }
+  }
+
+  @Override
+  public EditVersions getEditVersions() {
+    return change.getAnnouncedVersions();
   }
 
   @Override

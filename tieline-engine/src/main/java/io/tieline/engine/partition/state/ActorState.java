@@ -96,6 +96,12 @@ final class ActorState {
     }
   }
 
+  /** Marks a state that lacks its source's latest events, so that no feed vouches for it. */
+  void markOutdated() {
+    flags |= SourceTable.NOT_CURRENT;
+    feedName = "";
+  }
+
   /** Gives this state to a new source, which stays frozen. */
   void importSource(ActorGraph graph, int handle) {
     SourceTable sources = graph.getSources();

@@ -2,20 +2,20 @@ package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
+import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.rule.RuleBook;
-import io.tieline.engine.sequence.SequenceTracker;
+import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,16 +31,13 @@ import org.jspecify.annotations.Nullable;
  * change.
  */
 public final class ChangeState {
-  private final Map<ActorAddress, ActorState> imports = new LinkedHashMap<>();
-  private final Set<String> importedFeeds = new HashSet<>();
+  private final StagedImports imports = new StagedImports();
+  private EditVersions versions = EditVersions.INITIAL;
   private ChangeStatus status = ChangeStatus.INITIAL;
   private byte[] editBytes = new byte[0];
 
   /** Decoded from {@link #editBytes}, from {@link Phase#PREPARED} until the change is finished. */
   private @Nullable PartitionEdit edit;
-
-  /** The arriving actors of {@link #edit}, from its first import on. */
-  private Set<ActorAddress> arrivals = Set.of();
 
   private List<SiteLink> siteLinks = List.of();
 
@@ -56,6 +53,34 @@ public final class ChangeState {
 
   public ChangeStatus getStatus() {
     return status;
+  }
+
+  public EditVersions getVersions() {
+    return versions;
+  }
+
+  /**
+   * Returns the versions for clients. An origin announces a transfer once it refuses the sources,
+   * which is before any destination does. A reconciliation counts only when every site has taken
+   * part.
+   */
+  public EditVersions getAnnouncedVersions() {
+    if (edit == null || status.phase().isBefore(Phase.FROZEN)) {
+      return versions;
+    }
+    return versions.withTransferVersion(
+        (edit.recovery() == null ? edit.versions() : edit.baseVersions()).transferVersion());
+  }
+
+  public ChangeProgress getProgress() {
+    if (edit == null || !status.phase().isBefore(Phase.SEALED)) {
+      return new ChangeProgress(status, versions, false, false);
+    }
+    return new ChangeProgress(
+        status,
+        versions,
+        !imports.containsAll(edit.selectActors(edit.arrivals(), true)),
+        imports.getCount() < edit.arrivals().size());
   }
 
   /** Requires a prepared change that is not finished. */
@@ -82,7 +107,7 @@ public final class ChangeState {
   Set<ActorAddress> listRemovedActors() {
     return edit == null || !status.phase().isBefore(Phase.ACTIVATED)
         ? Set.of()
-        : edit.listRemovedActors();
+        : edit.listDeletedActors();
   }
 
   /** Returns the actors that are frozen for their export, until the activation. */
@@ -91,6 +116,7 @@ public final class ChangeState {
     Set<ActorAddress> actors = new HashSet<>();
     if (edit != null && !phase.isBefore(Phase.FROZEN) && phase.isBefore(Phase.ACTIVATED)) {
       actors.addAll(edit.selectActors(edit.departures(), true));
+      actors.addAll(edit.listRemovedActors());
       if (phase != Phase.FROZEN) {
         actors.addAll(edit.selectActors(edit.departures(), false));
       }
@@ -115,7 +141,9 @@ public final class ChangeState {
       boolean finished =
           status.version() > change.version() && !change.phase().isBefore(Phase.FROZEN);
       if (operation == ChangeCommands.Operation.LOCK) {
-        lockPartition(change, ChangeStatus.read(input));
+        lockPartition(change, ChangeStatus.read(input), 0);
+      } else if (operation == ChangeCommands.Operation.ABANDON) {
+        lockPartition(change, ChangeStatus.read(input), input.readVarLong());
       } else if (!finished) {
         throw createConflictException();
       }
@@ -123,19 +151,22 @@ public final class ChangeState {
       stageChunk(input);
     } else if (operation == ChangeCommands.Operation.IMPORT
         && status.phase().isBefore(Phase.SEALED)) {
-      stageImports(input, graph);
+      requirePhase(Phase.FROZEN, Phase.DELEGATED);
+      imports.stageStates(input, graph, getEdit());
     } else if (operation == ChangeCommands.Operation.IMPORT_RULES
         && status.phase().isBefore(Phase.SEALED)) {
       requirePhase(Phase.FROZEN, Phase.DELEGATED);
-      rules.importRules(input, getEdit().listArrivingActors(), graph.getTimeMs());
+      rules.importRules(input, getEdit().listArrivingActors()::contains, graph.getTimeMs());
     } else if (operation == ChangeCommands.Operation.PREPARE && status.phase() == Phase.LOCKED) {
-      prepareEdit(graph, rules, PartitionEdit::listRemovedActors);
+      prepareEdit(graph, rules, PartitionEdit::listDeletedActors);
     } else if ((operation == ChangeCommands.Operation.ADVANCE
             || operation == ChangeCommands.Operation.ADVANCE_V1)
         && status.phase().isBefore(change.phase())) {
 
       enterPhase(change.phase(), graph, rules, operation == ChangeCommands.Operation.ADVANCE);
-      rules.freezeRules(listFrozenActors());
+      if (!status.phase().isBefore(Phase.FROZEN)) {
+        rules.freezeRules(listFrozenActors());
+      }
     }
   }
 
@@ -146,7 +177,7 @@ public final class ChangeState {
     return edit != null
         && !phase.isBefore(Phase.FROZEN)
         && phase != Phase.SEALED
-        && !(edit.departures().isEmpty() && edit.arrivals().isEmpty());
+        && !(edit.departures().isEmpty() && edit.arrivals().isEmpty() && edit.recovery() == null);
   }
 
   /** Validates the staged edit. The actors that {@code actorLister} returns must have no rule. */
@@ -159,13 +190,34 @@ public final class ChangeState {
       new GraphEditor(graph, staged).validateEdit();
     }
     RuleBook.checkRemovals(rules.listRuleActors(), actorLister.apply(staged));
+    EditRecovery recovery = staged.recovery();
+    if (recovery != null) {
+      StagedImports.readArchivedStates(recovery, graph);
+      importArchivedRules(recovery, new RuleBook(), graph);
+    }
     edit = staged;
     status = status.withPhase(Phase.PREPARED);
   }
 
-  private void lockPartition(ChangeStatus change, ChangeStatus expected) {
-    if (!status.equals(expected) || status.isInProgress() || change.version() <= status.version()) {
+  private static void importArchivedRules(EditRecovery recovery, RuleBook rules, ActorGraph graph) {
+    recovery
+        .rules()
+        .forEach(
+            bytes -> rules.importRules(new WireReader(bytes), view -> true, graph.getTimeMs()));
+  }
+
+  /**
+   * The sources that an abandoned change has frozen stay frozen until the next edit releases them.
+   */
+  private void lockPartition(ChangeStatus change, ChangeStatus expected, long abandonedVersion) {
+    if (!status.equals(expected)
+        || (status.isInProgress() && status.version() > abandonedVersion)
+        || change.version() <= status.version()) {
       throw createConflictException();
+    }
+    if (abandonedVersion > 0) {
+      imports.retainImports();
+      versions = versions.withAbandonedVersion(abandonedVersion);
     }
     discardEdit();
     status = change.withPhase(Phase.LOCKED);
@@ -187,32 +239,9 @@ public final class ChangeState {
     System.arraycopy(input.getArray(), input.getPosition(), editBytes, offset, length);
   }
 
-  private void stageImports(WireReader input, ActorGraph graph) {
-    requirePhase(Phase.FROZEN, Phase.DELEGATED);
-    if (arrivals.isEmpty()) {
-      arrivals = getEdit().listArrivingActors();
-    }
-    List<ActorState> states = new ArrayList<>();
-    SequenceTracker scratch = new SequenceTracker();
-    while (input.hasRemaining()) {
-      ActorState state = ActorState.read(input, graph.getTimeMs());
-      if (!arrivals.contains(state.address)) {
-        throw new IllegalArgumentException("the edit does not import " + state.address);
-      }
-      state.validate(graph, scratch);
-      states.add(state);
-    }
-    states.forEach(this::addImport);
-  }
-
-  private void addImport(ActorState state) {
-    imports.putIfAbsent(state.address, state);
-    importedFeeds.add(state.feedName);
-  }
-
   /** Returns whether a source of {@code feed} arrives at the activation. */
   public boolean importsFeed(String feed) {
-    return importedFeeds.contains(feed) || importedFeeds.contains(FeedTable.getTransitName(feed));
+    return imports.containsFeed(feed);
   }
 
   private void enterPhase(Phase phase, ActorGraph graph, RuleBook rules, boolean startsTransit) {
@@ -223,6 +252,10 @@ public final class ChangeState {
         requirePhase(Phase.PREPARED, Phase.COMMITTED);
         SourceEditor.freezeSources(
             graph, getEdit().selectActors(getEdit().departures(), true), startsTransit);
+        EditRecovery recovery = getEdit().recovery();
+        if (recovery != null) {
+          SourceEditor.holdSources(graph, recovery.heldSources());
+        }
       }
       case DELEGATED -> {
         requirePhase(Phase.FROZEN, Phase.FROZEN);
@@ -231,10 +264,10 @@ public final class ChangeState {
       }
       case SEALED -> {
         requirePhase(Phase.DELEGATED, Phase.DELEGATED);
-        if (imports.size() < getEdit().arrivals().size()) {
+        if (imports.getCount() < getEdit().arrivals().size()) {
           throw new IllegalArgumentException(
               "the partition has "
-                  + imports.size()
+                  + imports.getCount()
                   + " of "
                   + getEdit().arrivals().size()
                   + " imports");
@@ -270,9 +303,7 @@ public final class ChangeState {
    * Returns a bound on the earlier versions of the actors that the sealed edit adds; 0 without any.
    */
   long getMinimumVersion(long importMargin) {
-    return imports.values().stream()
-        .mapToLong(state -> state.version + importMargin)
-        .reduce(getEdit().minimumVersion(), Math::max);
+    return Math.max(getEdit().minimumVersion(), imports.getMinimumVersion(importMargin));
   }
 
   /** Applies {@link EntryType#CHANGE_ACTIVATION}, and returns the graph after it. */
@@ -281,17 +312,28 @@ public final class ChangeState {
       return graph;
     }
     ActorGraph edited = graph;
+    Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
     if (getEdit().inPlace()) {
-      new InPlaceEditor(graph, getEdit()).applyEdit(imports, index);
+      new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
     } else {
-      edited = new GraphEditor(graph, getEdit()).applyEdit(imports, index);
+      edited = new GraphEditor(graph, getEdit()).applyEdit(states, index);
       siteLinks = getEdit().siteLinks();
     }
-    imports.clear();
-    importedFeeds.clear();
-    rules.completeMoves(index);
+    completeRuleMoves(edited, rules, index);
+    versions = getEdit().versions();
     status = status.withPhase(Phase.ACTIVATED);
     return edited;
+  }
+
+  private void completeRuleMoves(ActorGraph graph, RuleBook rules, long index) {
+    EditRecovery recovery = getEdit().recovery();
+    if (recovery != null) {
+      importArchivedRules(recovery, rules, graph);
+    }
+    rules.completeMoves(index, view -> graph.findHandle(view) >= 0);
+    if (recovery != null && !recovery.rules().isEmpty()) {
+      rules.forgetActions(index, graph.getHistory().getId(), graph.getWallClockMs());
+    }
   }
 
   /**
@@ -362,15 +404,13 @@ public final class ChangeState {
   private void discardEdit() {
     editBytes = new byte[0];
     edit = null;
-    arrivals = Set.of();
-    imports.clear();
-    importedFeeds.clear();
+    imports.discardImports();
   }
 
   void writeSnapshot(WireWriter output) {
     status.write(output).writeBytes(editBytes).writeBoolean(edit != null);
-    output.writeList(imports.values(), (writer, state) -> state.write(writer, 0));
-    output.writeList(siteLinks, SiteLink::write);
+    imports.writeSnapshot(output);
+    versions.write(output.writeList(siteLinks, SiteLink::write));
   }
 
   void restoreSnapshot(WireReader input, int formatVersion) {
@@ -378,7 +418,8 @@ public final class ChangeState {
     status = ChangeStatus.read(input);
     editBytes = input.readBytes();
     edit = input.readBoolean() ? PartitionEdit.read(new WireReader(editBytes)) : null;
-    input.readList(reader -> ActorState.read(reader, 0)).forEach(this::addImport);
+    imports.restoreSnapshot(input, formatVersion);
     readSiteLinks(input);
+    versions = formatVersion > 1 ? EditVersions.read(input) : EditVersions.INITIAL;
   }
 }

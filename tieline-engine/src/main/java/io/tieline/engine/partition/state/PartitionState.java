@@ -72,7 +72,8 @@ public final class PartitionState {
         TopologyLister.listViews(Objects.requireNonNull(graph), listsSources),
         change.getSiteLinks(),
         rules.listRuleActors(),
-        graph.getSourceCount());
+        graph.getSourceCount(),
+        change.getVersions());
   }
 
   /**
@@ -86,7 +87,8 @@ public final class PartitionState {
         views,
         change.getSiteLinks().stream().filter(link -> addresses.contains(link.input())).toList(),
         rules.listRuleActors(),
-        graph.getSourceCount());
+        graph.getSourceCount(),
+        change.getVersions());
   }
 
   public RuleBook getRules() {

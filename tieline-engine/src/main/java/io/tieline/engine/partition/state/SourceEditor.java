@@ -72,6 +72,16 @@ final class SourceEditor {
     }
   }
 
+  /** Holds those of {@code sources} that {@code graph} owns, until each reports. */
+  static void holdSources(ActorGraph graph, List<ActorAddress> sources) {
+    for (ActorAddress source : sources) {
+      int handle = graph.findHandle(source);
+      if (handle >= 0 && graph.getViews().findOwnedView(source) < 0) {
+        graph.statuses.markNotCurrent(handle, graph.getNewestVersion());
+      }
+    }
+  }
+
   /** Lets every frozen source accept events again, except those in {@code excludedActors}. */
   static void releaseSources(ActorGraph graph, Set<ActorAddress> excludedActors) {
     SourceTable sources = graph.getSources();

@@ -146,6 +146,11 @@ final class SourceStatuses {
     }
   }
 
+  /** Holds a source until its next current event. */
+  void markNotCurrent(int handle, long version) {
+    changeStatus(handle, 0, SourceTable.NOT_CURRENT, version);
+  }
+
   /** Changes a frozen source to the transit feed of its feed. */
   void startTransit(int handle, long version) {
     FeedTable feeds = graph.getFeeds();

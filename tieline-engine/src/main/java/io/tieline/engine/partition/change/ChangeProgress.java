@@ -1,0 +1,29 @@
+package io.tieline.engine.partition.change;
+
+import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
+/**
+ * How far a partition has followed the topology changes.
+ *
+ * @param lacksRemoteImports whether its edit still waits for an actor from another site
+ * @param lacksImports whether its edit still waits for any actor
+ */
+public record ChangeProgress(
+    ChangeStatus status, EditVersions versions, boolean lacksRemoteImports, boolean lacksImports) {
+  public WireWriter write(WireWriter output) {
+    return versions
+        .write(status.write(output))
+        .writeBoolean(lacksRemoteImports)
+        .writeBoolean(lacksImports);
+  }
+
+  public static ChangeProgress read(WireReader input) {
+    return new ChangeProgress(
+        ChangeStatus.read(input),
+        EditVersions.read(input),
+        input.readBoolean(),
+        input.readBoolean());
+  }
+}

@@ -1,0 +1,132 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.EditRecovery;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.sequence.SequenceTracker;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The states of the actors that a partition's next edit adds. */
+final class StagedImports {
+  private final Map<ActorAddress, ActorState> imports = new LinkedHashMap<>();
+  private final Set<String> importedFeeds = new HashSet<>();
+
+  /** The imports of an abandoned change, whose origins may have dropped their copies. */
+  private final Map<ActorAddress, ActorState> retainedStates = new LinkedHashMap<>();
+
+  /** The arriving actors of the edit, from its first import on. */
+  private Set<ActorAddress> arrivals = Set.of();
+
+  /** Stages the states in {@code input}, or throws and changes nothing. */
+  void stageStates(WireReader input, ActorGraph graph, PartitionEdit edit) {
+    if (arrivals.isEmpty()) {
+      arrivals = edit.listArrivingActors();
+    }
+    readStates(input, graph, arrivals::contains).forEach(this::addImport);
+  }
+
+  private static List<ActorState> readStates(
+      WireReader input, ActorGraph graph, Predicate<ActorAddress> isExpected) {
+    List<ActorState> states = new ArrayList<>();
+    SequenceTracker scratch = new SequenceTracker();
+    while (input.hasRemaining()) {
+      ActorState state = ActorState.read(input, graph.getTimeMs());
+      if (!isExpected.test(state.address)) {
+        throw new IllegalArgumentException("the edit does not import " + state.address);
+      }
+      state.validate(graph, scratch);
+      states.add(state);
+    }
+    return states;
+  }
+
+  /** Decodes {@link EditRecovery#states}, or throws if {@code graph} cannot import one. */
+  static List<ActorState> readArchivedStates(EditRecovery recovery, ActorGraph graph) {
+    return recovery.states().stream()
+        .flatMap(bytes ->
+            readStates(
+                new WireReader(bytes),
+                graph,
+                address -> graph.getSettings().findTypeIndex(address.type()) >= 0)
+                .stream())
+        .toList();
+  }
+
+  private void addImport(ActorState state) {
+    imports.putIfAbsent(state.address, state);
+    importedFeeds.add(state.feedName);
+  }
+
+  int getCount() {
+    return imports.size();
+  }
+
+  boolean containsAll(List<ActorAddress> actors) {
+    return imports.keySet().containsAll(actors);
+  }
+
+  boolean containsFeed(String feed) {
+    return importedFeeds.contains(feed) || importedFeeds.contains(FeedTable.getTransitName(feed));
+  }
+
+  long getMinimumVersion(long importMargin) {
+    return imports.values().stream()
+        .mapToLong(state -> state.version + importMargin)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Removes and returns the states for the activation of {@code edit}. An actor that no partition
+   * could export gets the state of its last move, and is held until it reports.
+   */
+  Map<ActorAddress, ActorState> takeStates(ActorGraph graph, PartitionEdit edit) {
+    Map<ActorAddress, ActorState> states = new HashMap<>();
+    EditRecovery recovery = edit.recovery();
+    if (recovery != null) {
+      readArchivedStates(recovery, graph).forEach(state -> states.put(state.address, state));
+    }
+    states.putAll(retainedStates);
+    states.keySet().removeIf(address -> graph.findHandle(address) >= 0);
+    states.values().forEach(ActorState::markOutdated);
+    states.putAll(imports);
+    retainedStates.clear();
+    discardImports();
+    return states;
+  }
+
+  void retainImports() {
+    retainedStates.putAll(imports);
+  }
+
+  void discardImports() {
+    arrivals = Set.of();
+    imports.clear();
+    importedFeeds.clear();
+  }
+
+  void writeSnapshot(WireWriter output) {
+    output.writeList(imports.values(), (writer, state) -> state.write(writer, 0));
+    output.writeList(retainedStates.values(), (writer, state) -> state.write(writer, 0));
+  }
+
+  void restoreSnapshot(WireReader input, int formatVersion) {
+    discardImports();
+    retainedStates.clear();
+    input.readList(reader -> ActorState.read(reader, 0)).forEach(this::addImport);
+    if (formatVersion > 1) {
+      input
+          .readList(reader -> ActorState.read(reader, 0))
+          .forEach(state -> retainedStates.put(state.address, state));
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.tieline.engine.topology;
+
+import io.tieline.engine.partition.change.ArchiveKey;
+import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.MalformedDataException;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
+
+/**
+ * Writes and reads the catalogs' archives. Every reachable site gets the edits of a change before
+ * its commit, and a site keeps the states that it exports to another.
+ */
+final class ArchiveClient {
+  private static final int MAX_INFLATED_BYTES = 1 << 30;
+
+  private final AdminClient admin;
+
+  /** A site that has each record, as of {@link #listRecords}. */
+  private final Map<ArchiveKey, SiteMap> sitesByKey = new LinkedHashMap<>();
+
+  private final Map<ArchiveKey, CompletableFuture<List<PartitionEdit>>> editsByKey =
+      new HashMap<>();
+
+  ArchiveClient(AdminClient admin) {
+    this.admin = admin;
+  }
+
+  /**
+   * Only the edited sites must answer, so that a site can still change alone when it is cut off.
+   */
+  CompletableFuture<?> writeEdits(
+      List<SiteMap> sites, ChangeStatus change, Map<Integer, PartitionEdit> edits) {
+    byte[] bytes =
+        deflateBytes(
+            new WireWriter()
+                .writeList(
+                    edits.values(),
+                    (writer, edit) -> writer.writeBytes(edit.write(new WireWriter()).toByteArray()))
+                .toByteArray());
+    List<Integer> partitionIds = List.copyOf(edits.keySet());
+    return AdminClient.runForEach(
+        sites,
+        site -> {
+          boolean edited =
+              partitionIds.stream()
+                  .anyMatch(id -> PartitionInfo.getSiteIndex(id) == site.getIndex());
+          ArchiveClient writer =
+              edited
+                  ? this
+                  : new ArchiveClient(admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
+          // The first chunk goes last, so that a site which lists it has all.
+          CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
+          for (int position = (bytes.length - 1) / ChangeCommands.CHUNK_BYTES;
+              position >= 0;
+              position--) {
+            ArchiveKey key =
+                new ArchiveKey(
+                    change.version(),
+                    change.changeId(),
+                    ArchiveKey.Kind.EDITS,
+                    partitionIds,
+                    position);
+            int offset = position * ChangeCommands.CHUNK_BYTES;
+            result =
+                result.thenCompose(ignored ->
+                    writer.writeRecord(
+                        site,
+                        key,
+                        Arrays.copyOfRange(
+                            bytes,
+                            offset,
+                            Math.min(bytes.length, offset + ChangeCommands.CHUNK_BYTES))));
+          }
+          return edited ? result : SiteProbe.convertToReachability(result);
+        });
+  }
+
+  CompletableFuture<Boolean> writeExport(SiteMap site, ArchiveKey key, byte[] export) {
+    return export.length == 0
+        ? CompletableFuture.completedFuture(true)
+        : writeRecord(site, key, deflateBytes(export));
+  }
+
+  private CompletableFuture<Boolean> writeRecord(SiteMap site, ArchiveKey key, byte[] bytes) {
+    return admin.callCatalog(
+        site,
+        AdminMethods.WRITE_ARCHIVE,
+        key.write(new WireWriter()).writeBytes(bytes),
+        reply -> true);
+  }
+
+  /** Learns which records {@code sites} have. The other read methods require this. */
+  CompletableFuture<?> listRecords(List<SiteMap> sites) {
+    return AdminClient.runForEach(
+        sites,
+        site ->
+            admin.callCatalog(
+                site,
+                AdminMethods.LIST_ARCHIVE,
+                new WireWriter(0),
+                reply -> {
+                  reply
+                      .readList(ArchiveKey::read)
+                      .forEach(key -> sitesByKey.putIfAbsent(key, site));
+                  return true;
+                }));
+  }
+
+  /**
+   * Returns the changes with {@code version} that edit the partition, each as its first key. There
+   * are several if a site has used the version again after a rollback.
+   */
+  List<ArchiveKey> findChanges(int partitionId, long version) {
+    return sitesByKey.keySet().stream()
+        .filter(key ->
+            key.version() == version
+                && key.kind() == ArchiveKey.Kind.EDITS
+                && key.position() == 0
+                && key.partitionIds().contains(partitionId))
+        .toList();
+  }
+
+  CompletableFuture<PartitionEdit> readEdit(ArchiveKey change, int partitionId) {
+    return editsByKey
+        .computeIfAbsent(change, this::readEdits)
+        .thenApply(edits -> edits.get(change.partitionIds().indexOf(partitionId)));
+  }
+
+  private CompletableFuture<List<PartitionEdit>> readEdits(ArchiveKey change) {
+    return readRecords(key -> key.isSameChange(change) && key.kind() == ArchiveKey.Kind.EDITS)
+        .thenApply(chunks -> {
+          WireWriter joined = new WireWriter();
+          chunks.forEach(chunk -> joined.writeRaw(chunk, 0, chunk.length));
+          return new WireReader(inflateBytes(joined.toByteArray()))
+              .readList(reader -> PartitionEdit.read(new WireReader(reader.readBytes())));
+        });
+  }
+
+  /**
+   * Reads what other sites exported to the partition in {@code change}, as far as it is still
+   * archived.
+   */
+  CompletableFuture<List<byte[]>> readExports(
+      ArchiveKey change, ArchiveKey.Kind kind, int partitionId) {
+    return readRecords(key ->
+            key.isSameChange(change)
+                && key.kind() == kind
+                && key.partitionIds().indexOf(partitionId) == 0)
+        .thenApply(records -> records.stream().map(ArchiveClient::inflateBytes).toList());
+  }
+
+  private CompletableFuture<List<byte[]>> readRecords(Predicate<ArchiveKey> filter) {
+    return AdminClient.runForEach(
+        sitesByKey.keySet().stream()
+            .filter(filter)
+            .sorted(Comparator.comparingInt(ArchiveKey::position))
+            .toList(),
+        key ->
+            admin.callCatalog(
+                Objects.requireNonNull(sitesByKey.get(key)),
+                AdminMethods.READ_ARCHIVE,
+                key.write(new WireWriter()),
+                WireReader::readBytes));
+  }
+
+  private static byte[] deflateBytes(byte[] bytes) {
+    WireWriter output = new WireWriter().writeVarLong(bytes.length);
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
+      deflater.setInput(bytes);
+      deflater.finish();
+      byte[] buffer = new byte[8 << 10];
+      while (!deflater.finished()) {
+        output.writeRaw(buffer, 0, deflater.deflate(buffer));
+      }
+    }
+    return output.toByteArray();
+  }
+
+  private static byte[] inflateBytes(byte[] deflated) {
+    WireReader input = new WireReader(deflated);
+    byte[] bytes = new byte[input.readIndex(MAX_INFLATED_BYTES)];
+    try (Inflater inflater = new Inflater()) {
+      inflater.setInput(deflated, input.getPosition(), input.getRemaining());
+      if (inflater.inflate(bytes) < bytes.length) {
+        throw new MalformedDataException(
+            "an archived record has fewer than " + bytes.length + " bytes");
+      }
+    } catch (DataFormatException exception) {
+      throw new IllegalArgumentException(
+          "an archived record is not in the deflate format", exception);
+    }
+    return bytes;
+  }
+}

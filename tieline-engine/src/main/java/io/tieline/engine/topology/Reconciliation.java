@@ -1,0 +1,192 @@
+package io.tieline.engine.topology;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.ArchiveKey;
+import io.tieline.engine.partition.change.ChangeProgress;
+import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/** One attempt to reconcile the reachable partitions with the newest committed topology. */
+final class Reconciliation {
+  /** The addresses in one request for their views. */
+  private static final int QUERY_ACTOR_COUNT = 8_192;
+
+  private final AdminClient admin;
+  private final PartitionClient partitions;
+  private final ArchiveClient archive;
+  private final String homeSite;
+  private final Map<Integer, ChangeProgress> progress = new TreeMap<>();
+  private final Map<Integer, MissedEdits> missedEdits = new TreeMap<>();
+  private Set<ArchiveKey> brokenChanges = Set.of();
+  private ClusterMap map;
+
+  Reconciliation(AdminClient admin, ClusterMap map, String homeSite) {
+    this.admin = admin;
+    this.map = map;
+    this.homeSite = homeSite;
+    partitions = new PartitionClient(admin, () -> this.map);
+    archive = new ArchiveClient(admin);
+  }
+
+  /**
+   * Returns the partitions that a committed change now reconciles; none if no change is needed.
+   * Fails with {@link AdminException} if it must wait, and with {@link IllegalArgumentException} if
+   * the archives do not suffice.
+   */
+  CompletableFuture<Set<Integer>> reconcilePartitions() {
+    return AdminClient.runForEach(listPartitionIds(map.getSites()), this::readProgress)
+        .thenCompose(ignored ->
+            needsChange() ? planAndCommit() : CompletableFuture.completedFuture(Set.of()));
+  }
+
+  private static List<Integer> listPartitionIds(List<SiteMap> sites) {
+    return sites.stream()
+        .flatMap(site -> site.partitions().stream())
+        .map(PartitionInfo::id)
+        .toList();
+  }
+
+  private CompletableFuture<Boolean> readProgress(int partitionId) {
+    return SiteProbe.convertToReachability(
+        partitions
+            .callOwner(
+                partitionId,
+                TopologyService.PROGRESS_METHOD,
+                new WireWriter(0),
+                ChangeProgress::read)
+            .thenAccept(reply -> progress.put(partitionId, reply)));
+  }
+
+  private List<SiteMap> listAnsweringSites() {
+    return map.getSites().stream()
+        .filter(site -> progress.keySet().containsAll(listPartitionIds(List.of(site))))
+        .toList();
+  }
+
+  private boolean needsChange() {
+    return progress.entrySet().stream()
+            .anyMatch(entry ->
+                entry.getValue().status().isInProgress()
+                    || entry
+                        .getValue()
+                        .status()
+                        .isBehind(
+                            entry.getValue().versions(),
+                            EditVersions.findPublished(map, entry.getKey())))
+        || (listAnsweringSites().size() == map.getSites().size()
+            && !map.getSites().stream().allMatch(SiteMap::topologyStable));
+  }
+
+  private CompletableFuture<Set<Integer>> planAndCommit() {
+    ClusterReader reader = new ClusterReader(admin, map, partitionId -> false);
+    reader.allowUnfinishedChanges(progress);
+    return archive
+        .listRecords(listAnsweringSites())
+        .thenCompose(ignored -> {
+          brokenChanges = UnfinishedChanges.listBrokenChanges(progress, archive);
+          return reader.readTopology(homeSite);
+        })
+        .thenCompose(
+            current -> readMissedEdits(current).thenCompose(ignored -> readNamedSources(current)))
+        .thenCompose(actual -> {
+          TopologyPlan plan =
+              new ReconciliationPlanner(actual, missedEdits).createPlan(brokenChanges);
+          return new TopologyEditor(admin, map, homeSite)
+              .commitPlan(plan)
+              .thenApply(change -> plan.edits().keySet());
+        });
+  }
+
+  private CompletableFuture<?> readMissedEdits(ClusterTopology current) {
+    map = current.map();
+    Set<Integer> partitionIds = new TreeSet<>(current.listPartitionsBehind());
+    brokenChanges.forEach(change -> partitionIds.addAll(change.partitionIds()));
+    // The list of archived records is current only if no change has run since.
+    if (!current.partitions().keySet().containsAll(partitionIds)
+        || (partitionIds.isEmpty()
+            && current.listReachableSites().stream().allMatch(SiteMap::topologyStable))
+        || current.partitions().entrySet().stream()
+            .anyMatch(entry -> !hasStatus(entry.getKey(), entry.getValue().status()))) {
+      throw new AdminException("the partitions have changed since their progress was read");
+    }
+    return AdminClient.runForEach(
+        List.copyOf(partitionIds),
+        id -> {
+          MissedEdits missed = new MissedEdits(archive, id, current.getTopology(id).versions());
+          missedEdits.put(id, missed);
+          return missed.readEdits(EditVersions.findPublished(map, id), brokenChanges);
+        });
+  }
+
+  private boolean hasStatus(int partitionId, ChangeStatus status) {
+    ChangeProgress partition = progress.get(partitionId);
+    return partition != null && partition.status().equals(status);
+  }
+
+  /** Adds the sources that the missed edits name to {@code current}, which lists none. */
+  private CompletableFuture<ClusterTopology> readNamedSources(ClusterTopology current) {
+    Set<ActorAddress> actors =
+        missedEdits.values().stream()
+            .flatMap(missed -> missed.listEdits().stream())
+            .flatMap(EditReplayer::listNamedActors)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    Map<Map.Entry<Integer, ActorAddress>, Set<ActorAddress>> sourcesByView = new HashMap<>();
+    CompletableFuture<?> result = CompletableFuture.completedFuture(true);
+    for (List<ActorAddress> batch :
+        actors.stream().gather(Gatherers.windowFixed(QUERY_ACTOR_COUNT)).toList()) {
+      WireWriter request = new WireWriter().writeList(batch, MapCodec::writeAddress);
+      result =
+          result.thenCompose(ignored ->
+              AdminClient.runForEach(
+                  List.copyOf(missedEdits.keySet()),
+                  id ->
+                      partitions
+                          .callOwner(
+                              id,
+                              TopologyService.ANCESTORS_METHOD,
+                              request,
+                              ClusterTopology.Part::read)
+                          .thenApply(part -> {
+                            for (ViewEntry view : part.topology().views()) {
+                              view.listSources().stream()
+                                  .filter(actors::contains)
+                                  .forEach(
+                                      sourcesByView.computeIfAbsent(
+                                              Map.entry(id, view.address()),
+                                              _ -> new LinkedHashSet<>())
+                                          ::add);
+                            }
+                            return true;
+                          })));
+    }
+    return result.thenApply(ignored ->
+        current.mapTopologies((id, topology) ->
+            topology.withViews(
+                topology.views().stream()
+                    .map(view ->
+                        view.withSources(
+                            List.copyOf(
+                                sourcesByView.getOrDefault(
+                                    Map.entry(id, view.address()), Set.of()))))
+                    .toList(),
+                topology.siteLinks())));
+  }
+}

@@ -1,0 +1,270 @@
+package io.tieline.engine.topology;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.ArchiveKey;
+import io.tieline.engine.partition.change.EditRecovery;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.partition.change.PartitionTopology;
+import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.PartitionVersions;
+import io.tieline.protocol.cluster.PinnedView;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Plans the change that gives partitions the edits which they have missed. Views get the topology
+ * versions of those edits, which their parents in other partitions already expect.
+ *
+ * <p>An actor that only its former owner has is moved. One that both have is removed from the
+ * former owner. One that neither has is added, with its archived state if there is one.
+ */
+final class ReconciliationPlanner {
+  /** {@code view} is the source's view, or the view itself. */
+  private record Location(int partitionId, ActorAddress view) {}
+
+  private final ClusterTopology actual;
+  private final Map<Integer, MissedEdits> missedEdits;
+  private final PlanAssembler assembler;
+  private final Map<ActorAddress, List<Location>> actualLocations;
+  private final Map<ActorAddress, Location> expectedLocations = new LinkedHashMap<>();
+  private final Map<Integer, List<ActorAddress>> removedActorsByPartition = new TreeMap<>();
+  private List<PartitionEdit> edits;
+  private ClusterTopology expected;
+
+  /**
+   * Replays the missed edits on the description of their partitions.
+   *
+   * @param actual lists every source that a missed edit names, in each partition of {@code
+   *     missedEdits}
+   * @param missedEdits for each partition that is behind, or that a broken change edits
+   */
+  ReconciliationPlanner(ClusterTopology actual, Map<Integer, MissedEdits> missedEdits) {
+    this.actual = actual;
+    this.missedEdits = missedEdits;
+    assembler = new PlanAssembler(actual, actual.getNextVersion());
+    actualLocations = locateActors(actual);
+    edits =
+        missedEdits.values().stream()
+            .flatMap(missed -> missed.listEdits().stream())
+            .sorted(Comparator.comparingLong(edit -> edit.versions().editVersion()))
+            .toList();
+    expected =
+        actual.mapTopologies((id, topology) -> {
+          PartitionTopology result = topology;
+          MissedEdits missed = missedEdits.get(id);
+          for (PartitionEdit edit :
+              missed == null ? List.<PartitionEdit>of() : missed.listEdits()) {
+            result = EditReplayer.applyEdit(result, edit);
+          }
+          return result;
+        });
+  }
+
+  /** Throws {@link IllegalArgumentException} if the archived edits do not give a valid topology. */
+  TopologyPlan createPlan(Set<ArchiveKey> brokenChanges) {
+    if (!findConflict().isEmpty()
+        && brokenChanges.isEmpty()
+        && missedEdits.values().stream().noneMatch(MissedEdits::hasTransfers)) {
+      // The edits follow one that no site has archived, so the site keeps its older topology.
+      edits = List.of();
+      expected = actual;
+    }
+    String conflict = findConflict();
+    if (!conflict.isEmpty()) {
+      throw new IllegalArgumentException(conflict);
+    }
+    selectLocations();
+    expected.partitions().forEach((id, part) -> planViews(id, part.topology()));
+    expectedLocations.forEach((actor, location) -> {
+      if (!actualLocations.containsKey(actor)) {
+        assembler.getBuilder(location.partitionId()).markActorGained();
+      }
+    });
+    actualLocations.forEach(this::planDepartures);
+    for (PartitionEdit edit : edits) {
+      EditBuilder builder = assembler.getBuilder(edit.partitionId());
+      edit.unprovenViews().forEach(builder::addUnprovenView);
+      builder.addOriginVersions(edit.versions().originVersions());
+    }
+    brokenChanges.forEach(change ->
+        change.partitionIds().forEach(id -> assembler.abandonChange(id, change.version())));
+    actual.partitions().keySet().forEach(this::planRecovery);
+    ClusterMap map = planMap();
+    return assembler.createPlan(index -> map.getSites().get(index).summary(), new TopologyDiff());
+  }
+
+  private static Map<ActorAddress, List<Location>> locateActors(ClusterTopology topology) {
+    Map<ActorAddress, List<Location>> locations = new LinkedHashMap<>();
+    topology
+        .partitions()
+        .forEach((id, part) -> {
+          for (ViewEntry view : part.topology().views()) {
+            if (!view.isRemote()) {
+              Location location = new Location(id, view.address());
+              Stream.concat(Stream.of(view.address()), view.listSources().stream())
+                  .forEach(actor ->
+                      locations.computeIfAbsent(actor, _ -> new ArrayList<>(1)).add(location));
+            }
+          }
+        });
+    return locations;
+  }
+
+  /** Returns why {@link #expected} is invalid; otherwise an empty string. */
+  private String findConflict() {
+    Set<ActorAddress> ownedViews = new HashSet<>();
+    List<ActorAddress> linkedViews = new ArrayList<>();
+    for (ClusterTopology.Part part : expected.partitions().values()) {
+      for (ViewEntry view : part.topology().views()) {
+        if (!view.isRemote() && !ownedViews.add(view.address())) {
+          return view.address() + " would be in two partitions";
+        }
+        if (view.isRemote() && !expected.isUnreachable(view.remotePartitionId())) {
+          linkedViews.add(view.address());
+        }
+      }
+    }
+    if (expected.unreachableSites().isEmpty()) {
+      expected.listSiteLinks().forEach(link -> linkedViews.add(link.parent()));
+    }
+    return linkedViews.stream()
+        .filter(view -> !ownedViews.contains(view))
+        .map(view -> view + " would be linked, but in no partition")
+        .findFirst()
+        .orElse("");
+  }
+
+  /**
+   * A source whose departure is not archived is listed twice, and the newest edit that names it
+   * decides.
+   */
+  private void selectLocations() {
+    Map<ActorAddress, List<Location>> candidates = locateActors(expected);
+    candidates.forEach((actor, locations) -> expectedLocations.put(actor, locations.getFirst()));
+    for (PartitionEdit edit : edits) {
+      for (ViewEntry view : edit.views()) {
+        Location location = new Location(edit.partitionId(), view.address());
+        view.listSources().stream()
+            .filter(source -> candidates.getOrDefault(source, List.of()).contains(location))
+            .forEach(source -> expectedLocations.put(source, location));
+      }
+    }
+  }
+
+  private void planViews(int partitionId, PartitionTopology topology) {
+    EditBuilder builder = assembler.getBuilder(partitionId);
+    topology.siteLinks().forEach(builder::addSiteLink);
+    for (ViewEntry view : topology.views()) {
+      Location location = new Location(partitionId, view.address());
+      builder.addView(
+          view.withSources(
+              view.listSources().stream()
+                  .filter(source ->
+                      location.equals(expectedLocations.get(source))
+                          && !actualLocations.getOrDefault(source, List.of()).contains(location))
+                  .toList()));
+    }
+  }
+
+  private void planDepartures(ActorAddress actor, List<Location> copies) {
+    Location destination = expectedLocations.get(actor);
+    List<Integer> originIds =
+        copies.stream()
+            .map(Location::partitionId)
+            .sorted(Comparator.comparingLong(id -> actual.getTopology(id).versions().editVersion()))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (destination != null && !originIds.remove(Integer.valueOf(destination.partitionId()))) {
+      int originId = originIds.removeLast();
+      assembler.getBuilder(originId).addDeparture(actor, destination.partitionId());
+      assembler.getBuilder(destination.partitionId()).addArrival(actor, originId);
+      assembler.addTransfer(originId, destination.partitionId());
+    }
+    for (int originId : originIds) {
+      assembler.getBuilder(originId).addDeparture(actor, PartitionEdit.Move.REMOVED);
+      removedActorsByPartition.computeIfAbsent(originId, _ -> new ArrayList<>()).add(actor);
+    }
+  }
+
+  private void planRecovery(int partitionId) {
+    PartitionVersions originVersions = actual.getTopology(partitionId).versions().originVersions();
+    List<ActorAddress> heldSources = new ArrayList<>();
+    removedActorsByPartition.forEach((originId, actors) -> {
+      if (actual.getTopology(originId).versions().transferVersion()
+          < originVersions.getVersion(originId)) {
+        heldSources.addAll(actors);
+      }
+    });
+    MissedEdits missed = missedEdits.get(partitionId);
+    if (missed != null) {
+      assembler
+          .getBuilder(partitionId)
+          .setRecovery(
+              new EditRecovery(
+                  heldSources,
+                  missed.listExports(ArchiveKey.Kind.STATES),
+                  missed.listExports(ArchiveKey.Kind.RULES)));
+    } else if (!heldSources.isEmpty()) {
+      assembler
+          .getBuilder(partitionId)
+          .setRecovery(new EditRecovery(heldSources, List.of(), List.of()));
+    }
+  }
+
+  /**
+   * Plans the changes of the sites' maps, and returns the map with the summaries of {@link
+   * #expected}.
+   */
+  private ClusterMap planMap() {
+    ClusterMap map = actual.map();
+    Map<ActorAddress, PinnedView> pinnedViews = new HashMap<>();
+    map.getSites()
+        .forEach(site -> site.pinnedViews().forEach(view -> pinnedViews.put(view.address(), view)));
+    for (PartitionEdit edit : edits) {
+      if (!edit.schedule().partitionIds().isEmpty()
+          && edit.versions().editVersion()
+              > map.getHomeSite(edit.partitionId()).topologyVersion()) {
+        map =
+            map.withSite(
+                map.getHomeSite(edit.partitionId()).withSummary(edit.schedule().summary()));
+        edit.schedule().pinnedViews().forEach(view -> pinnedViews.put(view.address(), view));
+      }
+    }
+    ClusterSettings settings = map.getSettings();
+    Map<ActorAddress, Set<Long>> versionsByView = new HashMap<>();
+    expected
+        .partitions()
+        .forEach((id, part) -> {
+          for (ViewEntry view : part.topology().views()) {
+            versionsByView
+                .computeIfAbsent(view.address(), _ -> new HashSet<>())
+                .add(view.topologyVersion());
+            if (!view.isRemote()
+                && settings.schemas().get(settings.findTypeIndex(view.address().type())).pinned()) {
+              PinnedView known = pinnedViews.get(view.address());
+              assembler.addPinnedView(
+                  new PinnedView(
+                      view.address(), id, known == null ? Map.of() : known.attributes()));
+            }
+          }
+        });
+    if (versionsByView.values().stream().anyMatch(versions -> versions.size() > 1)) {
+      assembler.requestRelinking();
+    }
+    // A coordinator that was lost cannot mark its sites as stable again.
+    actual.listReachableSites().stream()
+        .filter(site -> !site.topologyStable())
+        .forEach(site -> assembler.getBuilder(site.partitions().getFirst().id()).markChanged());
+    return map;
+  }
+}

@@ -1,0 +1,70 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.protocol.cluster.EditVersions;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Detects that this router uses a partition which a rollback has set back to before some sources
+ * left it. While that partition is cut off from the other sites it cannot know, and acknowledges
+ * events that never reach their present owner. The router must then confirm no feed to that owner.
+ */
+final class RollbackDetector {
+  /** A partition that has not answered for this long is no longer in use. */
+  private static final long REPLY_TIMEOUT_NS = 3_000_000_000L;
+
+  private static final class Report {
+    EditVersions versions = EditVersions.INITIAL;
+    long replyNs;
+
+    /**
+     * When {@link #versions} replaced an earlier report. An origin's reply from before then may
+     * precede the move, and shows no rollback.
+     */
+    long changedNs = Long.MIN_VALUE;
+  }
+
+  private final Map<Integer, Report> reportsByPartition = new HashMap<>();
+
+  /** Handles {@link IngestMessage#EDIT_VERSIONS}. */
+  void onVersions(int partitionId, EditVersions versions, long nowNs) {
+    Report report = reportsByPartition.get(partitionId);
+    if (report == null) {
+      report = new Report();
+      reportsByPartition.put(partitionId, report);
+    } else if (!report.versions.originVersions().equals(versions.originVersions())) {
+      report.changedNs = nowNs;
+    }
+    report.versions = versions;
+    report.replyNs = nowNs;
+  }
+
+  /** Records an owner's reply, which the partition's last reported versions apply to. */
+  void onReply(int partitionId, long nowNs) {
+    Report report = reportsByPartition.get(partitionId);
+    if (report != null) {
+      report.replyNs = nowNs;
+    }
+  }
+
+  /**
+   * Returns whether a partition in use may have an obsolete copy of a source of {@code
+   * partitionId}.
+   */
+  boolean hasObsoleteOrigin(int partitionId, long nowNs) {
+    Report report = reportsByPartition.get(partitionId);
+    if (report == null) {
+      return false;
+    }
+    for (Map.Entry<Integer, Long> required :
+        report.versions.originVersions().versions().entrySet()) {
+      Report origin = reportsByPartition.get(required.getKey());
+      if (origin != null
+          && origin.versions.transferVersion() < required.getValue()
+          && origin.replyNs > Math.max(report.changedNs, nowNs - REPLY_TIMEOUT_NS)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
