@@ -46,6 +46,30 @@ counted as current. The median wall clock would show only pauses over its tolera
 keeps the highest owner time minus its monotonic time over recent entries. That bound decays by 1/16 of the time in which both clocks
 advance, so it follows a slower owner, and does not decay in a pause or in the backlog after it.
 
+### Late readings that passed as current
+
+2 of 50,010 seeds ended a silence with a late reading.
+
+| Seed | Wrong guess | Change |
+|---|---|---|
+| 50002928: 18 s late, 30 ms after its predecessor | That one short step shows a stopped clock | A clock has a rate: unknown, running or stopped. A running clock needs two short steps in succession. Only a numbered event can have a stopped or coarse clock, and within 30 days of the wall clock only a step of 0 is short |
+| 50027848: 7.1 s late, after a step forward of 1.7 s | That one baseline can measure both rises and falls. It followed a fall at 1/16 so that a replay showed, and so hid as much of the next delay | The baseline falls at once. A separate, decaying sum of its falls detects a replay, and undoes a single far-future timestamp |
+
+A row still needs no more than its 16 bits: a negative lag there is a fall. A moved source had also lost its lag, which raised its baseline.
+
+**Wrong guess:** that an unknown rate needs a step of exactly 0. A clock that counts readings was then held if an outage followed its
+first one, in 5 of 2,400 seeds. One event cannot tell it from a reset clock whose second reading is late, and a wrong clock must stay live.
+
+### The wait after a backlog
+
+Every held source waited 10 s for a steady offset, although only an offset over 6 s above the baseline can be a constant delay, and
+only if no timestamp has decreased. The others now wait 4 s at the same 1/16, and a coarse or counting clock does not wait. A wait
+of 4 s for all was rejected: in a trace of an overloaded cluster, backlogs had plateaus of that length.
+
+That trace also showed why views can stay degraded after a site's restart in `verify cluster`. Its gateways derive timestamps from a
+tick count, and skip the ticks for which they were blocked. Their meters' clocks therefore lose time during an outage: 50 to 85 s in
+the trace, on a machine at three times its capacity. A loss of over 6 s equals a constant delay, and still takes 10 s.
+
 ## No-data values
 
 Holding such a value would leave 2 GW in the sums and count an overload, so the reading is rejected. A list of codes alone misses

@@ -202,36 +202,139 @@ class CurrentEventTest {
     reportLive(3, timeMs -> timeMs - DAY_MS + stepMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1_700, 5_500, 9_000})
+  void delayCountsFromAStepForwardWhileItGrows(long stepMs) {
+    reportLive(3, timeMs -> timeMs - DAY_MS);
+    long timestampMs = reportLive(1, timeMs -> timeMs - DAY_MS + stepMs);
+    for (long delayMs = 2_200; delayMs < 12_000; delayMs += 2_200) {
+      cluster.runForMs(2_200);
+      timestampMs += INTERVAL_MS;
+      assertThat(report(timestampMs, false)).isEqualTo(delayMs > 6_000 ? DEGRADED : FRESH);
+      partition.restartFollowerFromSnapshot();
+      partition.failOver();
+      cluster.runForMs(INTERVAL_MS);
+    }
+    reportLive(3, timeMs -> timeMs - DAY_MS + stepMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_700, 5_500})
+  void delayedReadingIsHeldSoonAfterASmallStepForward(long stepMs) {
+    reportLive(1, timeMs -> timeMs + 12_000);
+    long timestampMs = reportLive(4, timeMs -> timeMs + 12_000 + stepMs);
+    cluster.runForMs(6_500);
+    assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
+    reportLive(3, timeMs -> timeMs + 12_000 + stepMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, 1, 0, 30",
+    "true, 1, 0, 30",
+    "true, 1, 1, 1",
+    "true, 3, 0, 0",
+    "true, 3, 9000, 0",
+    "true, 3, 9000, 5"
+  })
+  void delayedReadingWithAShortStepEndsNoSilence(
+      boolean hasSequences, int readingCount, long errorDays, long stepMs) {
+    numbered = hasSequences;
+    LongUnaryOperator clock = timeMs -> timeMs + 123 - errorDays * DAY_MS;
+    long timestampMs = reportLive(readingCount, clock);
+    cluster.runForMs(16_000);
+    assertThat(report(timestampMs + stepMs, false)).isEqualTo(DEGRADED);
+    // The backlog stalls before another such pair.
+    assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
+    cluster.runForMs(16_000);
+    assertThat(report(timestampMs + INTERVAL_MS + stepMs, false)).isEqualTo(DEGRADED);
+    reportLive(3, clock);
+  }
+
+  @Test
+  void backlogOfASourceWithAShortIntervalIsHeld() {
+    long timestampMs = reportLive(3, timeMs -> timeMs + 123);
+    cluster.runForMs(16_000);
+    for (int index = 1; index <= 60; index++) {
+      assertThat(report(timestampMs + 5L * index, false)).isEqualTo(DEGRADED);
+      cluster.runForMs(200);
+    }
+  }
+
+  @Test
+  void delayedTimestampOnAFullMinuteIsHeldWithoutASequence() {
+    numbered = false;
+    cluster.runForMs(60_000 - getNowMs() % 60_000);
+    long timestampMs = reportLive(1, timeMs -> timeMs - timeMs % 60_000);
+    cluster.runForMs(90_000);
+    assertThat(report(timestampMs + 60_000, false)).isEqualTo(DEGRADED);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFaultyClocks")
+  void faultyClockIsLiveAfterItsBacklog(LongUnaryOperator clock) {
+    reportLive(35, clock);
+    long startMs = getNowMs();
+    cluster.runForMs(200_000 - startMs % 60_000);
+    for (long timeMs = startMs; timeMs < getNowMs(); timeMs += INTERVAL_MS) {
+      report(clock.applyAsLong(timeMs), false);
+    }
+    cluster.runForMs(200);
+    reportLive(30, clock);
+  }
+
+  @Test
+  void newMeterWithAWrongClockIsLiveSoonAfterItsBacklog() {
+    for (long ageMs = 60_000; ageMs >= 0; ageMs -= INTERVAL_MS) {
+      report(getNowMs() - DAY_MS - ageMs, false);
+    }
+    cluster.runForMs(INTERVAL_MS);
+    assertThat(report(getNowMs() - DAY_MS, false)).isEqualTo(DEGRADED);
+    cluster.runForMs(INTERVAL_MS);
+    reportLive(3, timeMs -> timeMs - DAY_MS);
+  }
+
+  @Test
+  void clockThatLostSecondsDuringAnOutageIsLiveSoonAfterItsBacklog() {
+    long timestampMs = reportLive(3, timeMs -> timeMs);
+    cluster.runForMs(30_000);
+    assertThat(report(timestampMs + INTERVAL_MS, false)).isEqualTo(DEGRADED);
+    for (long elapsedMs = 0; elapsedMs < 4_000; elapsedMs += INTERVAL_MS) {
+      assertThat(report(getNowMs() - 5_000, false)).isEqualTo(DEGRADED);
+      cluster.runForMs(INTERVAL_MS);
+    }
+    reportLive(3, timeMs -> timeMs - 5_000);
+  }
+
   @Test
   void clockThatIsSetBackIsLiveOnceItsOffsetIsSteady() {
     reportLive(3, timeMs -> timeMs);
-    for (long elapsedMs = 0; elapsedMs < 10_000; elapsedMs += INTERVAL_MS) {
+    for (long elapsedMs = 0; elapsedMs < 4_000; elapsedMs += INTERVAL_MS) {
       assertThat(report(getNowMs() - 3_600_000, false)).isEqualTo(DEGRADED);
       cluster.runForMs(INTERVAL_MS);
     }
     reportLive(3, timeMs -> timeMs - 3_600_000);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 5})
-  void oneDelayedReadingDoesNotDoubleTheWaitForASteadyOffset(int delayedIndex) {
-    reportLive(3, timeMs -> timeMs);
-    for (int index = 0; index < 6; index++) {
-      long delayMs = index == delayedIndex ? 1_500 : 0;
-      assertThat(report(getNowMs() - DAY_MS - delayMs, false)).isEqualTo(DEGRADED);
-      cluster.runForMs(INTERVAL_MS);
-    }
-    reportLive(3, timeMs -> timeMs - DAY_MS);
+  static List<long[]> listDelaysMs() {
+    return List.of(
+        new long[] {0, 0, 0, 0, 0},
+        new long[] {1_500, 0, 0, 0, 0, 0},
+        new long[] {0, 0, 0, 0, 0, 1_500},
+        new long[] {700, 150, 150, 150, 0, 0});
   }
 
-  @Test
-  void jitterAfterADelayedReadingDoesNotRestartTheWaitForASteadyOffset() {
+  /** A clock that was set back during an outage looks like a constant delay. */
+  @ParameterizedTest
+  @MethodSource("listDelaysMs")
+  void jitterDoesNotRestartTheWaitForASteadyOffset(long[] delaysMs) {
     reportLive(3, timeMs -> timeMs);
-    for (long delayMs : new long[] {700, 150, 150, 150, 0, 0}) {
-      assertThat(report(getNowMs() - DAY_MS - delayMs, false)).isEqualTo(DEGRADED);
+    cluster.runForMs(30_000);
+    for (long delayMs : delaysMs) {
+      assertThat(report(getNowMs() - 30_000 - delayMs, false)).isEqualTo(DEGRADED);
       cluster.runForMs(INTERVAL_MS);
     }
-    reportLive(3, timeMs -> timeMs - DAY_MS);
+    reportLive(3, timeMs -> timeMs - 30_000);
   }
 
   @ParameterizedTest

@@ -20,6 +20,9 @@ final class ActorState {
           | SourceTable.DELAYED;
   private static final int FLAG_SHIFT = Long.numberOfTrailingZeros(FLAG_MASK);
 
+  /** In the byte with the flags: a lag follows. */
+  private static final int HAS_LAG = 0x80;
+
   final ActorAddress address;
 
   /** A view's fields, or a source's row from {@link SourceTable#SEQUENCE_STATE} on. */
@@ -30,6 +33,7 @@ final class ActorState {
 
   private byte[] sequences = new byte[0];
   private long activityMs;
+  private short lagMs;
   private long[] clockRecord = new long[0];
 
   /** The source's bits of {@link #FLAG_MASK}. */
@@ -62,6 +66,7 @@ final class ActorState {
     sources.sequences.exportSource(handle, sequences);
     state.sequences = sequences.toByteArray();
     state.activityMs = sources.getActivityMs(handle);
+    state.lagMs = (short) sources.rows[offset + SourceTable.ACTIVITY];
     state.clockRecord = sources.clocks.exportRecord(handle);
     state.flags = sources.getMetadata(handle) & FLAG_MASK;
     Feed feed = graph.getFeeds().findFeed(sources.getFeedId(handle));
@@ -109,7 +114,7 @@ final class ActorState {
     System.arraycopy(values, 0, sources.rows, offset + SourceTable.SEQUENCE_STATE, values.length);
     sources.initializeFields(handle, values.length - SequenceTracker.ROW_LENGTH);
     sources.sequences.importSource(handle, new WireReader(sequences));
-    sources.rows[offset + SourceTable.ACTIVITY] = activityMs << SourceTable.LAG_BITS;
+    sources.rows[offset + SourceTable.ACTIVITY] = activityMs << SourceTable.LAG_BITS | (char) lagMs;
     sources.clocks.importRecord(handle, clockRecord);
     Feed feed = graph.getFeeds().findFeed(feedName);
     // The feed finds this partition when the site's map announces the change.
@@ -133,7 +138,10 @@ final class ActorState {
     output
         .writeBytes(sequences)
         .writeSignedVarLong(timeMs - activityMs)
-        .writeByte((int) (flags >>> FLAG_SHIFT));
+        .writeByte((int) (flags >>> FLAG_SHIFT) | (lagMs == 0 ? 0 : HAS_LAG));
+    if (lagMs != 0) {
+      output.writeSignedVarLong(lagMs);
+    }
     SourceClocks.writeRecord(output, clockRecord, timeMs);
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
   }
@@ -145,7 +153,9 @@ final class ActorState {
     Arrays.setAll(state.values, index -> input.readSignedVarLong());
     state.sequences = input.readBytes();
     state.activityMs = timeMs - input.readSignedVarLong();
-    state.flags = ((long) input.readByte() << FLAG_SHIFT) & FLAG_MASK;
+    long flagByte = input.readByte();
+    state.flags = (flagByte << FLAG_SHIFT) & FLAG_MASK;
+    state.lagMs = (flagByte & HAS_LAG) == 0 ? 0 : (short) input.readSignedVarLong();
     if ((state.flags & SourceTable.HAS_CLOCK_RECORD) != 0) {
       state.clockRecord = SourceClocks.readRecord(input, timeMs);
     }
