@@ -78,9 +78,9 @@ After a site's rollback within a hold, no scan finds the values that were lost, 
 sources held for long than the view had before its change now restarts the hold. Subtracting the margin that the view lost was
 not enough, since that is a net sum.
 
-## A spike is subtracted before it arrived (open)
+## A spike is subtracted before it arrived
 
-Ground-truth seed 400617 fails with `MISSING_COMMAND`: live values justified a shed for 10 s, with a hold of 4 s. A scan gives only a lower bound
+Ground-truth seed 400617 failed with `MISSING_COMMAND`: live values justified a shed for 10 s, with a hold of 4 s. A scan gives only a lower bound
 for the time of a frozen reading, so `Hold.subtractHeldSources` also subtracts a spike from the sample before it reached the copy. Each large
 frozen spike can thus restart a hold that did not need it.
 
@@ -94,9 +94,32 @@ The independent checker found three in 16,000 seeds. Each fix only makes a hold 
 
 | Cause | Fix | Evidence |
 |---|---|---|
-| The credit for a restored feed also covered samples from before its loss | Only a net decrease of the held sum after the sample counts. Removing the credit would let a flapping feed block the rule again | Seed 9205598 on 5b808ea6; no directed test |
+| The credit for a restored feed also covered samples from before its loss | Only a net decrease of the held sum after the sample counts. Removing the credit would let a flapping feed block the rule again | Seed 9205598 on 5b808ea6; `HeldDeltasTest` |
 | A backfilled last gasp counted as confirmed by its feed, so the frozen value that it replaced looked 300 ms old | A source that is not current is always aged by its last current event | `HeldValueRuleTest` |
-| A rollback during a pause erased a frozen spike, which no scan could then find | A resumed hold loses the margin that the view lost, as after an edit | Seed 9301587; no directed test |
+| A rollback during a pause erased a frozen spike, which no scan could then find | A resumed hold loses the margin that the view lost, as after an edit | Seed 9301587; `HeldValueRuleTest` |
 
 All three come from inferring each source's past contribution from sums. Recording a source's previous value and the time of its change
 would replace those inferences, and would also fix the hold that a frozen spike restarts. It costs memory per source and was not tried.
+
+## Records at the sources' owners
+
+Three frozen spikes delayed the command of a 16 s hold by 7 to 11 s in `HeldValueRuleTest`, for sums and for extremes.
+
+| Option | Verdict |
+|---|---|
+| Each source's previous value | Not enough without the time of arrival in the copy, and it adds a store to every reading |
+| The version of the copy that first had the reading | Needs a history of versions per input on every hop |
+| Subtract a spike only once the copy's proof has passed it | Accepts up to a second of frozen time |
+| **During a hold, each partition records its live weight, and removes a source from that record when it turns held** | Chosen. Readings and record are on one timeline, so nothing is inferred |
+
+A holding rule renews the recorders once a second. One for a sum reads its views' rows at each publication; one for an extreme compares
+consecutive scans. Their CPU time was not measured. A partition's clock offset is known only to the scan's duration, so the rule adds each
+partition's lowest value over the sample, its proof age and that duration. The bound is too low when load shifts between partitions, so it
+only limits the inferred weight from above. A sample that no record covers keeps the inference.
+
+Two false commands appeared during this work, both also in the code before it:
+
+- Ground-truth seed 60001098: a sample kept the highest weight of any one scan. One feed was lost and returned with backfill before another
+  gateway's meters turned silent, so their weights were never added. Scans now add their increases, and the record's frozen weight is a lower limit.
+- The directed test for seed 9301587 still shed 3 s early when the site came back without a pause, and another held meter returned at the same
+  time. A scan now reports the last outage of a partition's voters, and the hold restarts there.

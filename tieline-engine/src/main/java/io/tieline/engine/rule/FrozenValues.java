@@ -3,7 +3,6 @@ package io.tieline.engine.rule;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -52,30 +51,16 @@ final class FrozenValues {
    */
   int replacedAgeMs = -1;
 
-  /** {@link WeightRecorder#readHistory} for each part of the sources; empty for an unknown one. */
-  final List<long[]> histories = new ArrayList<>();
+  /** The time since the last outage in which a partition may have lost values that had counted. */
+  long outageAgeMs = Long.MAX_VALUE / 2;
+
+  /** One for each part of the sources; empty for an unknown one. */
+  final List<WeightHistory> histories = new ArrayList<>();
 
   private final Long2ObjectHashMap<Interval> intervals = new Long2ObjectHashMap<>();
 
   static long clampWeight(long weight) {
     return Math.clamp(weight, -MAX_WEIGHT, MAX_WEIGHT);
-  }
-
-  /**
-   * Returns a lower bound on the sum of the histories between two bucket indexes, inclusive; {@code
-   * -MAX_WEIGHT} if a history does not cover them.
-   */
-  long findLowestWeight(long firstBucket, long lastBucket) {
-    long sum = histories.isEmpty() ? -MAX_WEIGHT : 0;
-    for (long[] history : histories) {
-      if (firstBucket < 0 || lastBucket >= history.length || sum == -MAX_WEIGHT) {
-        return -MAX_WEIGHT;
-      }
-      long lowest =
-          Arrays.stream(history, (int) firstBucket, (int) lastBucket + 1).min().orElseThrow();
-      sum = lowest == -MAX_WEIGHT ? lowest : clampWeight(sum + lowest);
-    }
-    return sum;
   }
 
   static long addWeights(long first, long second) {
@@ -116,10 +101,8 @@ final class FrozenValues {
   WireWriter write(WireWriter output) {
     return output
         .writeSignedVarLong(replacedAgeMs)
-        .writeList(
-            histories,
-            (writer, history) ->
-                writer.writeVarLong(history.length).writeLongs(history, 0, history.length))
+        .writeVarLong(outageAgeMs)
+        .writeList(histories, (writer, history) -> history.write(writer))
         .writeList(
             getIntervals(),
             (writer, interval) ->
@@ -136,11 +119,8 @@ final class FrozenValues {
   /** Adds the result that another partition encoded with {@link #write}. */
   FrozenValues addReply(WireReader input) {
     replacedAgeMs = Math.max(replacedAgeMs, (int) input.readSignedVarLong());
-    for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      long[] history = new long[input.readCount()];
-      input.readLongs(history, 0, history.length);
-      histories.add(history);
-    }
+    outageAgeMs = Math.min(outageAgeMs, input.readVarLong());
+    histories.addAll(input.readList(WeightHistory::read));
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       addSources(
               input.readVarInt(),

@@ -22,7 +22,7 @@ final class Hold {
   private static final int MAX_LOGGED_SAMPLE_COUNT = 8;
 
   /** The lowest margins of the versions between two times. */
-  private static final class Sample {
+  static final class Sample {
     final long startMs;
     long endMs;
     long weightMargin;
@@ -38,6 +38,9 @@ final class Hold {
     long heldWeight;
 
     long heldCount;
+
+    /** The part of that weight which the last scan found, before its correction. */
+    long scannedWeight;
 
     Sample(long startMs, long endMs, long weightMargin, long countMargin) {
       this.startMs = startMs;
@@ -55,14 +58,14 @@ final class Hold {
     }
   }
 
-  /** The margins without held sources, by the records of the sources' owners. */
-  interface RecordedMargins {
-    /**
-     * Returns the lowest margin, from {@code provenMs} on, of the states that a copy may have shown
-     * between {@code startMs} and {@code endMs}; negative if there is none or it is unknown.
-     */
-    long findLowestMargin(long provenMs, long startMs, long endMs);
+  /** Corrects an inferred weight by the records of the sources' owners. */
+  interface WeightCorrector {
+    /** {@code heldWeight} was inferred from the copy. Times before {@code fromMs} do not count. */
+    long correctWeight(Sample sample, long fromMs, long heldWeight);
   }
+
+  /** Values that counted between two times, until events that were not current replaced them. */
+  record ReplacedValues(long startMs, long endMs, long weight) {}
 
   final Action action;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
@@ -165,18 +168,35 @@ final class Hold {
   }
 
   /**
+   * Lowers the margins of the samples that end after {@code timeMs}. Returns the end of the last
+   * one that fails, or {@link Long#MIN_VALUE}.
+   */
+  long subtractWeight(long timeMs, long weight) {
+    long failureMs = Long.MIN_VALUE;
+    for (Sample sample : samples) {
+      if (sample.endMs > timeMs) {
+        sample.weightMargin -= weight;
+        failureMs = sample.heldWeight > sample.weightMargin ? sample.endMs : failureMs;
+      }
+    }
+    return failureMs;
+  }
+
+  /**
    * Subtracts the sources that have turned held from the samples in which they were frozen. Returns
    * the end of the last sample that fails without them, or {@link Long#MIN_VALUE}.
    *
    * @param scanMs when the scan started
    * @param pending null if the margins exclude a source from the time at which it turned held
-   * @param recordedMargins null if the sources' owners have not recorded these sources
+   * @param heldSourcesChanged whether the view's held sources changed since the previous scan
    */
   long subtractHeldSources(
       FrozenValues values,
       long scanMs,
       @Nullable PendingSources pending,
-      @Nullable RecordedMargins recordedMargins) {
+      boolean heldSourcesChanged,
+      @Nullable ReplacedValues replaced,
+      WeightCorrector corrector) {
     long failureMs = Long.MIN_VALUE;
     for (Sample sample : samples) {
       long weight = 0;
@@ -206,14 +226,20 @@ final class Hold {
             pending.findStillHeld(
                 restored.restoredCount, Delta::sourceCount, restoredMs, sample.startMs);
       }
-      if (recordedMargins != null && weight > sample.heldWeight) {
-        // The sample may be from before the copy had those readings.
-        long margin =
-            recordedMargins.findLowestMargin(
-                Math.max(startMs, sample.provenMs), sample.startMs, sample.endMs);
-        weight = margin < 0 ? weight : Math.min(weight, sample.weightMargin - margin);
+      // An earlier scan may have found sources that are no longer held, or were replaced since.
+      long addedWeight = Math.max(0, weight - sample.scannedWeight);
+      sample.scannedWeight = heldSourcesChanged ? weight : sample.scannedWeight + addedWeight;
+      if (replaced != null && replaced.startMs < sample.endMs && sample.endMs < replaced.endMs) {
+        addedWeight = Math.max(addedWeight, replaced.weight);
+        sourceCount = Math.max(sourceCount, 1);
       }
-      sample.heldWeight = Math.max(sample.heldWeight, weight);
+      sample.heldWeight =
+          Math.max(
+              sample.heldWeight,
+              corrector.correctWeight(
+                  sample,
+                  Math.max(startMs, sample.provenMs),
+                  FrozenValues.addWeights(sample.heldWeight, addedWeight)));
       sample.heldCount = Math.max(sample.heldCount, sourceCount);
       if (sample.heldWeight > sample.weightMargin || sample.heldCount > sample.countMargin) {
         failureMs = sample.endMs;

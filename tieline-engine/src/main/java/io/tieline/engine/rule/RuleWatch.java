@@ -226,13 +226,9 @@ final class RuleWatch {
         && topologyVersion != 0
         && (hold.isPaused() || topologyVersion != row[RowLayout.TOPOLOGY_VERSION])) {
       // No scan finds the values that an edit or a rollback removed, and they may have been frozen.
-      FrozenValues removed = new FrozenValues();
-      removed.addSources(
-          (int) (settings.silentAfterMs() + Hold.MAX_PAUSED_MS),
-          0,
-          Math.max(0, weightMargin - newWeightMargin),
-          0);
-      restartAfterFailure(hold, hold.subtractHeldSources(removed, nowMs, null, null));
+      long frozenMs = nowMs - settings.silentAfterMs() - Hold.MAX_PAUSED_MS;
+      restartAfterFailure(
+          hold, hold.subtractWeight(frozenMs, Math.max(0, weightMargin - newWeightMargin)));
     }
     boolean sameTopology = topologyVersion == row[RowLayout.TOPOLOGY_VERSION];
     topologyVersion = row[RowLayout.TOPOLOGY_VERSION];
@@ -343,16 +339,18 @@ final class RuleWatch {
       HeldDeltas deltas = current.action == Action.SHED ? shedDeltas : restoreDeltas;
       pending = deltas.findPendingSources(values, scanMs, maxDelayMs);
     }
-    long bucketMs = WeightRecorder.getBucketMs(settings);
-    Hold.RecordedMargins recordedMargins =
-        (provenMs, startMs, endMs) -> {
-          long fromMs = Math.min(endMs, Math.max(provenMs, startMs - settings.staleAfterMs()));
-          return getCondition(current.action)
-              .computeRecordedMargin(
-                  values.findLowestWeight(
-                      Math.floorDiv(scanMs - endMs, bucketMs), (nowMs - fromMs) / bucketMs));
-        };
-    long failureMs = current.subtractHeldSources(values, scanMs, pending, recordedMargins);
+    Hold.ReplacedValues replaced = null;
+    if (change != null && values.replacedAgeMs >= 0) {
+      // Without a record, only the view's versions show the weight that the replaced values had.
+      replaced =
+          new Hold.ReplacedValues(
+              scanMs - values.replacedAgeMs, change.timeMs(), change.lostWeight());
+    }
+    RecordedWeights records =
+        new RecordedWeights(
+            getCondition(current.action), settings, values.histories, scanMs, nowMs);
+    long failureMs =
+        current.subtractHeldSources(values, scanMs, pending, change != null, replaced, records);
     if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
       failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
     }
@@ -365,17 +363,7 @@ final class RuleWatch {
       // their weight is unknown.
       failureMs = Math.max(failureMs, change.timeMs());
     }
-    if (change != null && values.replacedAgeMs >= 0) {
-      // Only the versions of the view show the weight that the replaced values had.
-      FrozenValues replaced = new FrozenValues();
-      replaced.addSources(
-          values.replacedAgeMs,
-          (int) Math.max(0, scanMs - change.timeMs()),
-          change.lostWeight(),
-          1);
-      failureMs = Math.max(failureMs, current.subtractHeldSources(replaced, scanMs, null, null));
-    }
-    restartAfterFailure(current, failureMs);
+    restartAfterFailure(current, Math.max(failureMs, scanMs - values.outageAgeMs));
     if (current.isConfirmed(values, scanMs, holdMs)) {
       confirmedNs = context.loop().getNowNs();
     }

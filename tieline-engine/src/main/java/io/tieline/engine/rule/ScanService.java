@@ -99,7 +99,7 @@ public final class ScanService {
 
   private void addHistory(RecorderKey key, SourceScan scan) {
     if (!scan.recordable) {
-      scan.values.histories.add(new long[0]);
+      scan.values.histories.add(new WeightHistory(0));
     } else if (!scan.leafViews.isEmpty()) {
       WeightRecorder recorder = recorders.computeIfAbsent(key, _ -> startRecorder(key, scan));
       recorder.expiryNs = loop.getNowNs() + RECORDING_TIMEOUT_NS;

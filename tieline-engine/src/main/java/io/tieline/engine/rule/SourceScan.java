@@ -76,6 +76,9 @@ final class SourceScan implements GraphWalk.Visitor {
   @Override
   public void startSlice() {
     nowMs = owner.getTimeMs();
+    if (graph.getSources().getLastOutageEndMs() >= 0) {
+      values.outageAgeMs = nowMs - graph.getSources().getLastOutageEndMs();
+    }
     cachedFeedId = FeedTable.NO_FEED;
     cachedFeedAgeMs = 0;
   }

@@ -5,7 +5,6 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.protocol.cluster.ClusterSettings;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -27,6 +26,9 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
     long weight;
 
     /** What is still to be subtracted from this step and all later ones. */
+    private long pendingWeight;
+
+    /** What has been subtracted from {@link #weight}. */
     private long frozenWeight;
 
     private Step(long timeMs, long version, long weight) {
@@ -96,7 +98,7 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
   final void subtractWeight(int firstIndex, long weight) {
     if (firstIndex < steps.size()) {
       Step step = steps.get(firstIndex);
-      step.frozenWeight = FrozenValues.addWeights(step.frozenWeight, weight);
+      step.pendingWeight = FrozenValues.addWeights(step.pendingWeight, weight);
       hasFrozenWeights = true;
     }
   }
@@ -105,28 +107,26 @@ abstract sealed class WeightRecorder implements SourceTable.HeldListener
     long frozenWeight = 0;
     for (int index = 0; hasFrozenWeights && index < steps.size(); index++) {
       Step step = steps.get(index);
-      frozenWeight = FrozenValues.addWeights(frozenWeight, step.frozenWeight);
-      step.frozenWeight = 0;
+      frozenWeight = FrozenValues.addWeights(frozenWeight, step.pendingWeight);
+      step.pendingWeight = 0;
+      step.frozenWeight = FrozenValues.addWeights(step.frozenWeight, frozenWeight);
       step.weight = FrozenValues.clampWeight(step.weight - frozenWeight);
     }
     hasFrozenWeights = false;
   }
 
-  /** Returns the lowest weight in each completely recorded bucket, by increasing age. */
-  final long[] readHistory() {
+  /** Returns the completely recorded buckets. */
+  final WeightHistory readHistory() {
     applyFrozenWeights();
     long nowMs = owner.getTimeMs();
     long bucketMs = getBucketMs(graph.getSettings());
-    long[] weights = new long[(int) ((nowMs - steps.getFirst().timeMs) / bucketMs)];
-    Arrays.fill(weights, FrozenValues.MAX_WEIGHT);
-    long endMs = nowMs;
+    WeightHistory history = new WeightHistory((int) ((nowMs - steps.getFirst().timeMs) / bucketMs));
+    long firstBucket = 0;
     for (Step step : steps.reversed()) {
-      long lastBucket = Math.min(weights.length - 1, (nowMs - step.timeMs) / bucketMs);
-      for (int bucket = (int) ((nowMs - endMs) / bucketMs); bucket <= lastBucket; bucket++) {
-        weights[bucket] = Math.min(weights[bucket], step.weight);
-      }
-      endMs = step.timeMs;
+      long lastBucket = (nowMs - step.timeMs) / bucketMs;
+      history.addWeights(firstBucket, lastBucket, step.weight, step.frozenWeight);
+      firstBucket = lastBucket;
     }
-    return weights;
+    return history;
   }
 }

@@ -168,6 +168,34 @@ class HeldValueRuleTest {
     assertThat(fixture.waitForCommand()).isBetween(5_000L, 10_000L);
   }
 
+  /** Another source turns live, so the number of held sources does not reveal the rollback. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 900})
+  void aFrozenSpikeThatARollbackErasesIsNoPartOfAHold(int downtimeMs) {
+    Gateway live = fixture.startGateway(0, 30, 10, "");
+    fixture.startGateway(30, 38, 10, "");
+    Gateway returning = fixture.startGateway(38, 39, 10, "");
+    returning.running = false;
+    Gateway spike = fixture.startGateway(39, 40, 10, "");
+    fixture.runFor(6_000);
+    fixture.applyPowerRule(REGION, 8_000);
+    List<SimulatedNode> nodes = fixture.cluster.listNodes("b");
+    List<Map<String, byte[]>> images =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    spike.stopAfterReading(2_000);
+    fixture.runFor(3_000);
+    live.powerW = 40;
+    fixture.runFor(500);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).kill();
+      nodes.get(index).getDisk().restoreImage(images.get(index));
+    }
+    fixture.runFor(downtimeMs);
+    nodes.forEach(SimulatedNode::start);
+    returning.running = true;
+    assertThat(fixture.waitForCommand()).isBetween(7_500L - downtimeMs, 12_000L);
+  }
+
   @Test
   void aFrozenSpikeThatBackfillReplacesDoesNotExtendALaterOne() {
     fixture.startGateway(1, 39, 10, "");
@@ -259,6 +287,27 @@ class HeldValueRuleTest {
     second.stopAfterReading(2_000);
     second.running = true;
     assertThat(fixture.waitForCommand()).isBetween(10_000L, 12_200L);
+  }
+
+  /** Either value suffices for the hold. No single scan finds both of them held. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void frozenValuesThatDifferentScansFindAreAdded(boolean backfill) {
+    Gateway others = fixture.startGateway(0, 38, 10, "");
+    Gateway first = fixture.startGateway(38, 39, 10, "feed");
+    Gateway second = fixture.startGateway(39, 40, 10, "");
+    fixture.applyPowerRule(REGION, 8_000);
+    first.powerW = 700;
+    second.powerW = 700;
+    fixture.runFor(2_000);
+    first.stopAfterReading(700);
+    second.stopAfterReading(700);
+    fixture.runFor(700);
+    others.powerW = 30;
+    fixture.runFor(2_300);
+    first.backfill = backfill;
+    first.running = true;
+    assertThat(fixture.waitForCommand()).isBetween(5_700L, 8_200L);
   }
 
   private List<Gateway> startSingleMeterGateways(int firstMeter, String feed) {

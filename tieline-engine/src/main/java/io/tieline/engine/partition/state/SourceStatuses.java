@@ -122,6 +122,7 @@ final class SourceStatuses {
     long jumpMs = graph.getMinUnknownOutageMs();
     if (stepMs >= jumpMs && excessMs > MAX_TIME_ERROR_MS && excessMs <= jumpMs) {
       sources.clocks.shiftBaselines(source, excessMs);
+      sources.lastOutageEndMs = graph.getTimeMs() + stepMs;
     }
   }
 
@@ -253,8 +254,8 @@ final class SourceStatuses {
     }
     boolean wasHeld = source.isHeld();
     setStatus(handle, (metadata & STATUS_MASK & ~clearedBits) | setBits);
-    if (!sources.heldListeners.isEmpty() && source.isHeld() != wasHeld) {
-      sources.heldListeners.forEach(listener -> listener.onHeldChanged(handle, !wasHeld));
+    if (source.isHeld() != wasHeld) {
+      sources.notifyHeldListeners(handle, !wasHeld);
     }
     source.setVersion(version);
     if (!graph.evaluator.isSuspended()) {

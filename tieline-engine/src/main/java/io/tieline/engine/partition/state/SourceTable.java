@@ -13,9 +13,9 @@ import org.agrona.collections.IntArrayList;
  * row of one array: 96 bytes for a type with six fields.
  */
 public final class SourceTable {
-  /** Follows the changes of status that no event causes. It must not change the graph. */
+  /** Follows the changes of status that no current event causes. It must not change the graph. */
   public interface HeldListener {
-    /** The source has its new status, and still its former version. */
+    /** The source still has its former fields and version. */
     void onHeldChanged(int handle, boolean held);
   }
 
@@ -75,6 +75,8 @@ public final class SourceTable {
   /** While it is 0, a look-up need not read the row. */
   int tombstoneCount;
 
+  long lastOutageEndMs = -1;
+
   SourceTable(ActorTypes types) {
     this.types = types;
     stride = FIRST_FIELD + types.getMaxFieldCount(true);
@@ -86,6 +88,20 @@ public final class SourceTable {
 
   public void removeHeldListener(HeldListener listener) {
     heldListeners.remove(listener);
+  }
+
+  void notifyHeldListeners(int handle, boolean held) {
+    for (int index = 0; index < heldListeners.size(); index++) {
+      heldListeners.get(index).onHeldChanged(handle, held);
+    }
+  }
+
+  /**
+   * Returns the owner time after the last short outage of all voters, which may have lost events;
+   * -1 if there was none since the table was restored.
+   */
+  public long getLastOutageEndMs() {
+    return lastOutageEndMs;
   }
 
   public int getCount() {

@@ -238,8 +238,11 @@ final class SourceUpdater {
       source.setVersion(version);
       type.applyLateEvent(event, source);
     } else {
-      applyNewestEvent(type, source);
       long newStatus = recordNewestEvent(handle, previousTimestampMs);
+      if ((newStatus & SourceTable.NOT_CURRENT) != 0 && !source.isHeld()) {
+        sources.notifyHeldListeners(handle, true);
+      }
+      applyNewestEvent(type, source);
       if ((source.getMetadata() & STATUS_MASK) != newStatus) {
         graph.statuses.setStatus(handle, newStatus);
       }

@@ -1,0 +1,69 @@
+package io.tieline.engine.rule;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link WeightRecorder} has recorded, in buckets of increasing age. */
+final class WeightHistory {
+  /** A lower bound on the live weight, and an upper bound on the weight that turned held later. */
+  record Bounds(long liveWeight, long frozenWeight) {}
+
+  private final long[] liveWeights;
+  private final long[] frozenWeights;
+
+  WeightHistory(int bucketCount) {
+    liveWeights = new long[bucketCount];
+    frozenWeights = new long[bucketCount];
+    Arrays.fill(liveWeights, FrozenValues.MAX_WEIGHT);
+  }
+
+  /** Both bucket indexes are inclusive. */
+  void addWeights(long firstBucket, long lastBucket, long liveWeight, long frozenWeight) {
+    long endBucket = Math.min(liveWeights.length, lastBucket + 1);
+    for (int bucket = (int) firstBucket; bucket < endBucket; bucket++) {
+      liveWeights[bucket] = Math.min(liveWeights[bucket], liveWeight);
+      frozenWeights[bucket] = Math.max(frozenWeights[bucket], frozenWeight);
+    }
+  }
+
+  /** Returns the bounds of the histories' sum in a range of buckets; null if one lacks a bucket. */
+  static @Nullable Bounds findBounds(
+      List<WeightHistory> histories, long firstBucket, long lastBucket) {
+    long liveWeight = 0;
+    long frozenWeight = 0;
+    for (WeightHistory history : histories) {
+      if (firstBucket < 0 || lastBucket >= history.liveWeights.length) {
+        return null;
+      }
+      long lowest = FrozenValues.MAX_WEIGHT;
+      long highest = 0;
+      for (int bucket = (int) firstBucket; bucket <= lastBucket; bucket++) {
+        lowest = Math.min(lowest, history.liveWeights[bucket]);
+        highest = Math.max(highest, history.frozenWeights[bucket]);
+      }
+      boolean saturated = Math.min(lowest, liveWeight) == -FrozenValues.MAX_WEIGHT;
+      liveWeight =
+          saturated ? -FrozenValues.MAX_WEIGHT : FrozenValues.clampWeight(liveWeight + lowest);
+      frozenWeight = FrozenValues.addWeights(frozenWeight, highest);
+    }
+    return histories.isEmpty() ? null : new Bounds(liveWeight, frozenWeight);
+  }
+
+  void write(WireWriter output) {
+    output.writeVarLong(liveWeights.length);
+    for (int bucket = 0; bucket < liveWeights.length; bucket++) {
+      output.writeSignedVarLong(liveWeights[bucket]).writeVarLong(frozenWeights[bucket]);
+    }
+  }
+
+  static WeightHistory read(WireReader input) {
+    WeightHistory history = new WeightHistory(input.readCount());
+    for (int bucket = 0; bucket < history.liveWeights.length; bucket++) {
+      history.addWeights(bucket, bucket, input.readSignedVarLong(), input.readVarLong());
+    }
+    return history;
+  }
+}
