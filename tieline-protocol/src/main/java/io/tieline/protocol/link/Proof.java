@@ -101,7 +101,9 @@ public record Proof(
     if (!isImprovedBy(earlier)) {
       return this;
     }
-    Proof feedProof = retention == Retention.BOTH_TIMES ? earlier : this;
+    // The row may have gained a source of an older feed, so its own feed time is never replaced.
+    Proof feedProof =
+        retention == Retention.BOTH_TIMES && !(hasFeeds && hasFeedTime()) ? earlier : this;
     return new Proof(
         Math.max(timeNs, earlier.timeNs),
         feedProof.feedTimeNs,

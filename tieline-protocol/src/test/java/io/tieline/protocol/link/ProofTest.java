@@ -33,4 +33,12 @@ class ProofTest {
 
     assertThat(relayed.retainTimes(EARLIER).hasFeedTime()).isFalse();
   }
+
+  @Test
+  void ownFeedTimeIsKeptWhenTheEarlierProofIsNewer() {
+    Proof current = new Proof(199, 50, true, 0, StaleReason.OWNER_UNREACHABLE);
+
+    assertThat(current.retainTimes(EARLIER))
+        .isEqualTo(new Proof(200, 50, true, 0, StaleReason.OWNER_UNREACHABLE));
+  }
 }

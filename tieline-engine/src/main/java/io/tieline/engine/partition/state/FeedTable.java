@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,13 +182,19 @@ public final class FeedTable {
     if (feedId != NO_FEED) {
       members.addSource(feedId, handle);
       addReferences(feedId, 1);
-      Objects.requireNonNull(findFeed(feedId)).joinNumber = ++lastJoinNumber;
+      rejoinFeed(feedId);
     }
   }
 
-  /**
-   * Treats every source as new to its feed, after a loss of events that the feeds had confirmed.
-   */
+  /** Records that some row has begun to depend on the feed, if there is one. */
+  void rejoinFeed(int feedId) {
+    Feed feed = findFeed(feedId);
+    if (feed != null) {
+      feed.joinNumber = ++lastJoinNumber;
+    }
+  }
+
+  /** Treats every source as new to its feed, after a loss of events or a change of links. */
   void rejoinAllFeeds() {
     lastJoinNumber++;
     feedsByName.values().forEach(feed -> feed.joinNumber = lastJoinNumber);

@@ -78,6 +78,7 @@ final class GraphEditor {
     long version = edited.getVersion(index);
     editSources(edited, imports, version);
     edited.indexSources();
+    edited.getFeeds().rejoinAllFeeds();
     Set<ActorAddress> unprovenViews = new HashSet<>(edit.unprovenViews());
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);

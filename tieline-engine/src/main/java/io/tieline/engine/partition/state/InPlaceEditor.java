@@ -75,6 +75,7 @@ final class InPlaceEditor {
       if (handle >= 0) {
         changedViews.set(sources.getView(handle));
         sources.setView(handle, view);
+        graph.getFeeds().rejoinFeed(sources.getFeedId(handle));
       } else {
         handle = SourceEditor.addSource(graph, address, view, imports.get(address), version);
         graph.observer.onSourceAddedOrRemoved(address);
