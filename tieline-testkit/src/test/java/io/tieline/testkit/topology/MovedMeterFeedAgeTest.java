@@ -3,7 +3,9 @@ package io.tieline.testkit.topology;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewStatus;
@@ -52,6 +54,32 @@ final class MovedMeterFeedAgeTest {
     fixture.cluster.getNetwork().heal();
     fixture.cluster.waitForResult(result);
     fixture.checkConvergence();
+  }
+
+  /** A short restart advances the owner time by 12 s, while the meter's clock waits in an import. */
+  @Test
+  void aMeterIsLiveIfItsNewSiteRestartsDuringTheMove() {
+    TopologyFixture clocked = new TopologyFixture(1, Map.of(), true, new GridDraft(), true);
+    clocked.draft.transformers[0] = 4;
+    TopologyEditor editor = clocked.createEditor("a");
+    TopologyPlan plan = clocked.planDraft(editor);
+    var result = editor.applyPlan(plan);
+    plan.edits()
+        .forEach(
+            (partitionId, edit) -> {
+              if (!edit.arrivals().isEmpty()) {
+                clocked.waitForPhase(plan, partitionId, Phase.SEALED);
+              }
+            });
+    clocked.cluster.listNodes("b").forEach(SimulatedNode::losePower);
+    clocked.cluster.listNodes("b").forEach(SimulatedNode::start);
+    clocked.cluster.waitForResult(result);
+    clocked.cluster.waitUntil(
+        "the meter is fresh",
+        3_000 * MS,
+        () -> clocked.getFreshness("b", METER).status() == ViewStatus.FRESH);
+    clocked.world.runFor(1_000 * MS);
+    assertThat(clocked.getFreshness("b", METER).status()).isEqualTo(ViewStatus.FRESH);
   }
 
   /** Site a has M0 again, but the gateway keeps its route to site b. */

@@ -20,7 +20,7 @@ final class ActorState {
           | SourceTable.DELAYED;
   private static final int FLAG_SHIFT = Long.numberOfTrailingZeros(FLAG_MASK);
 
-  /** In the byte with the flags: a lag follows. */
+  /** In the byte with the flags: {@link #lagMs} and {@link #stagedShiftMs} follow. */
   private static final int HAS_LAG = 0x80;
 
   final ActorAddress address;
@@ -30,6 +30,9 @@ final class ActorState {
 
   /** A bound on the versions in the former partition at the export. */
   long version;
+
+  /** {@link SourceClocks#totalShiftMs} of the importing partition when it staged this state. */
+  long stagedShiftMs;
 
   private byte[] sequences = new byte[0];
   private long activityMs;
@@ -128,6 +131,10 @@ final class ActorState {
     }
     graph.statuses.setStatus(
         handle, SourceStatuses.createActiveStatus(feed) | SourceTable.FROZEN | flags);
+    long missedShiftMs = sources.clocks.totalShiftMs - stagedShiftMs;
+    if (missedShiftMs > 0) {
+      sources.clocks.shiftBaseline(handle, new SourceCursor(sources, graph.types), missedShiftMs);
+    }
   }
 
   void write(WireWriter output, long timeMs) {
@@ -135,12 +142,12 @@ final class ActorState {
     for (long value : values) {
       output.writeSignedVarLong(value);
     }
-    output
-        .writeBytes(sequences)
+    boolean hasLag = lagMs != 0 || stagedShiftMs != 0;
+ output.writeBytes(sequences)
         .writeSignedVarLong(timeMs - activityMs)
-        .writeByte((int) (flags >>> FLAG_SHIFT) | (lagMs == 0 ? 0 : HAS_LAG));
-    if (lagMs != 0) {
-      output.writeSignedVarLong(lagMs);
+        .writeByte((int) (flags >>> FLAG_SHIFT) | (hasLag ? HAS_LAG : 0));
+ if (hasLag) {
+ output.writeSignedVarLong(lagMs).writeVarLong(stagedShiftMs);
     }
     SourceClocks.writeRecord(output, clockRecord, timeMs);
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
@@ -155,7 +162,10 @@ final class ActorState {
     state.activityMs = timeMs - input.readSignedVarLong();
     long flagByte = input.readByte();
     state.flags = (flagByte << FLAG_SHIFT) & FLAG_MASK;
-    state.lagMs = (flagByte & HAS_LAG) == 0 ? 0 : (short) input.readSignedVarLong();
+    if ((flagByte & HAS_LAG) != 0) {
+state.lagMs = (short) input.readSignedVarLong();
+state.stagedShiftMs = input.readVarLong();
+}
     if ((state.flags & SourceTable.HAS_CLOCK_RECORD) != 0) {
       state.clockRecord = SourceClocks.readRecord(input, timeMs);
     }

@@ -47,6 +47,9 @@ final class SourceClocks {
    */
   private boolean tracking;
 
+  /** The sum of all {@linkplain #shiftBaselines shifts}. */
+  long totalShiftMs;
+
   private long timeMs;
   private long wallClockMs;
   private boolean backfill;
@@ -69,15 +72,22 @@ final class SourceClocks {
    * that has passed. Otherwise the jump would look like a delay of every source.
    */
   void shiftBaselines(SourceCursor source, long excessMs) {
-    for (int handle = 0; tracking && handle < sources.getCount(); handle++) {
-      if (!hasRecord(handle) && !sources.isRemoved(handle)) {
-        loadClock(handle, source.moveTo(handle), source.getHeadTimestampMs());
-        sources.rows[handle * sources.stride + SourceTable.METADATA] |= storeRecord(handle);
+    if (tracking) {
+      totalShiftMs += excessMs;
+      for (int handle = 0; handle < sources.getCount(); handle++) {
+        shiftBaseline(handle, source, excessMs);
       }
-      if (hasRecord(handle) && records[handle * RECORD_LENGTH + BASELINE_MS] != NO_BASELINE) {
-        records[handle * RECORD_LENGTH + BASELINE_MS] += excessMs;
-        records[handle * RECORD_LENGTH + REFERENCE_TIME_MS] += excessMs;
+    }
+  }
+
+  void shiftBaseline(int handle, SourceCursor source, long excessMs) {
+    if (!sources.isRemoved(handle)) {
+      loadClock(handle, source.moveTo(handle), source.getHeadTimestampMs());
+      if (clock.baselineMs != NO_BASELINE) {
+        clock.baselineMs += excessMs;
+        clock.referenceTimeMs += excessMs;
       }
+      sources.rows[handle * sources.stride + SourceTable.METADATA] |= storeRecord(handle);
     }
   }
 
@@ -221,7 +231,7 @@ final class SourceClocks {
   }
 
   void writeSnapshot(WireWriter output) {
-    output.writeBoolean(tracking);
+    output.writeBoolean(tracking).writeVarLong(totalShiftMs);
     for (int handle = 0; records.length > 0 && handle < sources.getCount(); handle++) {
       if (hasRecord(handle)) {
         writeRecord(output, exportRecord(handle), 0);
@@ -232,6 +242,7 @@ final class SourceClocks {
   /** Call this once the sources' rows are restored. */
   void restoreSnapshot(WireReader input, int formatVersion) {
     tracking = formatVersion > 1 && input.readBoolean();
+ totalShiftMs = formatVersion > 1 ? input.readVarLong() : 0;
     for (int handle = 0; handle < sources.getCount(); handle++) {
       if (formatVersion == 1) {
         sources.rows[handle * sources.stride + SourceTable.ACTIVITY] <<= SourceTable.LAG_BITS;
