@@ -241,7 +241,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     }
     ActorGraph graph = state.getGraph();
     if (graph != null) {
-      ownerTime.recordEntry(graph.getEntries().getLastOwnerTimeMs());
+      ownerTime.recordEntry(graph.getTimeMs());
     }
     if (owner != null) {
       owner.onApplied(index);
@@ -302,14 +302,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   }
 
   @Override
-  public void onLeaderSilent() {
-    ActorGraph graph = state.getGraph();
-    if (graph != null) {
-      runner.guard.runTask(graph.getEntries()::catchUp);
-    }
-  }
-
-  @Override
+  
   public void onLeadershipGained() {
     leading = true;
     onProgress();
@@ -324,15 +317,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     if (!leading || activationIndex != 0) {
       return;
     }
-    if (graph != null && owner == null) {
-      runner.guard.runTask(graph.getEntries()::catchUp);
-    }
     if (!runner.prepareServing() || graph == null) {
       return;
     }
     if (owner == null) {
       graph.setGuard(runner.guard);
-      graph.getEntries().setOwned(true);
       owner =
           new PartitionOwner(
               loop,

@@ -71,7 +71,7 @@ class DerivedFieldTest {
           "",
           false,
           List.of(new Reading("S" + sensor, 0, sequence, sequence, List.of(levels[sensor]))));
-      // Several entries are in flight at a time, so their checkpoints cover different ranges.
+      // Several entries are in flight at a time.
       if (random.nextInt(4) > 0) {
         continue;
       }

@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.engine.partition.state.EntryQueue;
 import io.tieline.engine.partition.state.EntryType;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.raft.Replica;
@@ -14,7 +13,6 @@ final class OwnerLog {
 
   private final EventLoop loop;
   private final Replica replica;
-  private final EntryQueue entries;
   private final WireWriter header = new WireWriter();
   private final long startNs;
   private final long startTimeMs;
@@ -24,10 +22,9 @@ final class OwnerLog {
 
   /** {@code startTimeMs} is the owner time now. */
   OwnerLog(
-      EventLoop loop, Replica replica, EntryQueue entries, long startTimeMs, long staleAfterMs) {
+      EventLoop loop, Replica replica, long startTimeMs, long staleAfterMs) {
     this.loop = loop;
     this.replica = replica;
-    this.entries = entries;
     this.startTimeMs = startTimeMs;
     startNs = loop.getNowNs();
     staleAfterNs = staleAfterMs * NS_PER_MS;
@@ -69,7 +66,7 @@ final class OwnerLog {
 
   /** Returns a buffer with the header of an entry, valid until the next call. */
   WireWriter startEntry(EntryType type) {
-    return entries.writeHeader(header.reset(), type, getTimeMs(), replica.getMedianWallClockMs());
+    return type.writeHeader(header.reset(), getTimeMs(), replica.getMedianWallClockMs());
   }
 
   /**
@@ -83,7 +80,6 @@ final class OwnerLog {
     long index = replica.propose(command);
     if (index >= 0) {
       lastProposalNs = loop.getNowNs();
-      entries.onProposed();
     }
     return index;
   }

@@ -110,7 +110,7 @@ public final class PartitionOwner implements IngestTarget {
     long inheritedMs = Math.max(0, graph.getWallClockMs() - staleAfterMs);
     log =
         new OwnerLog(
-            loop, replica, graph.getEntries(), graph.getTimeMs() + elapsedMs, staleAfterMs);
+            loop, replica, graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
 
@@ -371,7 +371,6 @@ public final class PartitionOwner implements IngestTarget {
   /** Ends the term: closes the links, and refuses the batches whose outcome is unknown. */
   public void close() {
     graph.setObserver(GraphObserver.NONE);
-    graph.getEntries().setOwned(false);
     checkTimer.cancel();
     progressTimer.cancel();
     inputs.close();

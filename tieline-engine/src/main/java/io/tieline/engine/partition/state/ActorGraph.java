@@ -31,6 +31,9 @@ public final class ActorGraph {
   final SourceStatuses statuses;
   GraphObserver observer = GraphObserver.NONE;
 
+  /** The index of the last entry that may have changed an actor. */
+  long appliedIndex;
+
   private final ClusterSettings settings;
   private final SourceTable sources;
   private final ViewTable views;
@@ -39,7 +42,6 @@ public final class ActorGraph {
   private final EventApplier eventApplier;
   private final SourceCursor publishedSource;
   private final InputCodec inputCodec;
-  private final EntryQueue entries;
   private @Nullable FailureGuard guard;
   private long topologyVersion;
   private VersionHistory history = new VersionHistory();
@@ -74,9 +76,8 @@ public final class ActorGraph {
     this.feeds = feeds;
     this.views = views;
     this.scratch = scratch;
-    DerivedChanges derivedChanges = new DerivedChanges(views);
-    evaluator = new ViewEvaluator(this, derivedChanges);
-    entries = new EntryQueue(this, derivedChanges, index);
+    evaluator = new ViewEvaluator(this);
+    appliedIndex = index;
     publishedSource = new SourceCursor(sources, types);
     inputCodec = new InputCodec(views);
     statuses = new SourceStatuses(this);
@@ -141,9 +142,9 @@ public final class ActorGraph {
     return index + versionOffset;
   }
 
-  /** Returns a bound on the versions of all actors. On a follower, catch up first. */
+  /** Returns a bound on the versions of all actors. */
   public long getNewestVersion() {
-    return getVersion(entries.getAppliedIndex());
+    return getVersion(appliedIndex);
   }
 
   public ClusterSettings getSettings() {
@@ -166,9 +167,7 @@ public final class ActorGraph {
     return eventApplier;
   }
 
-  public EntryQueue getEntries() {
-    return entries;
-  }
+  
 
   /** Returns the topology version of the first definition, which the rows of sources carry. */
   public long getTopologyVersion() {
@@ -265,7 +264,7 @@ public final class ActorGraph {
         .readRow(topologyVersion, destination, Objects.requireNonNull(guard));
   }
 
-  /** Brings the published row of every view up to date. On a follower, catch up first. */
+  /** Brings the published row of every view up to date. */
   public void publishViews() {
     evaluator.publishViews(observer);
     observer.onViewsPublished();
@@ -280,7 +279,6 @@ public final class ActorGraph {
    * and {@code clockFloor}.
    */
   void startHistory(long index, long historyId, long minimumVersion, long clockFloor) {
-    entries.catchUp();
     if (!HeldVersion.sharesLineage(history.getId(), historyId)) {
       feeds.rejoinAllFeeds();
     }
@@ -296,7 +294,7 @@ public final class ActorGraph {
 
   /** Gives every actor the version of the log index {@code index}. */
   public void resetVersions(long index) {
-    entries.skipTo(index);
+    appliedIndex = index;
     long version = index + versionOffset;
     for (int handle = 0; handle < sources.getCount(); handle++) {
       sources.rows[handle * sources.stride + SourceTable.VERSION] = version;
@@ -312,6 +310,7 @@ public final class ActorGraph {
   void applyEntry(EntryType type, long index, WireReader input) {
     long version = index + versionOffset;
     long previousTimeMs = timeMs;
+    appliedIndex = index;
     setClocks(input.readVarLong(), input.readVarLong());
     switch (type) {
       case EVENTS, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
@@ -361,7 +360,6 @@ public final class ActorGraph {
    * Returns a copy whose types were created for {@code newSettings}, and have computed every view.
    */
   ActorGraph withSettings(Application application, ClusterSettings newSettings, long index) {
-    entries.catchUp();
     boolean changesSchemas = !newSettings.schemas().equals(settings.schemas());
     if (changesSchemas) {
       adaptRows();
@@ -391,7 +389,6 @@ public final class ActorGraph {
   }
 
   void writeSnapshot(WireWriter output) {
-    entries.catchUp();
     publishViews();
     writeActors(MapCodec.writeSettings(output, settings));
   }
@@ -399,7 +396,7 @@ public final class ActorGraph {
   private void writeActors(WireWriter output) {
     output.writeVarLong(topologyVersion).writeVarLong(versionOffset);
     output.writeVarLong(timeMs).writeVarLong(wallClockMs);
-    history.writeSnapshot(output);
+    history.writeSnapshot(output.writeVarLong(appliedIndex));
     feeds.writeSnapshot(output);
     new ViewTableCodec(views, types).writeSnapshot(output);
     sources.writeSnapshot(output);
@@ -417,6 +414,7 @@ public final class ActorGraph {
     graph.timeMs = input.readVarLong();
     graph.wallClockMs = input.readVarLong();
     if (formatVersion > 1) {
+      graph.appliedIndex = Math.min(index, input.readVarLong());
       graph.history.restoreSnapshot(input);
     }
     graph.feeds.restoreSnapshot(input, formatVersion);

@@ -133,9 +133,7 @@ public final class ChangeState {
   void applyCommand(long index, WireReader input, ActorGraph graph, RuleBook rules) {
     ChangeCommands.Operation operation = input.readEnum(ChangeCommands.Operation.values());
     ChangeStatus change = ChangeStatus.read(input);
-    if (needsCurrentRows(change.phase())) {
-      graph.getEntries().skipTo(index);
-    }
+    graph.appliedIndex = index;
     if (!status.isSameChange(change)) {
       // A later change can have locked the partition only after a committed one finished here.
       boolean finished =
@@ -168,16 +166,6 @@ public final class ChangeState {
         rules.freezeRules(listFrozenActors());
       }
     }
-  }
-
-  /**
-   * Only the steps that freeze, import or release actors make a follower apply its deferred events.
-   */
-  private boolean needsCurrentRows(Phase phase) {
-    return edit != null
-        && !phase.isBefore(Phase.FROZEN)
-        && phase != Phase.SEALED
-        && !(edit.departures().isEmpty() && edit.arrivals().isEmpty() && edit.recovery() == null);
   }
 
   /** Validates the staged edit. The actors that {@code actorLister} returns must have no rule. */

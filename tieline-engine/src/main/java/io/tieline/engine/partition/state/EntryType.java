@@ -1,5 +1,8 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
 /**
  * The kinds of log entries. An entry starts with its kind's ordinal, so a changed format gets a new
  * constant. See docs/formats/partition.md.
@@ -9,8 +12,8 @@ public enum EntryType {
   TOPOLOGY_CHUNK,
   /** Applies all parts of a definition at once. */
   TOPOLOGY_ACTIVATION,
-  /** The time, and the feeds that were lost, restored or retired. */
-  TICK,
+  /** {@link #TICK} with the header of release 0.1.0. */
+  TICK_V1,
   /** {@link #EVENTS} as release 0.1.0 wrote and applied it: every newest event is current. */
   EVENTS_V1,
   /** {@link #INPUTS} as release 0.1.0 wrote it, with rows that lack the engine's counts. */
@@ -44,16 +47,39 @@ public enum EntryType {
   /** A part of the leader's state, which waits for an {@link #APPLICATION_ACTIVATION}. */
   CHECKPOINT_CHUNK,
   /** Changes the application's version or the settings; see {@link VersionedState}. */
-  APPLICATION_ACTIVATION;
+  APPLICATION_ACTIVATION,
+
+  /** The time, and the feeds that were lost, restored or retired. */
+  TICK;
 
   static final EntryType[] VALUES = values();
 
-  /** Returns whether the entry starts with the header of {@link EntryQueue#writeHeader}. */
+  /** Reads the type with which an entry starts. */
+  public static EntryType read(WireReader entry) {
+    return entry.readEnum(VALUES);
+  }
+
+  /** Returns whether the entry is an owner's, and starts with the header of {@link #writeHeader}. */
   public boolean hasOwnerTime() {
-    return this == EVENTS
-        || this == INPUTS
-        || this == TICK
-        || this == EVENTS_V1
-        || this == INPUTS_V1;
+    return this == EVENTS || this == INPUTS || this == TICK || hasVersion1Header();
+  }
+
+  private boolean hasVersion1Header() {
+    return this == EVENTS_V1 || this == INPUTS_V1 || this == TICK_V1;
+  }
+
+  public WireWriter writeHeader(WireWriter output, long timeMs, long wallClockMs) {
+    return output.writeByte(ordinal()).writeVarLong(timeMs).writeVarLong(wallClockMs);
+  }
+
+  /** Moves {@code entry}, whose type has been read, to the owner time in its header. */
+  public WireReader skipToOwnerTime(WireReader entry) {
+    if (hasVersion1Header()) {
+      // Two indexes and the views' derived fields, which applying the entry computes again.
+      entry.readVarLong();
+      entry.readVarLong();
+      entry.skipBytes(entry.readVarInt());
+    }
+    return entry;
   }
 }

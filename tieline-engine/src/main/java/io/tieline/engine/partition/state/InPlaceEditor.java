@@ -47,7 +47,7 @@ final class InPlaceEditor {
 
   /** Applies the validated edit at the log index {@code index}. */
   void applyEdit(Map<ActorAddress, ActorState> imports, long index) {
-    graph.getEntries().skipTo(index);
+    graph.appliedIndex = index;
     graph.publishViews();
     long version = graph.getVersion(index);
     for (Move departure : edit.departures()) {

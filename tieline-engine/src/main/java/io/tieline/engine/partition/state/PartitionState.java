@@ -125,16 +125,12 @@ public final class PartitionState {
     WireReader input = new WireReader(command);
     EntryType type = input.readEnum(EntryType.VALUES);
     if (graph != null && type.hasOwnerTime()) {
-      graph.getEntries().addEntry(type, index, input);
+      graph.applyEntry(type, index, type.skipToOwnerTime(input));
       return "";
     }
     if (type == EntryType.RULE_HOLDS) {
-      // It does not read the graph, so a follower keeps deferring its events.
       rules.applyHolds(input);
       return "";
-    }
-    if (graph != null && type != EntryType.CHANGE_STEP) {
-      graph.getEntries().catchUp();
     }
     if (isAdministrativeCommand(command) || type == EntryType.RULES_V1) {
       try {

@@ -108,11 +108,7 @@ public final class VersionedState {
       activeVersion = state.definingVersion;
       divergent = needsCheckpoint();
     }
-    if (graph != null && divergent) {
-      // Deferred entries would take their derived fields from another version's records.
-      graph.getEntries().catchUp();
     }
-  }
 
   private void stageChunk(WireReader input) {
     int offset = input.readVarInt();
@@ -148,7 +144,6 @@ public final class VersionedState {
     return guard.runTask(() -> {
       ActorGraph graph = state.getGraph();
       if (graph != null) {
-        graph.getEntries().catchUp();
         graph.publishViews();
       }
     });

@@ -26,7 +26,6 @@ final class ViewEvaluator {
   private final ActorGraph graph;
   private final SourceTable sources;
   private final ViewTable views;
-  private final DerivedChanges derivedChanges;
   private final ViewCursor cursor;
   private final SourceCursor scannedSource;
   private final SourceCursor.Healthy healthySource;
@@ -44,9 +43,8 @@ final class ViewEvaluator {
   private boolean publishesEachEntry;
   private boolean suspended;
 
-  ViewEvaluator(ActorGraph graph, DerivedChanges derivedChanges) {
+  ViewEvaluator(ActorGraph graph) {
     this.graph = graph;
-    this.derivedChanges = derivedChanges;
     ActorTypes types = graph.types;
     sources = graph.getSources();
     views = graph.getViews();
@@ -66,7 +64,6 @@ final class ViewEvaluator {
   /** Call this after the set of views or their links changed. */
   void onTopologyChanged() {
     links = new LinkIndex(views);
-    derivedChanges.resize();
     publishesEachEntry = false;
     for (int view = 0; view < views.getCount(); view++) {
       publishesEachEntry |=
@@ -202,7 +199,6 @@ final class ViewEvaluator {
 
   /** Accumulates every input of a view that has none accumulated yet. */
   void initializeView(int view, long version) {
-    derivedChanges.resize();
     markDirty(view, version);
     if (!views.getNode(view).isRemote()) {
       accumulateAllInputs(view);
@@ -366,10 +362,7 @@ final class ViewEvaluator {
     @Override
     public void set(int field, long value) {
       int fieldOffset = cursor.getFieldOffset(field, cursor.getLayout().derivedMask());
-      if (views.working[fieldOffset] != value) {
-        views.working[fieldOffset] = value;
-        derivedChanges.markChanged(cursor.getView());
-      }
+      views.working[fieldOffset] = value;
     }
 
     long getParameter(int parameter) {
