@@ -302,7 +302,6 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   }
 
   @Override
-  
   public void onLeadershipGained() {
     leading = true;
     onProgress();

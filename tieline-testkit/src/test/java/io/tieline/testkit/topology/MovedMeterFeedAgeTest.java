@@ -56,7 +56,9 @@ final class MovedMeterFeedAgeTest {
     fixture.checkConvergence();
   }
 
-  /** A short restart advances the owner time by 12 s, while the meter's clock waits in an import. */
+  /**
+   * A short restart advances the owner time by 12 s, while the meter's clock waits in an import.
+   */
   @Test
   void aMeterIsLiveIfItsNewSiteRestartsDuringTheMove() {
     TopologyFixture clocked = new TopologyFixture(1, Map.of(), true, new GridDraft(), true);
@@ -65,12 +67,11 @@ final class MovedMeterFeedAgeTest {
     TopologyPlan plan = clocked.planDraft(editor);
     var result = editor.applyPlan(plan);
     plan.edits()
-        .forEach(
-            (partitionId, edit) -> {
-              if (!edit.arrivals().isEmpty()) {
-                clocked.waitForPhase(plan, partitionId, Phase.SEALED);
-              }
-            });
+        .forEach((partitionId, edit) -> {
+          if (!edit.arrivals().isEmpty()) {
+            clocked.waitForPhase(plan, partitionId, Phase.SEALED);
+          }
+        });
     clocked.cluster.listNodes("b").forEach(SimulatedNode::losePower);
     clocked.cluster.listNodes("b").forEach(SimulatedNode::start);
     clocked.cluster.waitForResult(result);

@@ -21,8 +21,7 @@ final class OwnerLog {
   private long appliedIndex;
 
   /** {@code startTimeMs} is the owner time now. */
-  OwnerLog(
-      EventLoop loop, Replica replica, long startTimeMs, long staleAfterMs) {
+  OwnerLog(EventLoop loop, Replica replica, long startTimeMs, long staleAfterMs) {
     this.loop = loop;
     this.replica = replica;
     this.startTimeMs = startTimeMs;

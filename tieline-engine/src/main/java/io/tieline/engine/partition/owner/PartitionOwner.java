@@ -108,9 +108,7 @@ public final class PartitionOwner implements IngestTarget {
     long staleAfterMs = graph.getSettings().staleAfterMs();
     // What the previous owner had not logged as stale was proven at most staleAfterMs before.
     long inheritedMs = Math.max(0, graph.getWallClockMs() - staleAfterMs);
-    log =
-        new OwnerLog(
-            loop, replica, graph.getTimeMs() + elapsedMs, staleAfterMs);
+    log = new OwnerLog(loop, replica, graph.getTimeMs() + elapsedMs, staleAfterMs);
     feeds =
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
 

@@ -167,8 +167,6 @@ public final class ActorGraph {
     return eventApplier;
   }
 
-  
-
   /** Returns the topology version of the first definition, which the rows of sources carry. */
   public long getTopologyVersion() {
     return topologyVersion;
@@ -373,7 +371,8 @@ public final class ActorGraph {
             scratch,
             index,
             new WireReader(snapshot.getArray(), 0, snapshot.getLength()),
-            PartitionState.SNAPSHOT_VERSION);
+            PartitionState.SNAPSHOT_VERSION,
+            null);
     graph.adaptRows();
     graph.evaluator.deriveAllViews();
     Arrays.fill(graph.views.silenceDeadlinesMs, 0);
@@ -402,12 +401,14 @@ public final class ActorGraph {
     sources.writeSnapshot(output);
   }
 
+  /** The result takes the memory of {@code replaced}, which becomes invalid. */
   static ActorGraph restoreSnapshot(
       Application application,
       EventColumns scratch,
       long index,
       WireReader input,
-      int formatVersion) {
+      int formatVersion,
+      @Nullable ActorGraph replaced) {
     ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(input), scratch, index);
     graph.topologyVersion = input.readVarLong();
     graph.versionOffset = input.readVarLong();
@@ -419,7 +420,8 @@ public final class ActorGraph {
     }
     graph.feeds.restoreSnapshot(input, formatVersion);
     new ViewTableCodec(graph.views, graph.types).restoreSnapshot(input, formatVersion);
-    graph.sources.restoreSnapshot(input, formatVersion);
+    graph.sources.restoreSnapshot(
+        input, formatVersion, Objects.requireNonNullElse(replaced, graph).sources);
     graph.indexSources();
     return graph;
   }

@@ -143,11 +143,12 @@ final class ActorState {
       output.writeSignedVarLong(value);
     }
     boolean hasLag = lagMs != 0 || stagedShiftMs != 0;
- output.writeBytes(sequences)
+    output
+        .writeBytes(sequences)
         .writeSignedVarLong(timeMs - activityMs)
         .writeByte((int) (flags >>> FLAG_SHIFT) | (hasLag ? HAS_LAG : 0));
- if (hasLag) {
- output.writeSignedVarLong(lagMs).writeVarLong(stagedShiftMs);
+    if (hasLag) {
+      output.writeSignedVarLong(lagMs).writeVarLong(stagedShiftMs);
     }
     SourceClocks.writeRecord(output, clockRecord, timeMs);
     output.writeString(feedName).writeBoolean(feedLost).writeVarLong(feedProofWallClockMs);
@@ -163,9 +164,9 @@ final class ActorState {
     long flagByte = input.readByte();
     state.flags = (flagByte << FLAG_SHIFT) & FLAG_MASK;
     if ((flagByte & HAS_LAG) != 0) {
-state.lagMs = (short) input.readSignedVarLong();
-state.stagedShiftMs = input.readVarLong();
-}
+      state.lagMs = (short) input.readSignedVarLong();
+      state.stagedShiftMs = input.readVarLong();
+    }
     if ((state.flags & SourceTable.HAS_CLOCK_RECORD) != 0) {
       state.clockRecord = SourceClocks.readRecord(input, timeMs);
     }

@@ -59,7 +59,9 @@ public enum EntryType {
     return entry.readEnum(VALUES);
   }
 
-  /** Returns whether the entry is an owner's, and starts with the header of {@link #writeHeader}. */
+  /**
+   * Returns whether the entry is an owner's, and starts with the header of {@link #writeHeader}.
+   */
   public boolean hasOwnerTime() {
     return this == EVENTS || this == INPUTS || this == TICK || hasVersion1Header();
   }

@@ -242,7 +242,7 @@ public final class PartitionState {
     change.restoreSnapshot(input, formatVersion);
     graph =
         input.readBoolean()
-            ? ActorGraph.restoreSnapshot(application, scratch, index, input, formatVersion)
+            ? ActorGraph.restoreSnapshot(application, scratch, index, input, formatVersion, graph)
             : null;
   }
 }

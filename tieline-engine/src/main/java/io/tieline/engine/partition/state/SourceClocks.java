@@ -242,7 +242,7 @@ final class SourceClocks {
   /** Call this once the sources' rows are restored. */
   void restoreSnapshot(WireReader input, int formatVersion) {
     tracking = formatVersion > 1 && input.readBoolean();
- totalShiftMs = formatVersion > 1 ? input.readVarLong() : 0;
+    totalShiftMs = formatVersion > 1 ? input.readVarLong() : 0;
     for (int handle = 0; handle < sources.getCount(); handle++) {
       if (formatVersion == 1) {
         sources.rows[handle * sources.stride + SourceTable.ACTIVITY] <<= SourceTable.LAG_BITS;

@@ -32,6 +32,11 @@ final class SourceIds {
   private int[] keyOffsets = new int[0];
   private int count;
 
+  /** The first {@link #encodedCount} keys as a snapshot holds them. Keys are only appended. */
+  private byte[] encodedKeys = new byte[0];
+
+  private int encodedCount;
+
   /** Handles plus one; 0 marks an empty bucket. At most three quarters full. */
   private int[] buckets = new int[16];
 
@@ -184,13 +189,32 @@ final class SourceIds {
   }
 
   void writeSnapshot(WireWriter output) {
-    output.writeVarLong(keysLength).writeRaw(keys, 0, keysLength);
+    output.writeBytes(getEncodedKeys());
   }
 
-  /** Fills an empty instance. */
-  void restoreSnapshot(WireReader input) {
-    int length = input.readVarInt();
-    WireReader keyInput = new WireReader(input.getArray(), input.skipBytes(length), length);
+  private byte[] getEncodedKeys() {
+    if (encodedCount != count) {
+      encodedKeys = IdCodec.encodeKeys(keys, keysLength);
+      encodedCount = count;
+    }
+    return encodedKeys;
+  }
+
+  /** Fills an empty instance. If {@code replaced} has the same ids, it takes its arrays. */
+  void restoreSnapshot(WireReader input, int formatVersion, SourceIds replaced) {
+    byte[] stored = input.readBytes();
+    if (formatVersion > 1 && Arrays.equals(stored, replaced.getEncodedKeys())) {
+      keys = replaced.keys;
+      keysLength = replaced.keysLength;
+      keyOffsets = replaced.keyOffsets;
+      count = replaced.count;
+      buckets = replaced.buckets;
+      tags = replaced.tags;
+      encodedKeys = replaced.encodedKeys;
+      encodedCount = count;
+      return;
+    }
+    WireReader keyInput = formatVersion > 1 ? IdCodec.decodeKeys(stored) : new WireReader(stored);
     while (keyInput.hasRemaining()) {
       int idLength = keyInput.readByte();
       addId(keyInput.readByte(), keyInput.getArray(), keyInput.skipBytes(idLength), idLength);

@@ -286,24 +286,23 @@ public final class SourceTable {
   }
 
   void writeSnapshot(WireWriter output) {
-    output.writeVarLong(count).writeVarLong(stride).writeLongs(rows, 0, count * stride);
+    RowCodec.writeRows(output.writeVarLong(count).writeVarLong(stride), rows, count, stride);
     clocks.writeSnapshot(output);
     ids.writeSnapshot(output);
     sequences.writeSnapshot(output);
   }
 
-  /** Fills an empty table. */
-  void restoreSnapshot(WireReader input, int formatVersion) {
-    SnapshotRows stored = SnapshotRows.read(input, "source", FIRST_FIELD);
+  /** Fills an empty table. It takes the memory of {@code replaced}, which becomes invalid. */
+  void restoreSnapshot(WireReader input, int formatVersion, SourceTable replaced) {
+    SnapshotRows stored = SnapshotRows.read(input, formatVersion, "source", FIRST_FIELD);
     count = stored.count();
-    ensureCapacity(count);
-    int length = Math.min(stride, stored.stride());
-    for (int handle = 0; handle < count; handle++) {
-      input.readLongs(rows, handle * stride, length);
-      input.skipBytes((stored.stride() - length) * Long.BYTES);
+    if (stored.stride() == stride && replaced.stride == stride && replaced.count == count) {
+      rows = replaced.rows;
     }
+    ensureCapacity(count);
+    stored.readRows(input, rows, stride);
     clocks.restoreSnapshot(input, formatVersion);
-    ids.restoreSnapshot(input);
+    ids.restoreSnapshot(input, formatVersion, replaced.ids);
     sequences.restoreSnapshot(input);
   }
 }

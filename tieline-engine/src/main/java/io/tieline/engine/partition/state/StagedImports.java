@@ -44,7 +44,7 @@ final class StagedImports {
         throw new IllegalArgumentException("the edit does not import " + state.address);
       }
       state.validate(graph, scratch);
- state.stagedShiftMs = graph.getSources().clocks.totalShiftMs;
+      state.stagedShiftMs = graph.getSources().clocks.totalShiftMs;
       states.add(state);
     }
     return states;

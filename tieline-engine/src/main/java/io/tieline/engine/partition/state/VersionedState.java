@@ -108,7 +108,7 @@ public final class VersionedState {
       activeVersion = state.definingVersion;
       divergent = needsCheckpoint();
     }
-    }
+  }
 
   private void stageChunk(WireReader input) {
     int offset = input.readVarInt();

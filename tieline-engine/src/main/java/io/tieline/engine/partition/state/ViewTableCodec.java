@@ -3,12 +3,15 @@ package io.tieline.engine.partition.state;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The part of a snapshot that holds a {@link ViewTable}. */
 record ViewTableCodec(ViewTable views, ActorTypes types) {
   /** {@link ViewTable#FIRST_FIELD} in a snapshot of format version 1. */
   private static final int VERSION_1_FIRST_FIELD = 6;
+
+  private static final int VERSION_1_COLUMN_COUNT = 4;
 
   /** Writes the table. Every view must be published. */
   void writeSnapshot(WireWriter output) {
@@ -25,20 +28,17 @@ record ViewTableCodec(ViewTable views, ActorTypes types) {
           views.listParameters(view),
           node.inputs());
     }
-    output
-        .writeLongs(views.working, 0, count * views.stride)
-        .writeLongs(views.silenceDeadlinesMs, 0, count);
-    output.writeLongs(views.remoteVersions, 0, count).writeLongs(views.proofWallClocksMs, 0, count);
-    output
-        .writeLongs(views.topologyVersions, 0, count)
-        .writeBytes(views.unprovenViews.toByteArray());
+    RowCodec.writeRows(output, views.working, count, views.stride);
+    for (long[] column : listColumns(PartitionState.SNAPSHOT_VERSION)) {
+      RowCodec.writeRows(output, column, count, 1);
+    }
+    output.writeBytes(views.unprovenViews.toByteArray());
     output.writeBytes(views.arrivingViews.toByteArray());
-    output.writeLongs(views.historyIds, 0, count).writeLongs(views.retentions, 0, count);
   }
 
   /** Fills an empty table. The caller restores the lists of sources. */
   void restoreSnapshot(WireReader input, int formatVersion) {
-    SnapshotRows stored = SnapshotRows.read(input, "view", VERSION_1_FIRST_FIELD);
+    SnapshotRows stored = SnapshotRows.read(input, formatVersion, "view", VERSION_1_FIRST_FIELD);
     int count = stored.count();
     int storedExtremeCapacity =
         formatVersion == 1
@@ -54,16 +54,22 @@ record ViewTableCodec(ViewTable views, ActorTypes types) {
         storedExtremeCapacity,
         formatVersion == 1 ? VERSION_1_FIRST_FIELD : ViewTable.FIRST_FIELD);
 
-    input.readLongs(views.silenceDeadlinesMs, 0, count);
-    input.readLongs(views.remoteVersions, 0, count);
-    input.readLongs(views.proofWallClocksMs, 0, count);
-    input.readLongs(views.topologyVersions, 0, count);
+    listColumns(formatVersion).forEach(column -> stored.readColumn(input, column));
     views.unprovenViews.or(BitSet.valueOf(input.readBytes()));
     views.arrivingViews.or(BitSet.valueOf(input.readBytes()));
-    if (formatVersion > 1) {
-      input.readLongs(views.historyIds, 0, count);
-      input.readLongs(views.retentions, 0, count);
-    }
+  }
+
+  /** Returns the stored arrays that have one value for each view. */
+  private List<long[]> listColumns(int formatVersion) {
+    List<long[]> columns =
+        List.of(
+            views.silenceDeadlinesMs,
+            views.remoteVersions,
+            views.proofWallClocksMs,
+            views.topologyVersions,
+            views.historyIds,
+            views.retentions);
+    return formatVersion == 1 ? columns.subList(0, VERSION_1_COLUMN_COUNT) : columns;
   }
 
   private int computeVersion1ExtremeCapacity(SnapshotRows stored) {
@@ -79,20 +85,21 @@ record ViewTableCodec(ViewTable views, ActorTypes types) {
   /** Copies the logged fields. Appended fields keep the values of a view without inputs. */
   private void restoreRows(
       WireReader input, SnapshotRows stored, int storedOffset, int storedFirstField) {
-    long[] row = new long[stored.count() == 0 ? 0 : stored.stride()];
+    long[] rows = new long[Math.multiplyExact(stored.count(), stored.stride())];
+    stored.readRows(input, rows, stored.stride());
     int extremeCount = Math.min(views.extremeCapacity, storedOffset);
     for (int view = 0; view < stored.count(); view++) {
       int offset = views.getOffset(view);
-      input.readLongs(row, 0, row.length);
+      int rowOffset = view * stored.stride() + storedOffset;
       System.arraycopy(
-          row,
-          storedOffset - extremeCount,
+          rows,
+          rowOffset - extremeCount,
           views.working,
           offset - extremeCount,
           extremeCount + storedFirstField);
       System.arraycopy(
-          row,
-          storedOffset + storedFirstField,
+          rows,
+          rowOffset + storedFirstField,
           views.working,
           offset + ViewTable.FIRST_FIELD,
           types.getLoggedSchema(views.getNode(view).typeIndex()).fields().size());
