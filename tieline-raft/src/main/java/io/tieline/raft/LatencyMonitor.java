@@ -69,10 +69,14 @@ final class LatencyMonitor {
   }
 
   void onNewTerm() {
+    long nowNs = context.clock.getTimeNs();
+    if (leader != null && (probe != null || nowNs - lastAppendNs > 2 * SUSPICIOUS_DELAY_NS)) {
+      context.health.recordLeaderFailure(leader.getName(), nowNs);
+    }
     if (leaderUnresponsive && leader != null) {
       group.logInfo(
           "replacing the leader " + leader.getName() + ", which answers no probe in time");
-      moveBackoff.startPeriod(context.clock.getTimeNs());
+      moveBackoff.startPeriod(nowNs);
     }
     leaderUnresponsive = false;
     leader = null;

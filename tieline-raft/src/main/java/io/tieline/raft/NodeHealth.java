@@ -7,6 +7,7 @@ import java.util.Map;
 /** What the replicas of one node share about its speed and that of its peers. */
 final class NodeHealth {
   private static final int SYNC_SAMPLE_COUNT = 25;
+  private static final long LEADER_FAILURE_PERIOD_NS = 10_000_000_000L;
   private static final long MIN_SLOW_PERIOD_NS = 30_000_000_000L;
   private static final long MAX_SLOW_PERIOD_NS = 128 * MIN_SLOW_PERIOD_NS;
 
@@ -16,8 +17,18 @@ final class NodeHealth {
   /** When each peer last delayed a commit; see {@link QuorumSelector}. */
   final Map<String, Long> peerLateTimesNs = new HashMap<>();
 
+  private final Map<String, Long> leaderFailureTimesNs = new HashMap<>();
   private final SampleWindow syncDelays = new SampleWindow(SYNC_SAMPLE_COUNT);
   private final SampleWindow tickDelays = new SampleWindow(LatencyProbe.SAMPLE_COUNT);
+
+  void recordLeaderFailure(String peerName, long nowNs) {
+    leaderFailureTimesNs.put(peerName, nowNs);
+  }
+
+  boolean hasFailedAsLeader(String peerName, long nowNs) {
+    Long failureNs = leaderFailureTimesNs.get(peerName);
+    return failureNs != null && nowNs - failureNs < LEADER_FAILURE_PERIOD_NS;
+  }
 
   void recordTick(long tickDelayNs, long syncDelayNs) {
     tickDelays.addSample(tickDelayNs);

@@ -104,6 +104,11 @@ public final class ReplicationHost {
     return context.health.slowPeriod.isActive(context.clock.getTimeNs());
   }
 
+  /** Returns whether {@code nodeName} was late or silent when it recently lost leadership. */
+  public boolean hasFailedAsLeader(String nodeName) {
+    return context.health.hasFailedAsLeader(nodeName, context.clock.getTimeNs());
+  }
+
   public @Nullable Replica findReplica(int groupId) {
     return groupsById.get(groupId);
   }

@@ -110,6 +110,7 @@ public final class Node {
     linkService.setFallbackSource(
         new FallbackService(detourLoop, directory, controlServer, partitionHost));
     linkService.setReadinessCheck(() -> getReadinessProblem().isEmpty());
+    linkService.setFailedLeaderCheck(replicationHost::hasFailedAsLeader);
     linkService.start();
 
     ingestService = new IngestService(loop, partitionHost);

@@ -61,6 +61,10 @@ final class Dialer implements ConnectionListener {
     return failed;
   }
 
+  long getRoundTripNs() {
+    return roundTripNs;
+  }
+
   void sendFrame(WireWriter frame) {
     if (connection != null) {
       connection.send(frame);

@@ -12,7 +12,7 @@ import io.tieline.runtime.Backoff;
  * connection.
  */
 final class HopMonitor {
-  private static final long SUSPECT_ABOVE_DELAY_NS = 120_000_000L;
+  static final long SUSPECT_ABOVE_DELAY_NS = 120_000_000L;
   private static final long CONGESTED_ABOVE_DELAY_NS = 300_000_000L;
 
   /** With this cap, one long pause stays below {@link #SLOW_SCORE}. */
@@ -27,6 +27,9 @@ final class HopMonitor {
   // What a tick with a high mean, and the start of a stall, add to the score. Other ticks take 1.
   private static final int HIGH_MEAN_SCORE = 4;
   private static final int STALL_SCORE = 20;
+
+  /** Added per tick while frames arrive, but are {@link #MAX_SAMPLE_NS} late. */
+  private static final int QUEUE_SCORE = 8;
 
   // The scores from which other routes are probed, and at which the comparison starts and ends.
   private static final int PROBE_SCORE = 24;
@@ -45,6 +48,7 @@ final class HopMonitor {
   private int sampleCount;
   private int score;
   private boolean stalled;
+  private boolean leftWhileSilent;
 
   void setDrainTimeNs(long timeNs) {
     drainTimeNs = timeNs;
@@ -67,6 +71,9 @@ final class HopMonitor {
    * {@code silent} publisher is left anyway, and does not become slow by its silence alone.
    */
   void addSample(long nowNs, long minDelayNs, boolean silent) {
+    if (silent && slowPeriod.isActive(nowNs)) {
+      markSlow(nowNs);
+    }
     if (drainTimeNs == Proof.NO_TIME) {
       return;
     }
@@ -75,6 +82,7 @@ final class HopMonitor {
     meanDelayNs += (delayNs - meanDelayNs) / sampleCount;
     int increase = delayNs > STALL_DELAY_NS && !stalled ? STALL_SCORE : 0;
     increase += meanDelayNs > SUSPECT_ABOVE_DELAY_NS && !silent ? HIGH_MEAN_SCORE : 0;
+    increase += delayNs == MAX_SAMPLE_NS && !silent ? QUEUE_SCORE : 0;
     stalled = delayNs > STALL_DELAY_NS;
     if (increase == 0 || retryPeriod.isActive(nowNs)) {
       score = Math.max(0, score - 1);
@@ -83,12 +91,33 @@ final class HopMonitor {
     score += increase;
     if (score >= SLOW_SCORE && minDelayNs < meanDelayNs / 2) {
       score = SLOW_SCORE;
-      slowPeriod.startPeriod(nowNs);
-      slowPeriod.extendPeriod(nowNs + MIN_SLOW_PERIOD_NS);
+      markSlow(nowNs);
     } else if (score >= MAX_SCORE) {
       score = 0;
       retryPeriod.startPeriod(nowNs);
     }
+  }
+
+  /** Starts or extends the period in which the publisher is the last choice as a relay. */
+  void markSlow(long nowNs) {
+    slowPeriod.startPeriod(nowNs);
+    slowPeriod.extendPeriod(nowNs + MIN_SLOW_PERIOD_NS);
+  }
+
+  /** Call this when links leave the publisher because it is silent. */
+  void markSilent() {
+    leftWhileSilent = true;
+  }
+
+  /**
+   * Call this when the publisher is heard. It is {@code delayed} if its old connection delivers, or
+   * a new one opens slowly. Otherwise it has restarted, or a cut has ended.
+   */
+  void recordContact(long nowNs, boolean delayed) {
+    if (leftWhileSilent && delayed) {
+      markSlow(nowNs);
+    }
+    leftWhileSilent = false;
   }
 
   /** Returns whether other routes must be probed, for a comparison. */

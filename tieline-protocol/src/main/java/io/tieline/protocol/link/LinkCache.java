@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,11 @@ public abstract class LinkCache implements RowTables, ViewSource {
   private final Map<String, SubscriberConnection> connections = new LinkedHashMap<>();
   private final Map<Integer, List<ActorAddress>> pinnedViews = new HashMap<>();
   private @Nullable ClusterMap pinnedViewsMap;
-  private long lastTickNs;
+
+  /** When the scheduled tick is due; 0 if none is. A cache without links has no ticks. */
+  private long tickDueNs;
+
+  private Predicate<String> failedLeaderCheck = peerName -> false;
   private long sleptNs;
   private boolean closed;
   private long synchronizationDeadlineNs = Long.MAX_VALUE;
@@ -167,6 +172,11 @@ public abstract class LinkCache implements RowTables, ViewSource {
     connections.clear();
   }
 
+  /** Sets the test for nodes that have just failed as a leader. They rank last as relays. */
+  public void setFailedLeaderCheck(Predicate<String> check) {
+    failedLeaderCheck = check;
+  }
+
   /** Answers no client until {@code check} has returned true once. */
   public void setReadinessCheck(BooleanSupplier check) {
     readinessCheck = check;
@@ -213,6 +223,13 @@ public abstract class LinkCache implements RowTables, ViewSource {
         .openChannel(table);
   }
 
+  /** Returns whether links or replication have recently found {@code peerName} slow or silent. */
+  boolean isNodeSlow(String peerName) {
+    SubscriberConnection connection = connections.get(peerName);
+    return (connection != null && connection.hopMonitor.isSlow(loop.getNowNs()))
+        || failedLeaderCheck.test(peerName);
+  }
+
   String getPresumedOwner(int partitionId) {
     String hint = ownedTables.getOwnerHint(partitionId);
     NodeInfo guess = directory.findOwner(partitionId);
@@ -241,16 +258,18 @@ public abstract class LinkCache implements RowTables, ViewSource {
   }
 
   void scheduleTick() {
-    if (!closed) {
-      tickTimer.scheduleBy((loop.getNowNs() / TICK_NS + 1) * TICK_NS);
+    if (!closed && tickDueNs == 0) {
+      tickDueNs = (loop.getNowNs() / TICK_NS + 1) * TICK_NS;
+      tickTimer.scheduleBy(tickDueNs);
     }
   }
 
   private void runTick() {
     long nowNs = loop.getNowNs();
-    long pauseNs = nowNs - lastTickNs - 2 * TICK_NS;
-    overloadDetector.recordTick(nowNs, lastTickNs == 0 ? 0 : nowNs - lastTickNs - TICK_NS);
-    lastTickNs = nowNs;
+    long latenessNs = nowNs - tickDueNs;
+    long pauseNs = latenessNs - TICK_NS;
+    overloadDetector.recordTick(nowNs, latenessNs);
+    tickDueNs = 0;
     detectSleep();
     for (SubscriberConnection connection : List.copyOf(connections.values())) {
       if (connection.isExpired(nowNs)) {

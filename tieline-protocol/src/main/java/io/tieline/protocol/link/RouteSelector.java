@@ -187,9 +187,13 @@ final class RouteSelector {
 
   private String selectFirstNode() {
     Route presumedOwner = routes.get(cache.getPresumedOwner(table.partitionId));
-    return presumedOwner != null && presumedOwner.ownerRank() == 0
-        ? presumedOwner.nodeName()
-        : routes.keySet().iterator().next();
+    if (presumedOwner != null && presumedOwner.ownerRank() == 0) {
+      return presumedOwner.nodeName();
+    }
+    return routes.keySet().stream()
+        .filter(nodeName -> !cache.isNodeSlow(nodeName))
+        .findFirst()
+        .orElse(routes.keySet().iterator().next());
   }
 
   private void activateChannel(SubscriberChannel channel) {
@@ -230,7 +234,7 @@ final class RouteSelector {
   }
 
   private int getPenalty(SubscriberChannel channel) {
-    return channel.connection.hopMonitor.isSlow(cache.loop.getNowNs()) ? SLOW_RELAY_PENALTY : 0;
+    return cache.isNodeSlow(channel.connection.nodeName) ? SLOW_RELAY_PENALTY : 0;
   }
 
   private void selectChannel(SubscriberChannel current) {
@@ -253,7 +257,10 @@ final class RouteSelector {
       best = current;
     } else if (best != current && nowNs - best.usableSinceNs < HOLD_DOWN_NS) {
       boolean urgent = getRank(current) == UNUSABLE || best.getPath().size() == 1;
-      best = urgent && bestRank <= bestResponsiveRank ? best : current;
+      // A route that worked when it was first probed is not recovering from a fault of both.
+      boolean unaffected =
+          bypassesFault(best, current) && best.usableSinceNs - best.openTimeNs < HOLD_DOWN_NS;
+      best = unaffected || (urgent && bestRank <= bestResponsiveRank) ? best : current;
     }
     if (best != current) {
       if (current.getPath().size() > 1 && getPenalty(current) > getPenalty(best)) {
@@ -266,12 +273,31 @@ final class RouteSelector {
                     + " leave the slow relay "
                     + current.connection.nodeName);
       }
+      if (bestRank != UNUSABLE && bypassesFault(best, current)) {
+        // A node that is short of bandwidth recovers as soon as its links have left.
+        if (current.isResponsive()) {
+          current.connection.hopMonitor.markSlow(nowNs);
+        } else {
+          current.connection.hopMonitor.markSilent();
+        }
+      }
       activateChannel(best);
       if (bestRank == UNUSABLE) {
         // The former channel may be the one that regains the owner, so it is probed without delay.
         unusableSinceNs = nowNs - PROBE_DELAY_NS;
       }
     }
+  }
+
+  /** Returns whether the node of {@code current} has a fault, and {@code other} avoids it. */
+  private boolean bypassesFault(SubscriberChannel other, SubscriberChannel current) {
+    Route route = routes.get(current.connection.nodeName);
+    boolean relay = route != null && route.ownerRank() == route.relayRank();
+    boolean faulty =
+        current.hasLostPath()
+            ? relay || !current.isResponsive()
+            : current.getPath().size() > 1 && getPenalty(current) > getPenalty(other);
+    return faulty && !other.getPath().contains(current.connection.nodeName);
   }
 
   private boolean isRecoveringPath(SubscriberChannel current) {

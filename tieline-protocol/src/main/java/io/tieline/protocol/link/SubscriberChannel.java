@@ -31,6 +31,8 @@ final class SubscriberChannel implements Upstream {
   /** Since when the channel has had a usable path, as its {@link RouteSelector} saw it; or 0. */
   long usableSinceNs;
 
+  final long openTimeNs;
+
   private final LinkCache cache;
   private final List<ArrayDeque<Copy>> unsentCopiesByPriority = new ArrayList<>();
   private final ArrayDeque<Integer> unsentReleasedSlots = new ArrayDeque<>();
@@ -42,6 +44,7 @@ final class SubscriberChannel implements Upstream {
   private boolean active;
   private boolean statusKnown;
   private List<String> path = List.of();
+  private boolean pathReported;
   private int pinnedCopyCount;
   private int lastSerial;
   private final Set<Copy> refusedCopies = new LinkedHashSet<>();
@@ -53,6 +56,7 @@ final class SubscriberChannel implements Upstream {
     this.connection = connection;
     this.table = table;
     this.id = id;
+    openTimeNs = cache.loop.getNowNs();
     for (int index = 0; index < LinkPriority.values().length; index++) {
       unsentCopiesByPriority.add(new ArrayDeque<>(0));
     }
@@ -70,6 +74,11 @@ final class SubscriberChannel implements Upstream {
   /** Returns the nodes from the publisher to the owner; empty if either is unreachable. */
   List<String> getPath() {
     return isResponsive() ? path : List.of();
+  }
+
+  /** Returns whether the channel has had a path, and has none now. */
+  boolean hasLostPath() {
+    return pathReported && getPath().isEmpty();
   }
 
   /** Returns how many pinned views the node holds while it has no path to the owner. */
@@ -183,6 +192,7 @@ final class SubscriberChannel implements Upstream {
   void onStatus(List<String> newPath, int newPinnedCopyCount) {
     statusKnown = true;
     path = newPath;
+    pathReported |= !newPath.isEmpty();
     pinnedCopyCount = newPinnedCopyCount;
     table.routeSelector.scheduleUpdate();
   }

@@ -159,6 +159,8 @@ final class SubscriberConnection implements Dialer.Listener {
     readBytes = 0;
     historyId = 0;
     if (dialer.isConnected()) {
+      hopMonitor.recordContact(
+          cache.loop.getNowNs(), dialer.getRoundTripNs() > HopMonitor.SUSPECT_ABOVE_DELAY_NS);
       sendCredit(0);
       channels.values().forEach(this::writeOpen);
     }
@@ -173,6 +175,7 @@ final class SubscriberConnection implements Dialer.Listener {
   @Override
   public void onFrame(WireReader frame) {
     cache.detectSleep();
+    hopMonitor.recordContact(cache.loop.getNowNs(), true);
     try {
       readRecords(frame);
     } finally {

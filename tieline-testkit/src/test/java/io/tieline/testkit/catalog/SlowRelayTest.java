@@ -6,6 +6,7 @@ import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
@@ -20,14 +21,16 @@ final class SlowRelayTest {
   private final GridFixture grid = new GridFixture(1, 2, 5, 96).initialize();
   private final SimulatedClient client = grid.cluster.addClient("site-b");
   private final PartitionInfo partition = grid.getHomeSite().partitions().getFirst();
+  private List<ViewSubscription> subscriptions = List.of();
 
   @BeforeEach
   void subscribeToViews() {
     grid.cluster.waitUntil(
         "the client has a map", SECOND, () -> client.getDirectory().getMap() != null);
-    grid.graph
-        .views()
-        .forEach(view -> client.getLinkClient().subscribe(view.address(), subscription -> {}));
+    subscriptions =
+        grid.graph.views().stream()
+            .map(view -> client.getLinkClient().subscribe(view.address(), subscription -> {}))
+            .toList();
     grid.world.runFor(SECOND);
   }
 
@@ -77,6 +80,36 @@ final class SlowRelayTest {
     client.getLoop().resetConnections();
     grid.world.runFor(2 * SECOND);
     assertThat(grid.world.runUntil(() -> !getPath().equals(path), 15 * SECOND)).isFalse();
+  }
+
+  @Test
+  void subscriberThatWasIdleLeavesASlowRelay() {
+    String relay = getPath().get(1);
+    subscriptions.forEach(ViewSubscription::close);
+    grid.world.runFor(20 * SECOND);
+    slowDownHost(relay, 150, 0, 0);
+
+    subscribeToViews();
+    grid.world.runFor(SECOND);
+
+    assertThat(getPath()).isNotEmpty().doesNotContain(relay);
+  }
+
+  @Test
+  void clientDoesNotReturnToARelayThatKeepsLosingItsPath() {
+    String relay = getPath().get(1);
+    for (int count = 0; count < 4; count++) {
+      grid.cluster
+          .getNetwork()
+          .addRule(
+              (from, to) -> to.getHost().equals(relay) && from != client.getLoop(),
+              base -> new PathConditions(base.delayNs(), 0, 1, 0));
+      grid.world.runFor(1_500 * MS);
+      assertThat(getPath()).isNotEmpty().doesNotContain(relay);
+      grid.cluster.getNetwork().heal();
+      assertThat(grid.world.runUntil(() -> getPath().contains(relay), SECOND)).isFalse();
+    }
+    grid.cluster.waitUntil("the links return", 15 * SECOND, () -> getPath().contains(relay));
   }
 
   private List<String> getPath() {
