@@ -91,10 +91,10 @@ final class LogApplier {
             < context.loop.varyConstant(MAX_CYCLE_BYTES, 100, 2000)) {
       LogEntry entry = log.getEntry(++appliedIndex);
       if (entry.kind() == GroupLog.COMMAND) {
-        getStateMachine().apply(entry.index(), entry.payload());
+        getStateMachine().apply(entry.index(), entry.openPayload());
       } else if (entry.kind() == GroupLog.DISCONTINUITY) {
         getStateMachine()
-            .applyDiscontinuity(entry.index(), Discontinuity.read(new WireReader(entry.payload())));
+            .applyDiscontinuity(entry.index(), Discontinuity.read(entry.openPayload()));
       }
     }
     bytesSinceSnapshot += log.getBytesBetween(startIndex, appliedIndex);

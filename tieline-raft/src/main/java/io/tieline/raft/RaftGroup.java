@@ -3,6 +3,8 @@ package io.tieline.raft;
 import io.tieline.raft.Message.Header;
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.raft.storage.RecoveredGroup;
+import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -332,7 +334,12 @@ final class RaftGroup implements Replica {
   }
 
   @Override
-  public long propose(byte[] command) {
+  public long propose(WireWriter header, ByteBuffer body) {
+    byte[] command =
+        new WireWriter(header.getLength() + body.limit())
+            .writeRaw(header.toBuffer())
+            .writeRaw(body)
+            .getArray();
     if (command.length > MAX_COMMAND_BYTES) {
       throw new IllegalArgumentException(
           "command has " + command.length + " bytes; the limit is " + MAX_COMMAND_BYTES);

@@ -1,5 +1,7 @@
 package io.tieline.raft;
 
+import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** This node's member of one group, as its state machine sees it. */
@@ -28,11 +30,16 @@ public interface Replica {
   String getLeaderName();
 
   /**
-   * Appends a command and takes ownership of the array. Returns its index, or -1 if this replica
-   * does not lead or is transferring leadership. If {@link StateMachine#apply} gets that index
-   * before {@link StateMachine#onLeadershipLost}, it is this command.
+   * Copies {@code header} and {@code body}, up to its limit, into the log as one command. Returns
+   * its index, or -1 if this replica does not lead or is transferring leadership. If {@link
+   * StateMachine#apply} gets that index before {@link StateMachine#onLeadershipLost}, it is this
+   * command.
    */
-  long propose(byte[] command);
+  long propose(WireWriter header, ByteBuffer body);
+
+  default long propose(byte[] command) {
+    return propose(new WireWriter(0), ByteBuffer.wrap(command));
+  }
 
   /**
    * Runs {@code task} once, later, at the last moment at which a proposal joins the next round of

@@ -7,9 +7,9 @@ import io.tieline.runtime.wire.WireWriter;
 public interface StateMachine {
   /**
    * Applies a committed command, deterministically. Indexes increase and may skip. {@code command}
-   * never changes afterwards.
+   * is valid only during the call.
    */
-  void apply(long index, byte[] command);
+  void apply(long index, WireReader command);
 
   /**
    * Applies the first entry of a leader that no majority of joined voters elected. Every disk may

@@ -90,9 +90,10 @@ final class CatalogStateMachine implements StateMachine {
   }
 
   @Override
-  public void apply(long index, byte[] command) {
-    if (command[0] == ARCHIVE_COMMAND) {
-      WireReader input = new WireReader(command, 1, command.length - 1);
+  public void apply(long index, WireReader command) {
+    if (command.createDuplicate().readByte() == ARCHIVE_COMMAND) {
+      command.skipBytes(1);
+      WireReader input = command;
       archive.addRecord(ArchiveKey.read(input), input.readBytes());
       ControlCallback reply = pendingUpdates.remove(index);
       if (reply != null) {
@@ -100,7 +101,7 @@ final class CatalogStateMachine implements StateMachine {
       }
       return;
     }
-    SiteMapDelta delta = SiteMapDelta.read(checkFormat(new WireReader(command)));
+    SiteMapDelta delta = SiteMapDelta.read(checkFormat(command));
     SiteMap updated = delta.applyTo(site);
     if (updated != null) {
       site = updated;

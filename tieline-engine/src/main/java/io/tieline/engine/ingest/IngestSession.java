@@ -15,6 +15,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +85,8 @@ final class IngestSession implements ConnectionListener {
     long number = frame.readVarLong();
     String feed = readFeed(frame);
     boolean backfill = frame.readBoolean();
-    int length = frame.readVarInt();
-    int offset = frame.skipBytes(length);
-    int eventCount = EventBatchCodec.validate(frame.getArray(), offset, length);
+    ByteBuffer batch = frame.readBuffer(frame.readVarInt());
+    int eventCount = EventBatchCodec.validate(batch);
     BatchReply reply = new BatchReply(partitionId, number, eventCount, target, feed);
     lastBatch = reply;
     pendingCount++;
@@ -97,7 +97,7 @@ final class IngestSession implements ConnectionListener {
       reply.onRefused(EventResult.OVERLOADED);
     } else {
       timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
-      target.submit(feed, backfill, frame.getArray(), offset, length, reply);
+      target.submit(feed, backfill, batch, reply);
     }
   }
 

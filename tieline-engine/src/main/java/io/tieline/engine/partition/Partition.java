@@ -195,19 +195,20 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   }
 
   @Override
-  public void apply(long index, byte[] command) {
-    String refusal = runner.versioned.applyEntry(index, command);
+  public void apply(long index, WireReader command) {
+    EntryType type = command.readEnum(EntryType.VALUES);
+    String refusal = runner.versioned.applyEntry(type, index, command);
     if (isStopped()) {
       endOwnership(runner.describeProblem());
       return;
     }
-    if (command[0] == EntryType.CHECKPOINT_CHUNK.ordinal()) {
+    if (type == EntryType.CHECKPOINT_CHUNK) {
       return;
     }
-    if (command[0] == EntryType.APPLICATION_ACTIVATION.ordinal()) {
+    if (type == EntryType.APPLICATION_ACTIVATION) {
       activationIndex = 0;
     }
-    if (command[0] == EntryType.CHANGE_ACTIVATION.ordinal()) {
+    if (type == EntryType.CHANGE_ACTIVATION) {
       activationIndex = 0;
       inPlaceEditPending = false;
       if (rules != null) {
@@ -216,26 +217,26 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       }
       return;
     }
-    if (command[0] == EntryType.HELD_VERSION.ordinal()) {
+    if (type == EntryType.HELD_VERSION) {
       heldVersionPending = false;
       if (rules != null) {
         rules.onRulesChanged();
       }
       return;
     }
-    if (command[0] == EntryType.RULE_HOLDS.ordinal()) {
+    if (type == EntryType.RULE_HOLDS) {
       return;
     }
-    if (command[0] == EntryType.CHANGE_STEP.ordinal() && leading) {
+    if (type == EntryType.CHANGE_STEP && leading) {
       host.notifyChangeListener();
     }
-    boolean ruleEntry = PartitionState.isRuleEntry(command);
+    boolean ruleEntry = PartitionState.isRuleEntry(type);
     if (rules != null && ruleEntry) {
       runner.guard.runTask(rules::onRulesChanged);
     } else if (rules != null) {
       rules.onEntryApplied();
     }
-    if (ruleEntry || PartitionState.isAdministrativeCommand(command)) {
+    if (ruleEntry || PartitionState.isAdministrativeCommand(type)) {
       completeCommand(index, refusal);
       return;
     }

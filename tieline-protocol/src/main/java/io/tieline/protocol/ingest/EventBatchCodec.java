@@ -6,6 +6,7 @@ import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
@@ -103,13 +104,14 @@ public final class EventBatchCodec {
    *
    * @throws MalformedDataException if {@link #decode} would not accept the batch
    */
-  public static int validate(byte[] bytes, int offset, int length) {
-    return new EventBatchReader().openBatch(bytes, offset, length).getCount();
+  public static int validate(ByteBuffer batch) {
+    return new EventBatchReader().openBatch(batch).getCount();
   }
 
   /** Replaces the content of {@code events}. The values are not checked. */
   public static void decode(byte[] bytes, int offset, int length, EventColumns events) {
-    EventBatchReader reader = new EventBatchReader().openBatch(bytes, offset, length);
+    EventBatchReader reader =
+        new EventBatchReader().openBatch(ByteBuffer.wrap(bytes).slice(offset, length));
     reader.decodeEvents(0, reader.getCount(), events);
   }
 }

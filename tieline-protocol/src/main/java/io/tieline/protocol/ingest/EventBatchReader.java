@@ -2,7 +2,6 @@ package io.tieline.protocol.ingest;
 
 import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.protocol.ingest.EventBatchCodec.HAS_ABSENT;
-import static io.tieline.protocol.ingest.EventBatchCodec.LONG;
 import static io.tieline.protocol.ingest.EventBatchCodec.MAX_BYTES;
 import static io.tieline.protocol.ingest.EventBatchCodec.PADDING_BYTES;
 import static io.tieline.protocol.ingest.EventBatchCodec.WIDTH_MASK;
@@ -11,15 +10,16 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable flyweight over one batch in the format of {@link EventBatchCodec}. It decodes any
  * range of events, so a large batch can pass through buffers that stay in the first-level cache.
  */
 public final class EventBatchReader {
-  private static final byte[] NO_BYTES = {};
+  private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
   private static final int CACHE_LINE_BYTES = 64;
 
   /** A logged batch is no longer in the cache, and its columns are loaded in parts of this size. */
@@ -29,9 +29,7 @@ public final class EventBatchReader {
   @SuppressWarnings("UnusedVariable")
   private int loadedSum;
 
-  private byte[] bytes = NO_BYTES;
-  private int batchOffset;
-  private int batchLength;
+  private ByteBuffer bytes = NO_BYTES;
   private int typeIndex;
   private int columnCount;
   private int count;
@@ -42,24 +40,23 @@ public final class EventBatchReader {
   private long[] minimums = new long[0];
 
   /**
-   * Reads the headers of a batch.
+   * Reads the headers of the batch from index 0 to the limit of {@code batchBytes}.
    *
    * @throws MalformedDataException if the batch is malformed; no later call throws
    */
-  public EventBatchReader openBatch(byte[] batchBytes, int offset, int length) {
+  public EventBatchReader openBatch(ByteBuffer batchBytes) {
+    int length = batchBytes.limit();
     if (length <= PADDING_BYTES || length > MAX_BYTES) {
       throw new MalformedDataException(
           "batch has " + length + " bytes; expected 8 to " + MAX_BYTES);
     }
-    WireReader input = new WireReader(batchBytes, offset, length - PADDING_BYTES);
+    WireReader input = new WireReader(batchBytes.slice(0, length - PADDING_BYTES));
     int version = input.readByte();
     if (version != EventBatchCodec.VERSION) {
       throw new MalformedDataException(
           "batch has format version " + version + "; expected " + EventBatchCodec.VERSION);
     }
-    bytes = batchBytes;
-    batchOffset = offset;
-    batchLength = length;
+    bytes = batchBytes.order(ByteOrder.LITTLE_ENDIAN);
     typeIndex = input.readVarInt();
     columnCount = EventColumns.FIRST_FIELD + input.readIndex(ActorSchema.MAX_FIELD_COUNT + 1);
     count = input.readIndex(EventBatchCodec.MAX_EVENT_COUNT + 1);
@@ -146,49 +143,16 @@ public final class EventBatchReader {
   private void loadBytes(int offset, int length) {
     int sum = 0;
     for (int position = offset; position < offset + length; position += CACHE_LINE_BYTES) {
-      sum += bytes[position];
+      sum += bytes.get(position);
     }
     loadedSum = sum;
   }
 
   private static void unpackValues(
-      byte[] input, int offset, int width, long minimum, long[] values, int valueCount) {
+      ByteBuffer input, int offset, int width, long minimum, long[] values, int valueCount) {
     long mask = getMask(width);
     for (int index = 0; index < valueCount; index++) {
-      values[index] = minimum + ((long) LONG.get(input, offset + index * width) & mask);
-    }
-  }
-
-  /**
-   * Copies the batch to {@code target}.
-   *
-   * @param order the event to put at each index; null keeps the order
-   */
-  public void copyBatch(int @Nullable [] order, byte[] target, int targetOffset) {
-    if (order == null) {
-      System.arraycopy(bytes, batchOffset, target, targetOffset, batchLength);
-      return;
-    }
-    int shift = targetOffset - batchOffset;
-    int copiedOffset = batchOffset;
-    for (int column = 0; column < columnCount; column++) {
-      int offset = valueOffsets[column];
-      int width = getWidth(column);
-      // A value is written as eight bytes, so what follows a column is copied after it.
-      System.arraycopy(bytes, copiedOffset, target, copiedOffset + shift, offset - copiedOffset);
-      if (width > 0) {
-        reorderColumn(order, offset, width, target, offset + shift);
-      }
-      copiedOffset = offset + count * width;
-    }
-    System.arraycopy(bytes, copiedOffset, target, copiedOffset + shift, PADDING_BYTES);
-  }
-
-  private void reorderColumn(int[] order, int offset, int width, byte[] target, int targetOffset) {
-    loadBytes(offset, count * width);
-    byte[] input = bytes;
-    for (int index = 0, end = count; index < end; index++, targetOffset += width) {
-      LONG.set(target, targetOffset, (long) LONG.get(input, offset + order[index] * width));
+      values[index] = minimum + (input.getLong(offset + index * width) & mask);
     }
   }
 

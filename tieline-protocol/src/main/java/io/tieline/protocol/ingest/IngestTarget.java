@@ -1,6 +1,7 @@
 package io.tieline.protocol.ingest;
 
 import io.tieline.protocol.cluster.EditVersions;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The ingest side of a partition at its owner. */
@@ -24,8 +25,7 @@ public interface IngestTarget {
    * @param feed the name of the feed that sent it; empty for none
    * @param backfill whether the batch is refused before current batches under overload
    */
-  void submit(
-      String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback);
+  void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback);
 
   /** Returns whether {@code feed} was the last to write some source of the partition. */
   boolean hasFeed(String feed);

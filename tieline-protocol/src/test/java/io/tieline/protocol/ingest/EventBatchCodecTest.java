@@ -8,6 +8,7 @@ import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -49,7 +50,7 @@ class EventBatchCodecTest {
     for (int round = 0; round < 20_000; round++) {
       EventColumns events = createRandomEvents(random);
       byte[] bytes = encodeEvents(events);
-      assertThat(EventBatchCodec.validate(bytes, 0, bytes.length)).isEqualTo(events.getCount());
+      assertThat(EventBatchCodec.validate(ByteBuffer.wrap(bytes))).isEqualTo(events.getCount());
       EventBatchCodec.decode(bytes, 0, bytes.length, decoded);
       assertThat(decoded.getTypeIndex()).isEqualTo(events.getTypeIndex());
       for (int column = 0; column < events.getColumnCount(); column++) {
@@ -69,7 +70,7 @@ class EventBatchCodecTest {
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       int count;
       try {
-        count = EventBatchCodec.validate(bytes, 0, bytes.length);
+        count = EventBatchCodec.validate(ByteBuffer.wrap(bytes));
       } catch (MalformedDataException exception) {
         refusedCount++;
         continue;
@@ -85,31 +86,8 @@ class EventBatchCodecTest {
     byte[] bytes = encodeEvents(createRandomEvents(new SplittableRandom(3)));
     for (int length = 0; length < bytes.length; length++) {
       int truncatedLength = length;
-      assertThatThrownBy(() -> EventBatchCodec.validate(bytes, 0, truncatedLength))
+      assertThatThrownBy(() -> EventBatchCodec.validate(ByteBuffer.wrap(bytes, 0, truncatedLength)))
           .isInstanceOf(MalformedDataException.class);
-    }
-  }
-
-  @Test
-  void copiesABatchInAnotherOrder() {
-    SplittableRandom random = new SplittableRandom(3);
-    EventColumns decoded = new EventColumns();
-    for (int round = 0; round < 5_000; round++) {
-      EventColumns events = createRandomEvents(random);
-      byte[] bytes = encodeEvents(events);
-      int[] order = new int[events.getCount()];
-      for (int index = 0; index < order.length; index++) {
-        order[index] = random.nextInt(order.length);
-      }
-      byte[] copy = new byte[3 + bytes.length];
-      new EventBatchReader().openBatch(bytes, 0, bytes.length).copyBatch(order, copy, 3);
-      EventBatchCodec.decode(copy, 3, bytes.length, decoded);
-      for (int column = 0; column < events.getColumnCount(); column++) {
-        for (int index = 0; index < order.length; index++) {
-          assertThat(decoded.getColumn(column)[index])
-              .isEqualTo(events.getColumn(column)[order[index]]);
-        }
-      }
     }
   }
 
@@ -130,7 +108,7 @@ class EventBatchCodecTest {
         events.addEvent(0, 0, random.nextInt(-1, 20), 0, new long[] {value}, 0);
       }
       byte[] bytes = encodeEvents(events);
-      if (validator.acceptsByHeaders(new EventBatchReader().openBatch(bytes, 0, bytes.length))) {
+      if (validator.acceptsByHeaders(new EventBatchReader().openBatch(ByteBuffer.wrap(bytes)))) {
         acceptedCount++;
         assertThat(validator.validateBatch(events, 0, new byte[2])).isTrue();
       }

@@ -8,13 +8,19 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what {@link WireWriter} wrote. Truncated or out-of-range input throws {@link
- * MalformedDataException}.
+ * MalformedDataException}. The input is an array, or a buffer that may be off the heap.
  */
 public final class WireReader {
-  private final byte[] bytes;
+  private static final byte[] NO_BYTES = {};
+
+  /** The input, unless {@link #buffer} is set. */
+  private byte[] bytes;
+
+  private @Nullable ByteBuffer buffer;
   private final int limit;
   private int position;
 
@@ -28,7 +34,26 @@ public final class WireReader {
     limit = offset + length;
   }
 
+  /** Reads {@code input} in place, from index 0 to its limit. Its position does not change. */
+  public WireReader(ByteBuffer input) {
+    this(NO_BYTES, 0, input.limit());
+    buffer = input.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Returns a reader with its own position, over the remaining bytes. */
+  public WireReader createDuplicate() {
+    WireReader duplicate = new WireReader(bytes, position, limit - position);
+    duplicate.buffer = buffer;
+    return duplicate;
+  }
+
+  /** Returns the input as an array. For a buffer, the first call copies all of it. */
   public byte[] getArray() {
+    if (buffer != null) {
+      bytes = new byte[limit];
+      buffer.get(0, bytes);
+      buffer = null;
+    }
     return bytes;
   }
 
@@ -58,7 +83,11 @@ public final class WireReader {
 
   /** Reads an unsigned byte. */
   public int readByte() {
-    return bytes[skipBytes(1)] & 0xFF;
+    return getByte(skipBytes(1)) & 0xFF;
+  }
+
+  private byte getByte(int offset) {
+    return buffer == null ? bytes[offset] : buffer.get(offset);
   }
 
   public boolean readBoolean() {
@@ -66,18 +95,20 @@ public final class WireReader {
   }
 
   public int readInt() {
-    return (int) WireWriter.INT.get(bytes, skipBytes(Integer.BYTES));
+    int offset = skipBytes(Integer.BYTES);
+    return buffer == null ? (int) WireWriter.INT.get(bytes, offset) : buffer.getInt(offset);
   }
 
   public long readLong() {
-    return (long) WireWriter.LONG.get(bytes, skipBytes(Long.BYTES));
+    int offset = skipBytes(Long.BYTES);
+    return buffer == null ? (long) WireWriter.LONG.get(bytes, offset) : buffer.getLong(offset);
   }
 
   public long readVarLong() {
     long value = 0;
     int offset = position;
     for (int shift = 0; shift < Long.SIZE && offset < limit; shift += 7) {
-      byte next = bytes[offset++];
+      byte next = getByte(offset++);
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
         position = offset;
@@ -118,15 +149,24 @@ public final class WireReader {
 
   public byte[] readRaw(int count) {
     int offset = skipBytes(count);
-    return Arrays.copyOfRange(bytes, offset, offset + count);
+    if (buffer == null) {
+      return Arrays.copyOfRange(bytes, offset, offset + count);
+    }
+    byte[] copy = new byte[count];
+    buffer.get(offset, copy);
+    return copy;
+  }
+
+  /** Returns the next {@code count} bytes as a little-endian buffer, without copying them. */
+  public ByteBuffer readBuffer(long count) {
+    int offset = skipBytes(count);
+    return (buffer == null ? ByteBuffer.wrap(bytes) : buffer)
+        .slice(offset, (int) count)
+        .order(ByteOrder.LITTLE_ENDIAN);
   }
 
   public void readLongs(long[] destination, int offset, int count) {
-    int start = skipBytes((long) count * Long.BYTES);
-    ByteBuffer.wrap(bytes, start, count * Long.BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asLongBuffer()
-        .get(destination, offset, count);
+    readBuffer((long) count * Long.BYTES).asLongBuffer().get(destination, offset, count);
   }
 
   public byte[] readBytes() {
@@ -135,7 +175,9 @@ public final class WireReader {
 
   public String readString() {
     int count = readVarInt();
-    return new String(bytes, skipBytes(count), count, StandardCharsets.UTF_8);
+    return buffer == null
+        ? new String(bytes, skipBytes(count), count, StandardCharsets.UTF_8)
+        : new String(readRaw(count), StandardCharsets.UTF_8);
   }
 
   public <T> List<T> readList(Function<WireReader, T> elementReader) {

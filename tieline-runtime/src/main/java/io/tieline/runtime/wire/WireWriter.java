@@ -46,6 +46,11 @@ public final class WireWriter {
     return bytes;
   }
 
+  /** Returns a view of the bytes, which is valid until the next write. */
+  public ByteBuffer toBuffer() {
+    return ByteBuffer.wrap(bytes, 0, length);
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, length);
   }
@@ -103,6 +108,13 @@ public final class WireWriter {
     ensureCapacity(count);
     System.arraycopy(source, offset, bytes, length, count);
     length += count;
+    return this;
+  }
+
+  /** Writes {@code source} from index 0 to its limit, without a length prefix. */
+  public WireWriter writeRaw(ByteBuffer source) {
+    int offset = skipBytes(source.limit());
+    source.get(0, bytes, offset, source.limit());
     return this;
   }
 

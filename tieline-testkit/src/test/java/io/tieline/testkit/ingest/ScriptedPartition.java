@@ -1,12 +1,13 @@
 package io.tieline.testkit.ingest;
 
-import io.tieline.protocol.ingest.EventBatchCodec;
+import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -40,14 +41,14 @@ final class ScriptedPartition {
   IngestTarget createTarget(SimulatedLoop node) {
     return new IngestTarget() {
       @Override
-      public void submit(
-          String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback) {
+      public void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback) {
         if (backfill && refusesBackfill) {
           callback.onRefused(EventResult.OVERLOADED);
           return;
         }
         EventColumns events = new EventColumns();
-        EventBatchCodec.decode(bytes, offset, length, events);
+        EventBatchReader reader = new EventBatchReader().openBatch(batch);
+        reader.decodeEvents(0, reader.getCount(), events);
         world.schedule(
             commitDelayNs, () -> node.execute(() -> commitBatch(node, feed, events, callback)));
       }

@@ -16,6 +16,7 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.runtime.wire.WireWriter;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -130,7 +131,7 @@ final class PartitionBenchmark {
         for (int id = 0; id < PARTITION_COUNT; id++) {
           cluster.getPartition(id).defersFollower = true;
           for (byte[] batch : round) {
-            cluster.getTarget(id).submit("gateway", false, batch, 0, batch.length, EXPECT_SAVED);
+            cluster.getTarget(id).submit("gateway", false, ByteBuffer.wrap(batch), EXPECT_SAVED);
           }
           cluster.confirmFeed(id, "gateway");
           cluster.getPartition(id).commitProposals();

@@ -204,9 +204,7 @@ final class ScriptedCluster {
         .submit(
             feed,
             backfill,
-            batch.getArray(),
-            0,
-            batch.getLength(),
+            batch.toBuffer(),
             new IngestTarget.Callback() {
               @Override
               public void onApplied(byte @Nullable [] ordinals, int eventCount) {

@@ -139,7 +139,7 @@ final class ScriptedPartition {
   }
 
   private void applyEntry(long index, byte[] command) {
-    leader.machine().apply(index, command);
+    leader.machine().apply(index, new WireReader(command));
     if (!defersFollower) {
       applyNextEntryAtFollower();
     }
@@ -150,7 +150,7 @@ final class ScriptedPartition {
     if (followerIndex == log.size()) {
       return false;
     }
-    follower.machine().apply(followerIndex + 1, log.get(followerIndex++));
+    follower.machine().apply(followerIndex + 1, new WireReader(log.get(followerIndex++)));
     return true;
   }
 

@@ -3,6 +3,8 @@ package io.tieline.testkit.partition;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -51,7 +53,12 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
-  public long propose(byte[] command) {
+  public long propose(WireWriter header, ByteBuffer body) {
+    byte[] command =
+        new WireWriter(header.getLength() + body.limit())
+            .writeRaw(header.toBuffer())
+            .writeRaw(body)
+            .getArray();
     if (!leading || transferring) {
       return -1;
     }

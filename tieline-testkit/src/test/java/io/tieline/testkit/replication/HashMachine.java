@@ -46,7 +46,8 @@ final class HashMachine implements StateMachine {
   }
 
   @Override
-  public void apply(long index, byte[] command) {
+  public void apply(long index, WireReader input) {
+    byte[] command = input.readRaw(input.getRemaining());
     byte[] proposal = proposals.remove(index);
     if (proposal != null && !Arrays.equals(proposal, command)) {
       throw new AssertionError("another command took the proposed index " + index);

@@ -44,7 +44,6 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   private final ActorGraph graph;
   private final ProofGroups groups;
   private final FeedMonitor feeds;
-  private final BatchSorter sorter;
   private final WithheldViews withheldViews;
   private final List<@Nullable Slot> slots = new ArrayList<>();
   private final IntArrayList freeNumbers = new IntArrayList();
@@ -55,10 +54,8 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   /** The view of each slot, or {@link #NONE}; spares a sweep a cache miss on each {@link Slot}. */
   private final IntArrayList viewsBySlot = new IntArrayList();
 
-  OwnedRowTable(
-      ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds, BatchSorter sorter) {
+  OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds) {
     this.feeds = feeds;
-    this.sorter = sorter;
     withheldViews = new WithheldViews(log);
     this.graph = graph;
     this.groups = groups;
@@ -233,7 +230,6 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   @Override
   public void onViewEdited(int view) {
     groups.markOutdated(view);
-    sorter.discardKeys();
   }
 
   /** Withholds the views that became mixed when the graph replaced one with {@code formerViews}. */

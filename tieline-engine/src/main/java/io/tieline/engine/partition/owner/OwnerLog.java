@@ -5,7 +5,7 @@ import io.tieline.protocol.link.ClockDrift;
 import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.function.ObjIntConsumer;
+import java.nio.ByteBuffer;
 
 /** Proposes the owner's entries, stamped with the owner time, and converts between its clocks. */
 final class OwnerLog {
@@ -68,15 +68,9 @@ final class OwnerLog {
     return type.writeHeader(header.reset(), getTimeMs(), replica.getMedianWallClockMs());
   }
 
-  /**
-   * Proposes the started entry, followed by {@code length} bytes that {@code bodyWriter} writes
-   * into an array at an offset. Returns the entry's index, or -1 if it is refused.
-   */
-  long proposeEntry(int length, ObjIntConsumer<byte[]> bodyWriter) {
-    byte[] command = new byte[header.getLength() + length];
-    System.arraycopy(header.getArray(), 0, command, 0, header.getLength());
-    bodyWriter.accept(command, header.getLength());
-    long index = replica.propose(command);
+  /** Proposes the started entry, followed by {@code body}. Returns its index, or -1 if refused. */
+  long proposeEntry(ByteBuffer body) {
+    long index = replica.propose(header, body);
     if (index >= 0) {
       lastProposalNs = loop.getNowNs();
     }
@@ -85,10 +79,7 @@ final class OwnerLog {
 
   long proposeEntry(EntryType type, WireWriter body) {
     startEntry(type);
-    return proposeEntry(
-        body.getLength(),
-        (command, offset) ->
-            System.arraycopy(body.getArray(), 0, command, offset, body.getLength()));
+    return proposeEntry(body.toBuffer());
   }
 
   void runBeforeNextRound(Runnable task) {

@@ -23,11 +23,11 @@ import io.tieline.raft.Replica;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The owner of a partition for one term of leadership.
@@ -60,7 +60,7 @@ public final class PartitionOwner implements IngestTarget {
    */
   private static final int MAX_PUBLISH_INTERVAL_NS = 150_000_000;
 
-  private record PendingBatch(long index, Callback callback, int @Nullable [] order) {}
+  private record PendingBatch(long index, Callback callback) {}
 
   private final EventLoop loop;
   private final Replica replica;
@@ -78,7 +78,6 @@ public final class PartitionOwner implements IngestTarget {
   private final Timer progressTimer;
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private final EventBatchReader reader = new EventBatchReader();
-  private final BatchSorter sorter;
   private final BitSet implausibleEvents = new BitSet();
   private final BackfillWindow backfillWindow = new BackfillWindow();
   private final WireWriter tickRecords = new WireWriter();
@@ -116,8 +115,7 @@ public final class PartitionOwner implements IngestTarget {
     inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
     newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
-    sorter = new BatchSorter(graph);
-    table = new OwnedRowTable(graph, log, groups, feeds, sorter);
+    table = new OwnedRowTable(graph, log, groups, feeds);
     graph.setObserver(table);
     progressTimer = loop.createTimer(this::onProgress);
     checkTimer = loop.createTimer(this::checkExpiry);
@@ -198,10 +196,9 @@ public final class PartitionOwner implements IngestTarget {
   }
 
   @Override
-  public void submit(
-      String feed, boolean backfill, byte[] bytes, int offset, int length, Callback callback) {
+  public void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback) {
     // A batch that cannot be decoded would stop every replica.
-    reader.openBatch(bytes, offset, length);
+    reader.openBatch(batch);
     if ((backfill && backfillWindow.isFull())
         || replica.getPendingBytes() >= (backfill ? MAX_PENDING_BACKFILL_BYTES : MAX_PENDING_BYTES)
         || pendingBatches.size()
@@ -217,21 +214,18 @@ public final class PartitionOwner implements IngestTarget {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);
       return;
     }
-    int[] order = sorter.sortEvents(reader);
     log.startEntry(EntryType.EVENTS)
         .writeString(feed)
         .writeBoolean(backfill)
-        .writeBytes(BatchSorter.sortEventSet(implausibleEvents, order).toByteArray());
-    long index =
-        log.proposeEntry(
-            length, (command, bodyOffset) -> reader.copyBatch(order, command, bodyOffset));
+        .writeBytes(implausibleEvents.toByteArray());
+    long index = log.proposeEntry(batch);
     reader.closeBatch();
     if (index < 0) {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);
     } else {
-      pendingBatches.add(new PendingBatch(index, callback, order));
+      pendingBatches.add(new PendingBatch(index, callback));
       if (backfill) {
-        backfillWindow.addBatch(index, length, loop.getNowNs());
+        backfillWindow.addBatch(index, batch.limit(), loop.getNowNs());
       }
     }
   }
@@ -304,11 +298,7 @@ public final class PartitionOwner implements IngestTarget {
     if (batch != null && batch.index() == index) {
       pendingBatches.poll();
       EventApplier applier = graph.getEventApplier();
-      byte[] results = applier.getResults();
-      if (results != null && batch.order() != null) {
-        results = BatchSorter.restoreOrder(results, batch.order());
-      }
-      batch.callback().onApplied(results, applier.getEventCount());
+      batch.callback().onApplied(applier.getResults(), applier.getEventCount());
     }
   }
 

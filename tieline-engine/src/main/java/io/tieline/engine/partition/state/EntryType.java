@@ -52,7 +52,8 @@ public enum EntryType {
   /** The time, and the feeds that were lost, restored or retired. */
   TICK;
 
-  static final EntryType[] VALUES = values();
+  @SuppressWarnings("MutablePublicArray")
+  public static final EntryType[] VALUES = values();
 
   /** Reads the type with which an entry starts. */
   public static EntryType read(WireReader entry) {

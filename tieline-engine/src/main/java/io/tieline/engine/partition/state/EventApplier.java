@@ -120,7 +120,7 @@ public final class EventApplier {
     String feedName = input.readString();
     boolean backfill = type != EntryType.EVENTS_V1 && input.readBoolean();
     BitSet implausibleEvents = type == EntryType.EVENTS_V1 ? NO_EVENTS : readEventSet(input);
-    batch.openBatch(input.getArray(), input.getPosition(), input.getRemaining());
+    batch.openBatch(input.readBuffer(input.getRemaining()));
     eventCount = batch.getCount();
     totalEventCount += eventCount;
     if (eventCount > results.length) {

@@ -97,33 +97,35 @@ public final class PartitionState {
 
   /** Returns whether {@code command} is one that an administrator may submit. */
   public static boolean isAdministrativeCommand(byte[] command) {
-    return isTopologyCommand(command)
-        || (command.length > 0
-            && (command[0] == EntryType.RULE_EDIT.ordinal()
-                || command[0] == EntryType.LOSS_ACKNOWLEDGEMENT.ordinal()
-                || command[0] == EntryType.CHANGE_STEP.ordinal()));
+    return command.length > 0
+        && Byte.toUnsignedInt(command[0]) < EntryType.VALUES.length
+        && isAdministrativeCommand(EntryType.VALUES[command[0]]);
   }
 
-  public static boolean isRuleEntry(byte[] command) {
-    return switch (EntryType.VALUES[command[0]]) {
+  public static boolean isAdministrativeCommand(EntryType type) {
+    return isTopologyCommand(type)
+        || type == EntryType.RULE_EDIT
+        || type == EntryType.LOSS_ACKNOWLEDGEMENT
+        || type == EntryType.CHANGE_STEP;
+  }
+
+  public static boolean isRuleEntry(EntryType type) {
+    return switch (type) {
       case RULES_V1, RULE_DECISION_V1, RULE_DELIVERY_V1, RULE_EDIT, RULE_DECISION, RULE_DELIVERY ->
           true;
       default -> false;
     };
   }
 
-  private static boolean isTopologyCommand(byte[] command) {
-    return command.length > 0
-        && (command[0] == EntryType.TOPOLOGY_CHUNK.ordinal()
-            || command[0] == EntryType.TOPOLOGY_ACTIVATION.ordinal());
+  private static boolean isTopologyCommand(EntryType type) {
+    return type == EntryType.TOPOLOGY_CHUNK || type == EntryType.TOPOLOGY_ACTIVATION;
   }
 
   /**
-   * Applies an entry. Returns why an administrative command was refused; otherwise an empty string.
+   * Applies an entry whose type has been read. Returns why an administrative command was refused;
+   * otherwise an empty string.
    */
-  public String applyEntry(long index, byte[] command) {
-    WireReader input = new WireReader(command);
-    EntryType type = input.readEnum(EntryType.VALUES);
+  public String applyEntry(EntryType type, long index, WireReader input) {
     if (graph != null && type.hasOwnerTime()) {
       graph.applyEntry(type, index, type.skipToOwnerTime(input));
       return "";
@@ -132,9 +134,9 @@ public final class PartitionState {
       rules.applyHolds(input);
       return "";
     }
-    if (isAdministrativeCommand(command) || type == EntryType.RULES_V1) {
+    if (isAdministrativeCommand(type) || type == EntryType.RULES_V1) {
       try {
-        if (isTopologyCommand(command)) {
+        if (isTopologyCommand(type)) {
           applyTopologyCommand(type, index, input);
         } else if (graph == null) {
           return REFUSAL_PREFIX + "the partition has no topology yet";

@@ -84,25 +84,23 @@ public final class VersionedState {
   }
 
   /** Like {@link PartitionState#applyEntry}, but an exception goes to the guard. */
-  public String applyEntry(long index, byte[] command) {
-    WireReader input = new WireReader(command);
-    EntryType type = input.readEnum(EntryType.VALUES);
+  public String applyEntry(EntryType type, long index, WireReader input) {
     if (type == EntryType.CHECKPOINT_CHUNK) {
       stageChunk(input);
     } else if (type == EntryType.APPLICATION_ACTIVATION) {
       applyActivation(index, ApplicationActivation.read(input));
-    } else if (!guard.runTask(() -> applyToState(type, index, command))) {
+    } else if (!guard.runTask(() -> applyToState(type, index, input))) {
       skippedTopology |= type == EntryType.CHANGE_STEP || type == EntryType.CHANGE_ACTIVATION;
     }
     return refusal;
   }
 
-  private void applyToState(EntryType type, long index, byte[] command) {
+  private void applyToState(EntryType type, long index, WireReader input) {
     boolean defined = state.getGraph() != null;
     if (!defined && type.hasOwnerTime()) {
       throw new IllegalStateException("the application refused the logged definition: " + refusal);
     }
-    refusal = state.applyEntry(index, command);
+    refusal = state.applyEntry(type, index, input);
     ActorGraph graph = state.getGraph();
     if (graph != null && !defined) {
       activeVersion = state.definingVersion;
