@@ -41,6 +41,8 @@ abstract class Gateway {
   private State state = State.ONLINE;
   private boolean behind;
   private int nextTick;
+  private int scheduledTickCount;
+  private int scheduleStartMs = Integer.MAX_VALUE;
 
   Gateway(Recorder recorder, List<Meter> meters, SplittableRandom random) {
     this.recorder = recorder;
@@ -51,13 +53,18 @@ abstract class Gateway {
     isFeed = meters.getFirst().gateway().isFeed();
   }
 
-  /** Returns the next tick's readings of meters that are not scripted. */
+  /** Returns the readings since the last call of meters that are not scripted. Their clocks keep running while the gateway's thread is delayed. */
   final synchronized List<Reading> listScheduledReadings() {
+    int nowMs = recorder.readClockMs();
+    scheduleStartMs = Math.min(scheduleStartMs, nowMs);
+    int endTick = Math.min((nowMs - scheduleStartMs) / Workload.TICK_MS + 1, recorder.getMaxTickCount());
     List<Reading> readings = new ArrayList<>();
-    for (Meter meter : meters) {
-      int period = meter.getTicksPerReading();
-      if (nextTick % period == meter.index() % period && nextTick < recorder.getMaxTickCount()) {
-        readings.add(new Reading(meter, nextTick / period + 1));
+    for (; scheduledTickCount < endTick; scheduledTickCount++) {
+      for (Meter meter : meters) {
+        int period = meter.getTicksPerReading();
+        if (scheduledTickCount % period == meter.index() % period) {
+          readings.add(new Reading(meter, scheduledTickCount / period + 1));
+        }
       }
     }
     return readings;
