@@ -53,11 +53,15 @@ abstract class Gateway {
     isFeed = meters.getFirst().gateway().isFeed();
   }
 
-  /** Returns the readings since the last call of meters that are not scripted. Their clocks keep running while the gateway's thread is delayed. */
+  /**
+   * Returns the readings since the last call of meters that are not scripted. Their clocks keep
+   * running while the gateway's thread is delayed.
+   */
   final synchronized List<Reading> listScheduledReadings() {
     int nowMs = recorder.readClockMs();
     scheduleStartMs = Math.min(scheduleStartMs, nowMs);
-    int endTick = Math.min((nowMs - scheduleStartMs) / Workload.TICK_MS + 1, recorder.getMaxTickCount());
+    int endTick =
+        Math.min((nowMs - scheduleStartMs) / Workload.TICK_MS + 1, recorder.getMaxTickCount());
     List<Reading> readings = new ArrayList<>();
     for (; scheduledTickCount < endTick; scheduledTickCount++) {
       for (Meter meter : meters) {

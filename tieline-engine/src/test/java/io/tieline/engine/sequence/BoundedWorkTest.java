@@ -7,13 +7,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Work per event that grows with a source's history blocks the event loop, which causes elections.
  */
-public class BackfillWorkTest {
+public class BoundedWorkTest {
   @ParameterizedTest
   @ValueSource(strings = {"ascending", "descending", "shuffled"})
   void workPerEventDoesNotGrowWithTheBacklog(String order) throws ReflectiveOperationException {
@@ -52,5 +53,37 @@ public class BackfillWorkTest {
           .isEqualTo(SequenceOutcome.LATE);
     }
     return (IterationCounter.getCount() - startCount) / eventCount;
+  }
+
+  @Test
+  void noWorkFallsDueForAWholeFleetAtOnce() throws ReflectiveOperationException {
+    var method =
+        new IterationCounter()
+            .loadClass(getClass().getName())
+            .getMethod("countPeakIterationsPerEvent");
+    assertThat((long) method.invoke(null)).isLessThan(50);
+  }
+
+  /**
+   * Returns the mean of the worst cycle of a fleet that reports for ten minutes without sequences.
+   */
+  public static long countPeakIterationsPerEvent() {
+    int sourceCount = 1_000;
+    Random random = new Random(1);
+    // A large partition has used up its shared budget.
+    TrackedSources sources = new TrackedSources(sourceCount, 0);
+    long peakCount = 0;
+    for (int cycle = 0; cycle < 300; cycle++) {
+      sources.wallClockMs = START_MS + 2000L * cycle;
+      long startCount = IterationCounter.getCount();
+      for (int handle = 0; handle < sourceCount; handle++) {
+        long timestampMs = sources.wallClockMs - random.nextInt(200);
+        if (random.nextInt(200) != 0) {
+          sources.recordEvent(handle, 0, timestampMs, timestampMs);
+        }
+      }
+      peakCount = Math.max(peakCount, IterationCounter.getCount() - startCount);
+    }
+    return peakCount / sourceCount;
   }
 }
