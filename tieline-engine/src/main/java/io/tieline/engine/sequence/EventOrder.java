@@ -16,6 +16,9 @@ final class EventOrder {
   /** A timestamp this near the wall clock is taken to come from a correct clock, without delay. */
   private static final long CLOCK_TOLERANCE_MS = 6_000;
 
+  /** Below a head that is at most this far ahead, a missing timestamp is always a late event. */
+  static final long MAX_HEAD_LEAD_MS = 2 * CLOCK_TOLERANCE_MS;
+
   /** A current reading of a source with a correct clock is at most this far from the wall clock. */
   private static final long MAX_CURRENT_OFFSET_MS = 60_000;
 
@@ -54,7 +57,7 @@ final class EventOrder {
       long first = history.bounds.getRange(0).first;
       return step > 0
           && (sequence > first || first == history.getHeadSequence())
-          && headLeadMs > 2 * CLOCK_TOLERANCE_MS
+          && headLeadMs > MAX_HEAD_LEAD_MS
           && isCurrent(timestampMs, CLOCK_TOLERANCE_MS)
           && (step >= Math.max(headLeadMs, history.getHeadSequence() - sequence + 1)
               || step <= history.getMaxUsualStepMs());

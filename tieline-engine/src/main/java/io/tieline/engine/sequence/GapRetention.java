@@ -56,7 +56,7 @@ final class GapRetention {
   private static final int SHORT_GAPS = 2;
   private static final int LONG_GAPS = 3;
 
-  private final RecordStore headerStore;
+  private final SummaryTable summaries;
   private final RecordStore pageStore;
   private final long sharedBytes;
   private final SourceHeader source;
@@ -66,11 +66,12 @@ final class GapRetention {
   /** The last handle that the sweep visited. Replicated state. */
   int sweepHandle;
 
-  GapRetention(RecordStore headerStore, RecordStore pageStore, long sharedBytes) {
-    this.headerStore = headerStore;
+  GapRetention(
+      SummaryTable summaries, RecordStore headerStore, RecordStore pageStore, long sharedBytes) {
+    this.summaries = summaries;
     this.pageStore = pageStore;
     this.sharedBytes = sharedBytes;
-    source = new SourceHeader(headerStore);
+    source = new SourceHeader(summaries, headerStore, pageStore);
     pages = new PageList(pageStore, source);
   }
 
@@ -97,7 +98,7 @@ final class GapRetention {
       return;
     }
     long budgetBytes =
-        sharedBytes + (long) headerStore.getRecordCount() * RESERVED_PAGE_COUNT * PAGE_BYTES;
+        sharedBytes + (long) summaries.getSourceCount() * RESERVED_PAGE_COUNT * PAGE_BYTES;
     int pageLimit = totalBytes > budgetBytes ? RESERVED_PAGE_COUNT : SOFT_PAGE_LIMIT;
     source.loadHeader(handle);
     int compactionCount = 0;

@@ -17,6 +17,9 @@ final class History {
 
   static final long TIME_SEQUENCE_LIMIT = 4 * MIN_TIME_SEQUENCE;
 
+  /** A source is <i>fast</i> if its usual step is below this. */
+  static final int FAST_STEP_LIMIT_MS = 900;
+
   private static final int TIME_DOMAIN = 1;
   private static final int HAS_USUAL_STEP = 2;
   private static final int HAS_SLOWER_STEPS = 4;
@@ -40,7 +43,9 @@ final class History {
   /** The wall-clock time since which most steps were longer than the usual one, or 0. */
   long slowerSinceMs;
 
-  /** The source's recent clock offset, in {@link TailTable}'s encoding. It is stored in the row. */
+  /**
+   * The source's recent clock offset, in {@link RingControl}'s encoding. It is stored in the row.
+   */
   int clockOffset;
 
   /** Whether an event of the ring's current sample was delayed. It is stored in the row. */
@@ -54,6 +59,10 @@ final class History {
 
   static boolean isInTimeDomain(long sequence) {
     return sequence >= MIN_TIME_SEQUENCE && sequence < TIME_SEQUENCE_LIMIT;
+  }
+
+  static boolean isFastStep(int usualStepMs) {
+    return usualStepMs > 0 && usualStepMs < FAST_STEP_LIMIT_MS;
   }
 
   /** Makes this the history of one event. */
@@ -105,18 +114,18 @@ final class History {
   }
 
   /**
-   * Omits the generation and the head of the {@code active} history, which are in the source's row.
+   * Omits the generation and the head of the {@code active} history, which are in the source's row,
+   * and what {@link SummaryTable} has of it.
    */
   void encode(boolean active, WireWriter output) {
     output.writeVarLong(
         pageCount << FLAG_BITS
             | (timeDomain ? TIME_DOMAIN : 0)
-            | (usualStepMs != 0 ? HAS_USUAL_STEP : 0)
+            | (usualStepMs != 0 && !active ? HAS_USUAL_STEP : 0)
             | (timestampSequences ? TIMESTAMP_SEQUENCES : 0)
             | (slowerSinceMs != 0 ? HAS_SLOWER_STEPS : 0));
     bounds.encode(output);
-    output.writeVarLong(tailStart - bounds.getRange(0).first);
-    if (usualStepMs != 0) {
+    if (usualStepMs != 0 && !active) {
       output.writeVarLong(usualStepMs);
     }
     if (slowerSinceMs != 0) {
@@ -124,6 +133,7 @@ final class History {
     }
     if (!active) {
       output
+          .writeVarLong(tailStart - bounds.getRange(0).first)
           .writeVarLong(generation)
           .writeVarLong(getHeadTimestampMs())
           .writeVarLong(deactivatedMs);
@@ -138,10 +148,10 @@ final class History {
     clockOffset = 0;
     delayedSample = false;
     bounds.decode(input);
-    tailStart = bounds.getRange(0).first + input.readVarLong();
     usualStepMs = (flags & HAS_USUAL_STEP) != 0 ? input.readVarInt() : 0;
     slowerSinceMs = (flags & HAS_SLOWER_STEPS) != 0 ? input.readVarLong() : 0;
     if (!active) {
+      tailStart = bounds.getRange(0).first + input.readVarLong();
       generation = input.readVarLong();
       setHead(tailStart, input.readVarLong());
       deactivatedMs = input.readVarLong();

@@ -1,6 +1,5 @@
 package io.tieline.engine.sequence;
 
-import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.lang.invoke.MethodHandles;
@@ -23,8 +22,8 @@ final class PageList {
   /** The byte offsets in a page, which starts with its first sequence. */
   private static final int STAMP = 8;
 
-  private static final int ENTRY_LENGTH = 12;
-  private static final int ENTRIES = 13;
+  static final int ENTRY_LENGTH = 12;
+  static final int ENTRIES = 13;
   private static final int MAX_ENTRY_LENGTH = PAGE_BYTES - ENTRIES;
 
   private final RecordStore pages;
@@ -49,7 +48,7 @@ final class PageList {
 
   /** Returns the value that {@link GapRetention} keeps with a page. */
   int getStamp(int index) {
-    return (int) INT.get(getArray(), getOffset(index) + STAMP);
+    return readStamp(getArray(), getOffset(index));
   }
 
   /**
@@ -67,7 +66,7 @@ final class PageList {
     int low = 0;
     for (int high = getCount() - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if ((long) LONG.get(array, offset + middle * PAGE_BYTES) <= sequence) {
+      if (readFirstSequence(array, offset + middle * PAGE_BYTES) <= sequence) {
         low = middle;
       } else {
         high = middle - 1;
@@ -88,7 +87,7 @@ final class PageList {
   void readPages(int index, int count, StepList steps) {
     byte[] array = getArray();
     int offset = getOffset(index);
-    steps.reset((long) LONG.get(array, offset));
+    steps.reset(readFirstSequence(array, offset));
     for (int endOffset = offset + count * PAGE_BYTES; offset < endOffset; offset += PAGE_BYTES) {
       steps.decodeEntries(new WireReader(array, offset + ENTRIES, array[offset + ENTRY_LENGTH]));
     }
@@ -131,6 +130,29 @@ final class PageList {
       return false;
     }
     storeEncodedEntries(array, offset, entryOffset, stamp);
+    return true;
+  }
+
+  /**
+   * Adds a run and then a gap to the last page of {@code handle}, whose header need not be loaded.
+   * Returns false if that page is full.
+   *
+   * @param runStep the constant step of the run, or 0 if only its ends are known
+   */
+  boolean appendGap(int handle, long runSpan, int runStep, int gapStep, int stamp) {
+    encoded.reset();
+    if (runSpan > 0 && runStep == 0) {
+      StepList.encodeEntry(StepList.UNKNOWN, runSpan, 1, encoded);
+    } else if (runSpan > 0) {
+      StepList.encodeEntry(StepList.EXACT, runStep, runSpan / runStep, encoded);
+    }
+    StepList.encodeEntry(StepList.EXACT, gapStep, 1, encoded);
+    byte[] array = pages.getArray(handle);
+    int offset = pages.getOffset(handle) + pages.getLength(handle) - PAGE_BYTES;
+    if (array[offset + ENTRY_LENGTH] + encoded.getLength() > MAX_ENTRY_LENGTH) {
+      return false;
+    }
+    storeEncodedEntries(array, offset, offset + ENTRIES + array[offset + ENTRY_LENGTH], stamp);
     return true;
   }
 
@@ -224,40 +246,18 @@ final class PageList {
     return pages.getOffset(source.getHandle()) + (firstIndex + index) * PAGE_BYTES;
   }
 
-  /** Writes the count and the used bytes of all pages of a source. */
-  static void exportPages(RecordStore pages, int handle, WireWriter output) {
-    int length = pages.getLength(handle);
-    output.writeVarLong(length / PAGE_BYTES);
-    if (length > 0) {
-      byte[] array = pages.getArray(handle);
-      int startOffset = pages.getOffset(handle);
-      for (int offset = startOffset; offset < startOffset + length; offset += PAGE_BYTES) {
-        output.writeRaw(array, offset, ENTRIES + array[offset + ENTRY_LENGTH]);
-      }
-    }
+  static long readFirstSequence(byte[] array, int offset) {
+    return (long) LONG.get(array, offset);
   }
 
-  /** Reads what {@link #exportPages} wrote, which must be at most {@code maxCount} pages. */
-  static void importPages(RecordStore pages, int handle, int maxCount, WireReader input) {
-    int count = input.readIndex(maxCount + 1L);
-    pages.resizeRecord(handle, count * PAGE_BYTES);
-    for (int index = 0; index < count; index++) {
-      int inputOffset = input.skipBytes(ENTRY_LENGTH);
-      int entryLength = input.readByte();
-      if (entryLength > MAX_ENTRY_LENGTH) {
-        throw new MalformedDataException(
-            "sequence page has "
-                + entryLength
-                + " bytes of entries; the limit is "
-                + MAX_ENTRY_LENGTH);
-      }
-      input.skipBytes(entryLength);
-      System.arraycopy(
-          input.getArray(),
-          inputOffset,
-          pages.getArray(handle),
-          pages.getOffset(handle) + index * PAGE_BYTES,
-          ENTRIES + entryLength);
-    }
+  static int readStamp(byte[] array, int offset) {
+    return (int) INT.get(array, offset + STAMP);
+  }
+
+  static void writePageHeader(
+      byte[] array, int offset, long firstSequence, int stamp, int entryLength) {
+    LONG.set(array, offset, firstSequence);
+    INT.set(array, offset + STAMP, stamp);
+    array[offset + ENTRY_LENGTH] = (byte) entryLength;
   }
 }

@@ -67,15 +67,16 @@ final class RecordStore {
   /** By handle: the slot in the high half, and the length in the low half. */
   private long[] locations = new long[0];
 
-  private int recordCount;
+  private int expectedHandleCount;
   private long totalBytes;
 
   RecordStore() {
     Arrays.setAll(slabs, Slab::new);
   }
 
-  int getRecordCount() {
-    return recordCount;
+  /** Sets the length that the index gets when it next grows. */
+  void setExpectedHandleCount(int handleCount) {
+    expectedHandleCount = handleCount;
   }
 
   long getTotalBytes() {
@@ -95,6 +96,15 @@ final class RecordStore {
     return findSlab(getLength(handle)).getOffset(getSlot(handle));
   }
 
+  /** Reads the first byte of each record in a range of handles, so that the misses overlap. */
+  long sampleRecords(int startHandle, int endHandle) {
+    long sum = 0;
+    for (int handle = startHandle; handle < Math.min(endHandle, locations.length); handle++) {
+      sum += getLength(handle) == 0 ? 0 : getArray(handle)[getOffset(handle)];
+    }
+    return sum;
+  }
+
   /** Keeps the record's first bytes; added bytes are undefined. A length of 0 frees the record. */
   void resizeRecord(int handle, int length) {
     int oldLength = getLength(handle);
@@ -102,10 +112,9 @@ final class RecordStore {
       return;
     }
     if (handle >= locations.length) {
-      locations = Arrays.copyOf(locations, handle + handle / 8 + 1);
+      locations = Arrays.copyOf(locations, Math.max(handle + 1, expectedHandleCount));
     }
     totalBytes += length - oldLength;
-    recordCount += Integer.signum(length) - Integer.signum(oldLength);
     Slab oldSlab = findSlab(oldLength);
     Slab slab = findSlab(length);
     int oldSlot = getSlot(handle);
@@ -132,7 +141,9 @@ final class RecordStore {
   /** Replaces the record of {@code handle} by a range of {@code source}. */
   void writeRecord(int handle, byte[] source, int offset, int length) {
     resizeRecord(handle, length);
-    System.arraycopy(source, offset, getArray(handle), getOffset(handle), length);
+    if (length > 0) {
+      System.arraycopy(source, offset, getArray(handle), getOffset(handle), length);
+    }
   }
 
   private int getSlot(int handle) {

@@ -13,29 +13,36 @@ import io.tieline.runtime.wire.WireWriter;
  * start as zeros, and which the caller stores in its snapshots. The rest is here, by handle, in
  * flat arrays. An event without a sequence has its timestamp as its sequence.
  *
- * <p>A source without a header has no event, or has its state in format version 1. The common event
- * with a counter means the same in both formats, and the first other event converts the source.
+ * <p>A source without a summary has no event, or has its state in format version 1. The common
+ * event with a counter means the same in both formats, and the first other event converts the
+ * source.
  */
 public final class SequenceTracker {
   /** The number of row values that the tracker uses. */
   public static final int ROW_LENGTH = TailTable.ROW_LENGTH;
 
   private static final int VERSION = 2;
-  private static final int MAX_HEADER_BYTES = 4096;
+
+  /** A snapshot loads the records of this many sources before it encodes them. */
+  private static final int STAGE_SOURCE_COUNT = 64;
 
   private final RecordStore headers = new RecordStore();
   private final RecordStore pages = new RecordStore();
-  private final TailTable tails = new TailTable();
-  private final SourceHeader source = new SourceHeader(headers);
+  private final SummaryTable summaries = new SummaryTable();
+  private final StepRings rings = new StepRings();
+  private final TailTable tails = new TailTable(summaries, rings);
+  private final SourceHeader source = new SourceHeader(summaries, headers, pages);
   private final PageList pageList = new PageList(pages, source);
+  private final TailEditor tailEditor = new TailEditor(summaries, rings, pageList);
   private final HistoryEditor editor = new HistoryEditor(tails, source, pageList);
   private final Version1Converter converter = new Version1Converter(tails, source, pageList);
   private final Version1Tracker version1 = new Version1Tracker();
   private final GapRetention retention;
 
-  /** Above every handle that has had a header. */
+  /** Above every handle that has had a summary. */
   private int handleLimit;
 
+  private int expectedHandleCount;
   private long wallClockMs;
   private boolean version1Batch;
 
@@ -48,7 +55,23 @@ public final class SequenceTracker {
   }
 
   SequenceTracker(long sharedBytes) {
-    retention = new GapRetention(headers, pages, sharedBytes);
+    retention = new GapRetention(summaries, headers, pages, sharedBytes);
+  }
+
+  /** Lets each array be allocated once, at its first use, rather than grow with the handles. */
+  public void setExpectedHandleCount(int handleCount) {
+    expectedHandleCount = handleCount;
+  }
+
+  private void raiseHandleLimit(int handleCount) {
+    handleLimit = Math.max(handleLimit, handleCount);
+    int capacity = summaries.getCapacity();
+    if (handleCount > capacity) {
+      capacity = Math.max(Math.max(handleCount, expectedHandleCount), capacity + capacity / 8);
+      summaries.setCapacity(capacity);
+      headers.setExpectedHandleCount(capacity);
+      pages.setExpectedHandleCount(capacity);
+    }
   }
 
   /**
@@ -61,6 +84,7 @@ public final class SequenceTracker {
     version1Batch = false;
     wallClockMs = batchWallClockMs;
     tails.setWallClockMs(batchWallClockMs);
+    tailEditor.setWallClockMs(batchWallClockMs);
     editor.startBatch(batchWallClockMs, backfill);
   }
 
@@ -82,12 +106,12 @@ public final class SequenceTracker {
   /** Returns whether an event is the common one: the newest of its source, after a regular step. */
   public boolean isNextEvent(
       long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
-    return tails.isNextEvent(row, offset, handle, generation, sequence, timestampMs);
+    return tailEditor.isNextEvent(row, offset, handle, generation, sequence, timestampMs);
   }
 
   /** Like {@link #recordEvent}, for an event that passed {@link #isNextEvent}. */
   public void recordNextEvent(long[] row, int offset, int handle, long timestampMs) {
-    tails.recordNextEvent(row, offset, handle, timestampMs);
+    tailEditor.recordNextEvent(row, offset, handle, timestampMs);
   }
 
   /**
@@ -111,11 +135,19 @@ public final class SequenceTracker {
       return convertOutcome(
           version1.recordEvent(row, offset, handle, generation, sequence, timestampMs));
     }
-    if (TailTable.isHeadEvent(row, offset, generation, sequence, timestampMs)) {
-      return SequenceOutcome.DUPLICATE;
-    }
-    handleLimit = Math.max(handleLimit, handle + 1);
-    if (headers.getLength(handle) == 0 && Version1Tracker.hasEvents(row, offset)) {
+    SequenceOutcome outcome =
+        tailEditor.recordNearHead(row, offset, handle, generation, sequence, timestampMs);
+    return outcome != null
+        ? outcome
+        : recordInHistory(row, offset, handle, generation, sequence, timestampMs);
+  }
+
+  /** Like {@link #recordEvent} in format version 2, but always decodes the source's history. */
+  SequenceOutcome recordInHistory(
+      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
+    raiseHandleLimit(handle + 1);
+    if (!summaries.hasFlag(handle, SummaryTable.PRESENT)
+        && Version1Tracker.hasEvents(row, offset)) {
       converter.convertSource(
           version1.decodeSource(row, offset, handle), row, offset, handle, wallClockMs);
       version1.removeSource(handle);
@@ -144,16 +176,16 @@ public final class SequenceTracker {
    * Handles may be invalid. It does nothing in a partition that has only seen counters.
    */
   public void loadSources(long[] handles, int count) {
-    loadedSum = tails.sampleRings(handles, count);
+    loadedSum = rings.sampleRings(handles, count);
   }
 
   /** Writes what the tracker holds of one source. The caller also moves its row values. */
   public void exportSource(int handle, WireWriter output) {
-    if (headers.getLength(handle) == 0) {
+    if (!summaries.hasFlag(handle, SummaryTable.PRESENT)) {
       version1.exportSource(handle, output);
     } else {
       // In version 1 these bytes would announce a block of one byte, which it never has.
-      writeSource(handle, output.writeByte(0).writeByte(VERSION));
+      createCodec().writeSource(handle, output.writeByte(0).writeByte(VERSION));
     }
   }
 
@@ -170,8 +202,8 @@ public final class SequenceTracker {
       return;
     }
     input.skipBytes(2);
-    handleLimit = Math.max(handleLimit, handle + 1);
-    readSource(handle, input);
+    raiseHandleLimit(handle + 1);
+    createCodec().readSource(handle, input);
     source.loadHeader(handle);
     int pageCount = pages.getLength(handle) / PageList.PAGE_BYTES;
     int expectedCount = source.countPages(source.getCount());
@@ -186,41 +218,33 @@ public final class SequenceTracker {
     version1.removeSource(handle);
     headers.resizeRecord(handle, 0);
     pages.resizeRecord(handle, 0);
-    tails.clearRing(handle);
-  }
-
-  private void writeSource(int handle, WireWriter output) {
-    int headerLength = headers.getLength(handle);
-    boolean hasRing = tails.hasRing(handle);
-    output.writeVarLong(headerLength << 1 | (hasRing ? 1 : 0));
-    if (headerLength > 0) {
-      output.writeRaw(headers.getArray(handle), headers.getOffset(handle), headerLength);
-      PageList.exportPages(pages, handle, output);
-    }
-    if (hasRing) {
-      tails.exportRing(handle, output);
+    rings.clearRing(handle);
+    if (handle < summaries.getCapacity()) {
+      summaries.setSummary(handle, 0, 0, 0, 0);
+      summaries.setGapWindow(handle, 0);
     }
   }
 
-  private void readSource(int handle, WireReader input) {
-    int prefix = input.readIndex(2 * MAX_HEADER_BYTES);
-    int headerLength = prefix >> 1;
-    if (headerLength > 0) {
-      headers.writeRecord(handle, input.getArray(), input.skipBytes(headerLength), headerLength);
-      PageList.importPages(pages, handle, GapRetention.MAX_PAGE_COUNT, input);
-    }
-    if ((prefix & 1) != 0) {
-      tails.importRing(handle, input);
-    }
+  private SourceCodec createCodec() {
+    return new SourceCodec(summaries, rings, headers, pages);
   }
 
   /** Writes the state of every source. Equal states give equal bytes. */
   public void writeSnapshot(WireWriter output) {
     output.writeByte(VERSION).writeVarLong(retention.sweepHandle).writeVarLong(handleLimit);
-    for (int handle = 0; handle < handleLimit; handle++) {
-      writeSource(handle, output);
+    SourceCodec codec = createCodec();
+    for (int handle = 0; handle < handleLimit; handle += STAGE_SOURCE_COUNT) {
+      writeSources(codec, handle, Math.min(handle + STAGE_SOURCE_COUNT, handleLimit), output);
     }
     version1.writeSnapshot(output);
+  }
+
+  private void writeSources(SourceCodec codec, int startHandle, int endHandle, WireWriter output) {
+    loadedSum =
+        headers.sampleRecords(startHandle, endHandle) + pages.sampleRecords(startHandle, endHandle);
+    for (int handle = startHandle; handle < endHandle; handle++) {
+      codec.writeSource(handle, output);
+    }
   }
 
   /** Replaces the state of every source by a snapshot of any format version. */
@@ -234,9 +258,10 @@ public final class SequenceTracker {
     if (version == VERSION) {
       input.skipBytes(1);
       retention.sweepHandle = input.readVarInt();
-      handleLimit = input.readCount();
+      raiseHandleLimit(input.readCount());
+      SourceCodec codec = createCodec();
       for (int handle = 0; handle < handleLimit; handle++) {
-        readSource(handle, input);
+        codec.readSource(handle, input);
       }
     } else if (version != Version1Tracker.VERSION) {
       throw new MalformedDataException(

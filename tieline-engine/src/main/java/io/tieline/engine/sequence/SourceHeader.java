@@ -7,7 +7,8 @@ import java.util.Arrays;
 
 /**
  * The decoded histories of one source, in the order of their pages; a reusable work area. The
- * <i>active</i> history is the one whose head the source shows.
+ * <i>active</i> history is the one whose head the source shows. Most sources need no record beside
+ * their summary.
  */
 final class SourceHeader {
   /** The current generation and the four before it. */
@@ -17,7 +18,9 @@ final class SourceHeader {
   private static final int COUNT_BITS = 4;
   private static final long NO_CONFLICT = -1;
 
+  private final SummaryTable summaries;
   private final RecordStore headers;
+  private final RecordStore pages;
   private final History[] histories = new History[MAX_HISTORY_COUNT + 1];
   private final WireWriter encoded = new WireWriter();
   private int handle;
@@ -39,7 +42,9 @@ final class SourceHeader {
   /** The generations below this one were dropped. */
   long lowestGeneration;
 
-  SourceHeader(RecordStore headers) {
+  SourceHeader(SummaryTable summaries, RecordStore headers, RecordStore pages) {
+    this.pages = pages;
+    this.summaries = summaries;
     this.headers = headers;
     Arrays.setAll(histories, index -> new History());
   }
@@ -51,11 +56,22 @@ final class SourceHeader {
     activeIndex = 0;
     lowestGeneration = 0;
     conflictHeadSequence = NO_CONFLICT;
-    int length = headers.getLength(handle);
-    if (length == 0) {
+    if (!summaries.hasFlag(handle, SummaryTable.PRESENT)) {
       return;
     }
-    WireReader input = new WireReader(headers.getArray(handle), headers.getOffset(handle), length);
+    int length = headers.getLength(handle);
+    if (length == 0) {
+      addHistory(0, summaries.getRangeFirst(handle), summaries.getRangeMinMs(handle));
+      histories[0].pageCount = pages.getLength(handle) / PageList.PAGE_BYTES;
+      histories[0].timestampSequences = summaries.hasFlag(handle, SummaryTable.TIMESTAMP_SEQUENCES);
+    } else {
+      decodeRecord(new WireReader(headers.getArray(handle), headers.getOffset(handle), length));
+    }
+    getActiveHistory().tailStart = summaries.getTailStart(handle);
+    getActiveHistory().usualStepMs = summaries.getUsualStepMs(handle);
+  }
+
+  private void decodeRecord(WireReader input) {
     int counts = input.readByte();
     count = counts & ((1 << COUNT_BITS) - 1);
     activeIndex = counts >> COUNT_BITS;
@@ -76,6 +92,31 @@ final class SourceHeader {
   }
 
   void storeHeader() {
+    History active = getActiveHistory();
+    TimestampBounds.Range range = active.bounds.getLastRange();
+    boolean consistent = range.exactEnds && !hasConflict();
+    boolean appendable =
+        activeIndex == count - 1 && active.pageCount > 0 && active.slowerSinceMs == 0;
+    int attributes =
+        active.usualStepMs << SummaryTable.FLAG_BITS
+            | SummaryTable.PRESENT
+            | (active.timestampSequences ? SummaryTable.TIMESTAMP_SEQUENCES : 0)
+            | (consistent ? SummaryTable.CONSISTENT : 0)
+            | (appendable ? SummaryTable.APPENDABLE : 0);
+    summaries.setSummary(handle, attributes, range.first, range.minMs, active.tailStart);
+    if (consistent
+        && count == 1
+        && lowestGeneration == 0
+        && active.bounds.getCount() == 1
+        && active.slowerSinceMs == 0
+        && active.timeDomain == History.isInTimeDomain(range.first)) {
+      headers.resizeRecord(handle, 0);
+    } else {
+      storeRecord();
+    }
+  }
+
+  private void storeRecord() {
     encoded.reset().writeByte(activeIndex << COUNT_BITS | count);
     for (int index = 0; index < count; index++) {
       histories[index].encode(index == activeIndex, encoded);

@@ -253,18 +253,21 @@ final class StepList {
     return entryOffset;
   }
 
-  /** Writes the varint {@code step * 4 + kind}, which may have 65 bits, and any repeat count. */
   void encodeEntry(int index, WireWriter output) {
-    boolean repeated = repeatCounts[index] > 1;
-    int firstByte = (int) steps[index] << KIND_BITS | (repeated ? REPEATED : kinds[index]);
-    long highBits = steps[index] >>> FIRST_BYTE_STEP_BITS;
+    encodeEntry(kinds[index], steps[index], repeatCounts[index], output);
+  }
+
+  /** Writes the varint {@code step * 4 + kind}, which may have 65 bits, and any repeat count. */
+  static void encodeEntry(int kind, long step, long repeatCount, WireWriter output) {
+    int firstByte = (int) step << KIND_BITS | (repeatCount > 1 ? REPEATED : kind);
+    long highBits = step >>> FIRST_BYTE_STEP_BITS;
     if (highBits == 0) {
       output.writeByte(firstByte);
     } else {
       output.writeByte(firstByte | CONTINUATION_BIT).writeVarLong(highBits);
     }
-    if (repeated) {
-      output.writeVarLong(repeatCounts[index]);
+    if (repeatCount > 1) {
+      output.writeVarLong(repeatCount);
     }
   }
 

@@ -1,73 +1,44 @@
 package io.tieline.engine.sequence;
 
-import io.tieline.runtime.wire.WireReader;
-import io.tieline.runtime.wire.WireWriter;
-import java.util.Arrays;
+import static io.tieline.engine.sequence.StepRings.MAX_STEP;
+import static io.tieline.engine.sequence.StepRings.SENTINEL;
+import static io.tieline.engine.sequence.StepRings.STEP_COUNT;
 
 /**
- * The newest steps of each source's active history, in the form that the common event updates.
+ * Converts the newest steps of a source's active history to and from the form that {@link
+ * TailEditor} updates.
  *
- * <p>With counters the tail is a run of steps of 1, and the common event changes only the source's
- * row. With timestamps as sequences it is a run followed by a ring of the latest 16 steps. The
- * common event shifts its step into the ring, and the oldest step into the run. That run is exact
- * if its step is constant. With jitter it takes every step of the usual length, and only its ends
- * stay known. Any other step leaves the ring for the pages, as a gap.
+ * <p>With counters the tail is a run of steps of 1, apart from a gap window, and the common event
+ * changes only the source's row. With timestamps as sequences it is a run followed by a ring of the
+ * latest 16 steps. The common event shifts its step into the ring, and the oldest step into the
+ * run. That run is exact if its step is constant. With jitter it takes every step of the usual
+ * length, and only its ends stay known. Any other step leaves the ring for the pages, as a gap.
  *
  * <p>Irregular steps that must stay exact, as in a backlog, move to the pages a ring at a time.
  */
 final class TailTable {
+  /** The sequence after the head; or, for a source with a ring, a {@link RingControl}. */
+  static final int CONTROL = 0;
+
+  static final int GENERATION = 1;
+  static final int HEAD_TIMESTAMP_MS = 2;
   static final int ROW_LENGTH = 3;
 
   /** More equal steps in succession are a constant step rather than jitter, and stay exact. */
   static final int MAX_JITTER_REPEAT_COUNT = 8;
 
   /**
-   * The sequence after the head; or, for a source with a ring, {@link #HAS_RING}, three limits and
-   * a clock offset.
+   * The run of a fast source whose jitter hides its missing readings takes the steps in this range.
    */
-  private static final int CONTROL = 0;
+  static final int MIN_IRREGULAR_STEP_MS = 1;
 
-  private static final int GENERATION = 1;
-  static final int HEAD_TIMESTAMP_MS = 2;
+  private static final int MAX_IRREGULAR_STEP_MS = History.FAST_STEP_LIMIT_MS * 5 / 4;
 
-  private static final long HAS_RING = Long.MIN_VALUE;
-
-  /** The flag for {@link History#delayedSample}. */
-  private static final long DELAYED_SAMPLE = HAS_RING >>> 1;
-
-  /**
-   * The run takes the steps from the first limit to the second, and the ring those up to the third.
-   */
-  private static final int MAX_RUN_STEP_SHIFT = Character.SIZE;
-
-  private static final int MAX_RING_STEP_SHIFT = 2 * Character.SIZE;
-
-  /**
-   * The offset is a recent timestamp minus its wall-clock time, in units of 1,024 ms, modulo 2^14.
-   */
-  private static final int CLOCK_OFFSET_SHIFT = 3 * Character.SIZE;
-
-  private static final int CLOCK_OFFSET_MASK = Short.MAX_VALUE >> 1;
-  private static final int CLOCK_OFFSET_UNIT_SHIFT = 10;
-
-  /** A ring is a shift register of unsigned 16-bit steps, newest lowest. Unused steps are 0. */
-  private static final int RING_STEP_COUNT = 16;
-
-  /**
-   * Marks an unused position of a ring that is still too short to judge. No run takes it, so the
-   * event that would shift it out is a rare one. Its position varies by handle, which spreads those
-   * events over eight cycles when all sources start together.
-   */
-  private static final int SENTINEL = Character.MAX_VALUE;
-
-  private static final int MAX_STEP = SENTINEL - 1;
+  /** One off-schedule reading causes this many irregular steps. */
+  private static final int MAX_REGULAR_OUTLIER_COUNT = 2;
 
   /** The fewest steps from which the usual one is learned and the kind of run is chosen. */
   private static final int MIN_SAMPLE_COUNT = 9;
-
-  private static final int STEPS_PER_WORD = Long.SIZE / Character.SIZE;
-  private static final int RING_LENGTH = RING_STEP_COUNT / STEPS_PER_WORD;
-  private static final int OLDEST_STEP_SHIFT = Long.SIZE - Character.SIZE;
 
   /**
    * A longer step than this many usual ones is an outage. It moves the ring to the pages unchanged,
@@ -75,113 +46,32 @@ final class TailTable {
    */
   private static final int MAX_RING_STEP_FACTOR = 4;
 
-  /** A faster source keeps exact steps, because its ring would not outlast a retry. */
-  private static final int MIN_LOSSY_STEP_MS = 900;
-
   /**
-   * An event is delayed if its clock offset differs from the recent one by more than this many of
-   * the run's longest steps. That holds throughout a backlog or a file, which may come in any
-   * order, and twice, and so keeps exact steps. It does not hold for a constant latency or a wrong
-   * clock.
+   * Fast sources keep exact steps, because their rings would not outlast a retry. With more of them
+   * in a partition, those steps would exhaust its budget and dominate each checkpoint.
    */
-  private static final int MAX_DELAY_FACTOR = 5;
+  static final int MAX_EXACT_FAST_SOURCE_COUNT = 8192;
 
-  private final int[] ringSteps = new int[RING_STEP_COUNT];
-  private final UsualStepEstimator estimator = new UsualStepEstimator(RING_STEP_COUNT);
-  private long[] rings = new long[0];
+  /** A source with a shorter usual step keeps exact steps even then. */
+  private static final int MIN_LOSSY_STEP_MS = 25;
+
+  private final SummaryTable summaries;
+  private final StepRings rings;
+  private final int[] ringSteps = new int[STEP_COUNT];
+  private final UsualStepEstimator estimator = new UsualStepEstimator(STEP_COUNT);
   private long wallClockMs;
+
+  TailTable(SummaryTable summaries, StepRings rings) {
+    this.summaries = summaries;
+    this.rings = rings;
+  }
 
   void setWallClockMs(long newWallClockMs) {
     wallClockMs = newWallClockMs;
   }
 
-  boolean isNextEvent(
-      long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
-    long control = row[offset + CONTROL];
-    long stepMs = timestampMs - row[offset + HEAD_TIMESTAMP_MS];
-    if (generation != row[offset + GENERATION]) {
-      return false;
-    }
-    if (sequence == control) {
-      // The boundaries of the domains are multiples of 2^32, and so is the control of a new source.
-      return (int) sequence != 0 && stepMs >= 0 && stepMs <= TimestampBounds.MAX_STEP_MS;
-    }
-    return control < 0
-        && sequence == timestampMs
-        && stepMs > 0
-        && stepMs <= (char) (control >>> MAX_RING_STEP_SHIFT)
-        && (timestampMs ^ row[offset + HEAD_TIMESTAMP_MS]) < History.MIN_TIME_SEQUENCE
-        && canShiftRing(handle, control, timestampMs);
-  }
-
-  private boolean canShiftRing(int handle, long control, long timestampMs) {
-    int oldestStep = (int) (rings[handle * RING_LENGTH + RING_LENGTH - 1] >>> OLDEST_STEP_SHIFT);
-    int minStep = (char) control;
-    int maxStep = (char) (control >>> MAX_RUN_STEP_SHIFT);
-    return (oldestStep == 0 || (oldestStep >= minStep && oldestStep <= maxStep))
-        && (minStep == maxStep || !isDelayed(timestampMs, extractClockOffset(control), maxStep));
-  }
-
-  private static int extractClockOffset(long control) {
-    return (int) (control >>> CLOCK_OFFSET_SHIFT) & CLOCK_OFFSET_MASK;
-  }
-
-  private int computeClockOffset(long timestampMs) {
-    return (int) ((timestampMs - wallClockMs) >> CLOCK_OFFSET_UNIT_SHIFT) & CLOCK_OFFSET_MASK;
-  }
-
-  private boolean isDelayed(long timestampMs, int recentOffset, long maxStepMs) {
-    long tolerance = (MAX_DELAY_FACTOR * maxStepMs) >> CLOCK_OFFSET_UNIT_SHIFT;
-    return ((computeClockOffset(timestampMs) - recentOffset + tolerance) & CLOCK_OFFSET_MASK)
-        > 2 * tolerance;
-  }
-
-  /** A sample has no run, so the event's own step sets the tolerance. */
-  private boolean isDelayedInSample(long timestampMs, int recentOffset, long stepMs) {
-    return isDelayed(timestampMs, recentOffset, Math.max(stepMs, MIN_LOSSY_STEP_MS));
-  }
-
-  void recordNextEvent(long[] row, int offset, int handle, long timestampMs) {
-    if (row[offset + CONTROL] >= 0) {
-      row[offset + CONTROL]++;
-    } else {
-      long control = row[offset + CONTROL];
-      long carry = timestampMs - row[offset + HEAD_TIMESTAMP_MS];
-      if ((int) control == 0
-          && isDelayedInSample(timestampMs, extractClockOffset(control), carry)) {
-        row[offset + CONTROL] |= DELAYED_SAMPLE;
-      }
-      for (int index = 0; index < RING_LENGTH; index++) {
-        long word = rings[handle * RING_LENGTH + index];
-        rings[handle * RING_LENGTH + index] = word << Character.SIZE | carry;
-        carry = word >>> OLDEST_STEP_SHIFT;
-      }
-    }
-    row[offset + HEAD_TIMESTAMP_MS] = timestampMs;
-  }
-
-  /** Returns whether an event repeats the head of the active history. */
-  static boolean isHeadEvent(
-      long[] row, int offset, long generation, long sequence, long timestampMs) {
-    return timestampMs == row[offset + HEAD_TIMESTAMP_MS]
-        && sequence == getHeadSequence(row, offset)
-        && generation == row[offset + GENERATION];
-  }
-
-  private static long getHeadSequence(long[] row, int offset) {
+  static long getHeadSequence(long[] row, int offset) {
     return row[offset + CONTROL] < 0 ? row[offset + HEAD_TIMESTAMP_MS] : row[offset + CONTROL] - 1;
-  }
-
-  /** Reads from each cache line of the rings of {@code handles}, which may be invalid. */
-  long sampleRings(long[] handles, int count) {
-    long sum = 0;
-    for (int index = 0; index < count && rings.length > 0; index++) {
-      if (handles[index] >= 0 && handles[index] < rings.length / RING_LENGTH) {
-        int ringOffset = (int) handles[index] * RING_LENGTH;
-        sum += rings[ringOffset] + rings[ringOffset + RING_LENGTH - 1];
-      }
-    }
-    return sum;
   }
 
   /** Sets the generation and head of the active {@code history}, and decodes its tail. */
@@ -192,26 +82,51 @@ final class TailTable {
     tail.reset(history.tailStart);
     long runSpan = history.getHeadSequence() - history.tailStart;
     if (control >= 0) {
-      tail.appendSteps(StepList.EXACT, 1, runSpan);
+      loadCounterTail(summaries.getGapWindow(handle), history.getHeadSequence(), tail);
       return;
     }
-    history.clockOffset = extractClockOffset(control);
-    history.delayedSample = (control & DELAYED_SAMPLE) != 0;
-    for (int index = 0; index < RING_STEP_COUNT; index++) {
-      long word = rings[handle * RING_LENGTH + index / STEPS_PER_WORD];
-      int step = (char) (word >>> (index % STEPS_PER_WORD * Character.SIZE));
+    history.clockOffset = RingControl.getClockOffset(control);
+    history.delayedSample = (control & RingControl.DELAYED_SAMPLE) != 0;
+    for (int index = 0; index < STEP_COUNT; index++) {
+      int step = rings.getStep(handle, index);
       ringSteps[index] = step == SENTINEL ? 0 : step;
       runSpan -= ringSteps[index];
     }
-    int minStep = (char) control;
-    if (minStep != (char) (control >>> MAX_RUN_STEP_SHIFT)) {
+    int minStep = RingControl.getMinRunStep(control);
+    if (!RingControl.hasExactRun(control)) {
       tail.appendSteps(StepList.UNKNOWN, runSpan, 1);
     } else if (runSpan > 0) {
       tail.appendSteps(StepList.EXACT, minStep, runSpan / minStep);
     }
-    for (int index = RING_STEP_COUNT - 1; index >= 0; index--) {
+    for (int index = STEP_COUNT - 1; index >= 0; index--) {
       tail.appendSteps(StepList.EXACT, ringSteps[index], 1);
     }
+  }
+
+  private static void loadCounterTail(long window, long headSequence, StepList tail) {
+    long windowStart = tail.getFirst() + (window >>> SummaryTable.WINDOW_BITS);
+    for (long bitmap = window & SummaryTable.WINDOW_MASK; bitmap != 0; ) {
+      int bitIndex = Long.numberOfTrailingZeros(bitmap);
+      int missingCount = Long.numberOfTrailingZeros(~(bitmap >>> bitIndex));
+      tail.appendSteps(StepList.EXACT, 1, windowStart + bitIndex - 1 - tail.getLast());
+      tail.appendSteps(StepList.EXACT, missingCount + 1, 1);
+      bitmap &= -1L << (bitIndex + missingCount);
+    }
+    tail.appendSteps(StepList.EXACT, 1, headSequence - tail.getLast());
+  }
+
+  /** Removes the last step of {@code tail} if a gap window holds it, and returns that, or 0. */
+  private static long removeGapWindow(StepList tail) {
+    int lastIndex = tail.getCount() - 1;
+    if (lastIndex < 0 || tail.getKind(lastIndex) != StepList.EXACT) {
+      return 0;
+    }
+    long step = tail.getStep(lastIndex);
+    if (step - 1 > SummaryTable.WINDOW_BITS) {
+      return 0;
+    }
+    tail.removeLastStep();
+    return 1L << SummaryTable.WINDOW_BITS | ((1L << (step - 1)) - 1);
   }
 
   /**
@@ -224,11 +139,13 @@ final class TailTable {
       long[] row, int offset, int handle, History history, StepList tail, long timestampMs) {
     row[offset + GENERATION] = history.generation;
     row[offset + HEAD_TIMESTAMP_MS] = history.getHeadTimestampMs();
-    clearRing(handle);
+    rings.clearRing(handle);
+    summaries.setGapWindow(handle, 0);
     if (history.hasTimestampHead()) {
       row[offset + CONTROL] = storeTimestampTail(handle, history, tail, timestampMs);
     } else {
       removeExactRun(tail, 1);
+      summaries.setGapWindow(handle, removeGapWindow(tail));
       row[offset + CONTROL] = history.getHeadSequence() + 1;
     }
     history.tailStart = tail.getLast();
@@ -250,55 +167,64 @@ final class TailTable {
       removeExactRun(tail, ringSteps[0]);
       return createControl(history, ringSteps[0], ringSteps[0]);
     }
-    int maxStep = Math.min(history.getMaxUsualStepMs(), MAX_STEP);
+    boolean fast = History.isFastStep(history.usualStepMs);
+    if (history.usualStepMs < MIN_LOSSY_STEP_MS
+        || (fast && summaries.getFastSourceCount() <= MAX_EXACT_FAST_SOURCE_COUNT)) {
+      return startSample(handle, history, tail, 0);
+    }
+    boolean irregular = fast && isIrregular(stepCount, history.usualStepMs);
+    int minStep = irregular ? MIN_IRREGULAR_STEP_MS : history.getMinUsualStepMs();
+    int maxStep =
+        irregular ? MAX_IRREGULAR_STEP_MS : Math.min(history.getMaxUsualStepMs(), MAX_STEP);
     // The gaps of a common start leave now, rather than in the same cycle for all sources.
     int keptCount = firstSample ? tail.copyLastSteps(maxStep, ringSteps) : stepCount;
     // Skipped readings and a few irregular ones among constant steps are no jitter.
     if (keptCount == 0
         || history.delayedSample
-        || history.usualStepMs < MIN_LOSSY_STEP_MS
-        || countChanges(stepCount, history.usualStepMs / 2) <= stepCount / 4
+        || countChanges(stepCount, irregular ? maxStep : history.usualStepMs / 2) <= stepCount / 4
         || isDelayed(timestampMs, history.clockOffset, maxStep)
         || isDelayed(history.getHeadTimestampMs(), history.clockOffset, maxStep)) {
       return startSample(handle, history, tail, 0);
     }
     fillRing(handle, tail, keptCount);
-    if (keptCount == RING_STEP_COUNT) {
-      tail.dropSteps(history.getMinUsualStepMs(), maxStep, MAX_JITTER_REPEAT_COUNT);
+    if (keptCount == STEP_COUNT) {
+      tail.dropSteps(minStep, maxStep, MAX_JITTER_REPEAT_COUNT);
     }
     if (tail.getCount() > 0 && tail.getKind(tail.getCount() - 1) == StepList.UNKNOWN) {
       tail.removeLastEntry();
     }
-    return createControl(history, history.getMinUsualStepMs(), maxStep);
+    return createControl(history, minStep, maxStep);
   }
 
   /**
    * Keeps {@code stepCount} steps in a ring without a run, which collects more before it is judged.
+   * Their number varies by handle, which spreads that work over eight cycles when all sources start
+   * together.
    */
   private long startSample(int handle, History history, StepList tail, int stepCount) {
     fillRing(handle, tail, stepCount);
-    setRingStep(handle, stepCount + handle % (RING_STEP_COUNT + 1 - MIN_SAMPLE_COUNT), SENTINEL);
+    rings.setStep(handle, stepCount + handle % (STEP_COUNT + 1 - MIN_SAMPLE_COUNT), SENTINEL);
     if (stepCount == 0) {
-      history.clockOffset = computeClockOffset(history.getHeadTimestampMs());
+      history.clockOffset =
+          RingControl.computeClockOffset(history.getHeadTimestampMs() - wallClockMs);
     } else if (history.delayedSample
-        || isDelayedInSample(history.getHeadTimestampMs(), history.clockOffset, ringSteps[0])) {
-      return createControl(history, 0, 0) | DELAYED_SAMPLE;
+        || isDelayed(history.getHeadTimestampMs(), history.clockOffset, ringSteps[0])) {
+      return createControl(history, 0, 0) | RingControl.DELAYED_SAMPLE;
     }
     return createControl(history, 0, 0);
   }
 
   private static long createControl(History history, long minRunStep, long maxRunStep) {
-    return HAS_RING
-        | (long) history.clockOffset << CLOCK_OFFSET_SHIFT
-        | (long) getMaxRingStep(history) << MAX_RING_STEP_SHIFT
-        | maxRunStep << MAX_RUN_STEP_SHIFT
-        | minRunStep;
+    return RingControl.createControl(
+        minRunStep, maxRunStep, getMaxRingStep(history), history.clockOffset);
   }
 
   private static int getMaxRingStep(History history) {
     return history.usualStepMs == 0
         ? MAX_STEP
-        : Math.min(MAX_RING_STEP_FACTOR * history.usualStepMs, MAX_STEP);
+        : Math.min(
+            MAX_RING_STEP_FACTOR * Math.max(history.usualStepMs, History.FAST_STEP_LIMIT_MS),
+            MAX_STEP);
   }
 
   /**
@@ -306,16 +232,28 @@ final class TailTable {
    * empty ring.
    */
   private void fillRing(int handle, StepList tail, int stepCount) {
-    ensureCapacity(handle);
+    if (handle >= rings.getCapacity()) {
+      rings.setCapacity(summaries.getCapacity());
+    }
     for (int index = 0; index < stepCount; index++) {
       tail.removeLastStep();
-      setRingStep(handle, index, ringSteps[index]);
+      rings.setStep(handle, index, ringSteps[index]);
     }
   }
 
-  private void setRingStep(int handle, int index, long step) {
-    rings[handle * RING_LENGTH + index / STEPS_PER_WORD] |=
-        step << (index % STEPS_PER_WORD * Character.SIZE);
+  /** Returns whether the sampled steps are often far from every multiple of {@code usualStepMs}. */
+  private boolean isIrregular(int stepCount, int usualStepMs) {
+    int toleranceMs = usualStepMs / 4;
+    int outlierCount = 0;
+    for (int index = 0; index < stepCount; index++) {
+      int paddedMs = ringSteps[index] + toleranceMs;
+      outlierCount += paddedMs < usualStepMs || paddedMs % usualStepMs > 2 * toleranceMs ? 1 : 0;
+    }
+    return outlierCount > MAX_REGULAR_OUTLIER_COUNT;
+  }
+
+  private boolean isDelayed(long timestampMs, int recentOffset, int stepMs) {
+    return RingControl.isDelayed(timestampMs - wallClockMs, recentOffset, stepMs);
   }
 
   /** Counts the steps that differ from their neighbour, by at most {@code maxChangeMs}. */
@@ -334,37 +272,6 @@ final class TailTable {
         && tail.getKind(lastIndex) == StepList.EXACT
         && tail.getStep(lastIndex) == step) {
       tail.removeLastEntry();
-    }
-  }
-
-  boolean hasRing(int handle) {
-    // A ring is never empty: without a step, it has a sentinel in its first half.
-    return handle < rings.length / RING_LENGTH
-        && (rings[handle * RING_LENGTH] | rings[handle * RING_LENGTH + 1]) != 0;
-  }
-
-  void clearRing(int handle) {
-    if (hasRing(handle)) {
-      Arrays.fill(rings, handle * RING_LENGTH, (handle + 1) * RING_LENGTH, 0);
-    }
-  }
-
-  void exportRing(int handle, WireWriter output) {
-    for (int index = 0; index < RING_LENGTH; index++) {
-      output.writeLong(rings[handle * RING_LENGTH + index]);
-    }
-  }
-
-  void importRing(int handle, WireReader input) {
-    ensureCapacity(handle);
-    for (int index = 0; index < RING_LENGTH; index++) {
-      rings[handle * RING_LENGTH + index] = input.readLong();
-    }
-  }
-
-  private void ensureCapacity(int handle) {
-    if (handle >= rings.length / RING_LENGTH) {
-      rings = Arrays.copyOf(rings, (handle + handle / 8 + 1) * RING_LENGTH);
     }
   }
 }

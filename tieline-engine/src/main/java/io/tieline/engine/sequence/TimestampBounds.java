@@ -73,6 +73,10 @@ final class TimestampBounds {
     range.exactEnds = minMs == maxMs;
   }
 
+  int getCount() {
+    return count;
+  }
+
   Range getRange(int index) {
     return ranges[index];
   }

@@ -15,8 +15,10 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -209,6 +211,40 @@ class SequencePropertyTest {
         assertThat(copy.writeSnapshot()).isEqualTo(sources.writeSnapshot()).hasSizeLessThan(12_000);
         assertThat(copy.rows).isEqualTo(sources.rows);
       }
+    }
+  }
+
+  @Test
+  void decidesEventsNearTheHeadLikeTheDecodedHistory() {
+    runSeeds(200, SequencePropertyTest::checkEventsNearTheHead);
+  }
+
+  private static void checkEventsNearTheHead(SplittableRandom random) {
+    Meter meter = new Meter(random, 2000);
+    TrackedSources sources = new TrackedSources(1, GapRetention.DEFAULT_SHARED_BYTES);
+    long clockErrorMs = random.nextBoolean() ? 0 : random.nextInt(-30_000, 30_000);
+    int anomalyInterval = 1 << random.nextInt(4, 14);
+    Set<List<Long>> savedIdentities = new HashSet<>();
+    for (int index = 0; index < 400; index++) {
+      meter.takeReading(random);
+      sources.wallClockMs = START_MS + 2000L * index - clockErrorMs;
+      int age = random.nextInt(100) < meter.missedPercent ? 1 : 0;
+      do {
+        Event event = meter.events.get(Math.max(0, index - age));
+        long errorMs = random.nextInt(anomalyInterval) == 0 ? random.nextInt(-99_000, 99_000) : 0;
+        long timestampMs = event.timestampMs + errorMs;
+        long sequence = meter.numbered ? event.sequence : timestampMs;
+        sources.backfill = random.nextInt(20) == 0;
+        SequenceOutcome outcome =
+            sources.decideFromHistory(0, event.generation, sequence, timestampMs);
+        assertThat(sources.recordEvent(0, event.generation, sequence, timestampMs))
+            .isEqualTo(outcome);
+        List<Long> identity = List.of(event.generation, sequence);
+        if (outcome == NEWEST || outcome == LATE || outcome == DUPLICATE) {
+          assertThat(savedIdentities.add(identity)).as("%s", event).isEqualTo(outcome != DUPLICATE);
+        }
+        age = random.nextInt(1 << random.nextInt(6));
+      } while (random.nextInt(3) == 0);
     }
   }
 

@@ -4,6 +4,7 @@ import static io.tieline.engine.sequence.SequenceTracker.ROW_LENGTH;
 
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
 
 /** A tracker with the rows of its sources and a wall clock, as a partition holds them. */
 final class TrackedSources {
@@ -16,6 +17,7 @@ final class TrackedSources {
   boolean version1;
 
   private final long sharedBytes;
+  private final SequenceTracker reference = new SequenceTracker();
 
   TrackedSources(int sourceCount, long sharedBytes) {
     this.sharedBytes = sharedBytes;
@@ -31,6 +33,14 @@ final class TrackedSources {
     }
     return tracker.recordEvent(
         rows, handle * ROW_LENGTH, handle, generation, sequence, timestampMs);
+  }
+
+  /** Returns the outcome that a copy of one source gives without {@link TailEditor}. */
+  SequenceOutcome decideFromHistory(int handle, long generation, long sequence, long timestampMs) {
+    reference.importSource(0, new WireReader(exportSource(handle)));
+    reference.startBatch(wallClockMs, backfill);
+    long[] row = Arrays.copyOfRange(rows, handle * ROW_LENGTH, (handle + 1) * ROW_LENGTH);
+    return reference.recordInHistory(row, 0, 0, generation, sequence, timestampMs);
   }
 
   byte[] writeSnapshot() {

@@ -104,6 +104,16 @@ public final class WireReader {
     return buffer == null ? (long) WireWriter.LONG.get(bytes, offset) : buffer.getLong(offset);
   }
 
+  /** Reads an unsigned value of {@code byteCount} bytes; from 0 to 8. */
+  public long readUnsigned(int byteCount) {
+    int offset = skipBytes(byteCount);
+    long word =
+        offset + Long.BYTES <= bytes.length
+            ? (long) WireWriter.LONG.get(bytes, offset)
+            : (long) WireWriter.LONG.get(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
+    return byteCount == 0 ? 0 : word & (-1L >>> (Long.SIZE - byteCount * Byte.SIZE));
+  }
+
   public long readVarLong() {
     long value = 0;
     int offset = position;

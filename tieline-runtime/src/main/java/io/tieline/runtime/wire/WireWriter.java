@@ -84,6 +84,14 @@ public final class WireWriter {
     return this;
   }
 
+  /** Writes the low {@code byteCount} bytes of {@code value}; from 0 to 8. */
+  public WireWriter writeUnsigned(long value, int byteCount) {
+    ensureCapacity(Long.BYTES);
+    LONG.set(bytes, length, value);
+    length += byteCount;
+    return this;
+  }
+
   /** Writes an unsigned varint; a negative value takes ten bytes. */
   public WireWriter writeVarLong(long value) {
     ensureCapacity(10);

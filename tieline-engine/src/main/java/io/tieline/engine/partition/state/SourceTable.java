@@ -266,6 +266,7 @@ public final class SourceTable {
   }
 
   void ensureCapacity(int sourceCount) {
+    sequences.setExpectedHandleCount(sourceCount);
     int length = Math.multiplyExact(sourceCount, stride);
     if (length > rows.length) {
       rows = Arrays.copyOf(rows, Math.max(length, rows.length + rows.length / 8));

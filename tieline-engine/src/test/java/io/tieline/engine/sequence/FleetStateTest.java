@@ -1,0 +1,104 @@
+package io.tieline.engine.sequence;
+
+import static io.tieline.engine.sequence.SequenceOutcome.DUPLICATE;
+import static io.tieline.engine.sequence.SequenceOutcome.LATE;
+import static io.tieline.engine.sequence.SequenceOutcome.NEWEST;
+import static io.tieline.engine.sequence.TrackedSources.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a partition with many alike sources remembers, and the size of its snapshot. */
+class FleetStateTest {
+  private static final int LARGE_SOURCE_COUNT = 2 * TailTable.MAX_EXACT_FAST_SOURCE_COUNT;
+
+  private TrackedSources sources =
+      new TrackedSources(LARGE_SOURCE_COUNT, GapRetention.DEFAULT_SHARED_BYTES);
+  private int sourceCount = LARGE_SOURCE_COUNT;
+  private boolean numbered;
+  private int periodMs = 2000;
+  private int jitterMs = 128;
+
+  private SequenceOutcome recordReading(int handle, int index) {
+    long timestampMs =
+        START_MS
+            + (long) periodMs * index
+            - new SplittableRandom((long) handle << 32 | index).nextInt(jitterMs);
+    return sources.recordEvent(handle, 0, numbered ? index + 1 : timestampMs, timestampMs);
+  }
+
+  private void assertCycle(int index, SequenceOutcome expected) {
+    sources.wallClockMs = Math.max(sources.wallClockMs, START_MS + (long) periodMs * index);
+    assertThat(
+            IntStream.range(0, sourceCount)
+                .filter(handle -> recordReading(handle, index) != expected)
+                .findFirst())
+        .as("handle whose reading %d is not %s", index, expected)
+        .isEmpty();
+  }
+
+  private void assertCycles(int startIndex, int endIndex, SequenceOutcome expected) {
+    IntStream.range(startIndex, endIndex).forEach(index -> assertCycle(index, expected));
+  }
+
+  private int countSnapshotBytesPerSource() {
+    return sources.writeSnapshot().length / sourceCount;
+  }
+
+  @Test
+  void aFilledGapOfACounterLeavesNoState() {
+    numbered = true;
+    assertCycles(0, 3, NEWEST);
+    assertCycles(5, 8, NEWEST);
+    sources = sources.restoreCopy();
+    assertCycles(3, 5, LATE);
+    assertCycles(0, 8, DUPLICATE);
+    assertThat(countSnapshotBytesPerSource()).isLessThan(4);
+  }
+
+  @Test
+  void timestampsWithJitterNeedLittleMoreThanAByteForEachStepOfTheRing() {
+    assertCycles(0, 40, NEWEST);
+    assertThat(countSnapshotBytesPerSource()).isLessThan(28);
+  }
+
+  @Test
+  void fastSourcesKeepExactStepsUpToTheirLimit() {
+    sourceCount = TailTable.MAX_EXACT_FAST_SOURCE_COUNT;
+    periodMs = 150;
+    assertCycles(0, 60, NEWEST);
+    assertCycles(0, 60, DUPLICATE);
+  }
+
+  @Test
+  void theFastestSourcesKeepExactStepsBeyondThatLimit() {
+    periodMs = 10;
+    jitterMs = 8;
+    assertCycles(0, 50, NEWEST);
+    assertCycles(15, 25, DUPLICATE);
+  }
+
+  @Test
+  void manyRegularFastSourcesKeepTheGapOfOneReading() {
+    periodMs = 100;
+    jitterMs = 10;
+    assertCycles(0, 40, NEWEST);
+    assertCycles(41, 80, NEWEST);
+    assertCycle(40, LATE);
+    assertCycle(40, DUPLICATE);
+  }
+
+  @Test
+  void manyIrregularFastSourcesKeepTheirRingsAndGapsOfOverASecond() {
+    periodMs = 150;
+    assertCycles(0, 100, NEWEST);
+    int earlierBytes = countSnapshotBytesPerSource();
+    assertCycles(108, 200, NEWEST);
+    assertThat(countSnapshotBytesPerSource()).isLessThan(earlierBytes + 16);
+    sources = sources.restoreCopy();
+    assertCycles(200 - 17, 200, DUPLICATE);
+    assertCycles(100, 108, LATE);
+  }
+}
