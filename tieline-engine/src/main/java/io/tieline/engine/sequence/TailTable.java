@@ -34,9 +34,6 @@ final class TailTable {
 
   private static final int MAX_IRREGULAR_STEP_MS = History.FAST_STEP_LIMIT_MS * 5 / 4;
 
-  /** One off-schedule reading causes this many irregular steps. */
-  private static final int MAX_REGULAR_OUTLIER_COUNT = 2;
-
   /** The fewest steps from which the usual one is learned and the kind of run is chosen. */
   private static final int MIN_SAMPLE_COUNT = 9;
 
@@ -181,6 +178,7 @@ final class TailTable {
     // Skipped readings and a few irregular ones among constant steps are no jitter.
     if (keptCount == 0
         || history.delayedSample
+        || countLongerSteps(stepCount, maxStep) > stepCount / 2
         || countChanges(stepCount, irregular ? maxStep : history.usualStepMs / 2) <= stepCount / 4
         || isDelayed(timestampMs, history.clockOffset, maxStep)
         || isDelayed(history.getHeadTimestampMs(), history.clockOffset, maxStep)) {
@@ -243,13 +241,21 @@ final class TailTable {
 
   /** Returns whether the sampled steps are often far from every multiple of {@code usualStepMs}. */
   private boolean isIrregular(int stepCount, int usualStepMs) {
-    int toleranceMs = usualStepMs / 4;
+    int toleranceMs = usualStepMs / 8;
     int outlierCount = 0;
     for (int index = 0; index < stepCount; index++) {
       int paddedMs = ringSteps[index] + toleranceMs;
       outlierCount += paddedMs < usualStepMs || paddedMs % usualStepMs > 2 * toleranceMs ? 1 : 0;
     }
-    return outlierCount > MAX_REGULAR_OUTLIER_COUNT;
+    return outlierCount > stepCount / 4;
+  }
+
+  private int countLongerSteps(int stepCount, int maxStepMs) {
+    int longerCount = 0;
+    for (int index = 0; index < stepCount; index++) {
+      longerCount += ringSteps[index] > maxStepMs ? 1 : 0;
+    }
+    return longerCount;
   }
 
   private boolean isDelayed(long timestampMs, int recentOffset, int stepMs) {

@@ -21,10 +21,12 @@ final class UsualStepEstimator {
 
   void updateUsualStep(History history, int[] steps, int stepCount, long wallClockMs) {
     int shorterCount = 0;
+    int belowUsualCount = 0;
     int longerCount = 0;
     for (int index = 0; index < stepCount; index++) {
       int step = steps[index];
       shorterCount += step < history.getMinUsualStepMs() ? 1 : 0;
+      belowUsualCount += step < history.usualStepMs ? 1 : 0;
       longerCount += step > history.getMaxUsualStepMs() ? 1 : 0;
     }
     if (longerCount > stepCount * 3 / 4) {
@@ -34,6 +36,11 @@ final class UsualStepEstimator {
     }
     if (history.usualStepMs == 0 || shorterCount >= stepCount / 2) {
       history.usualStepMs = estimateStep(steps, stepCount);
+    } else if (belowUsualCount >= stepCount * 3 / 4) {
+      // Otherwise a slightly faster source would have many steps just below the usual range.
+      history.usualStepMs =
+          Math.clamp(
+              estimateStep(steps, stepCount), history.getMinUsualStepMs(), history.usualStepMs);
     }
   }
 

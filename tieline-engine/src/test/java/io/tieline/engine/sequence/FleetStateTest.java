@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a partition with many alike sources remembers, and the size of its snapshot. */
 class FleetStateTest {
@@ -62,6 +64,20 @@ class FleetStateTest {
   void timestampsWithJitterNeedLittleMoreThanAByteForEachStepOfTheRing() {
     assertCycles(0, 40, NEWEST);
     assertThat(countSnapshotBytesPerSource()).isLessThan(28);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1520, 3000, 6000})
+  void mostEventsStayCommonAfterTheIntervalChanges(int newPeriodMs) {
+    SplittableRandom random = new SplittableRandom(1);
+    int rareCount = 0;
+    for (int index = 0; index < 1000; index++) {
+      sources.wallClockMs += index < 50 ? periodMs : newPeriodMs;
+      long timestampMs = sources.wallClockMs - random.nextInt(jitterMs);
+      rareCount += sources.isNextEvent(0, timestampMs, timestampMs) ? 0 : 1;
+      assertThat(sources.recordEvent(0, 0, timestampMs, timestampMs)).isEqualTo(NEWEST);
+    }
+    assertThat(rareCount).isLessThan(100);
   }
 
   @Test

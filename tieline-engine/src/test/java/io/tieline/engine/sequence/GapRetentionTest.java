@@ -204,18 +204,12 @@ class GapRetentionTest {
     List<Integer> bytesByHour = new ArrayList<>();
     for (int index = 1; index <= 8 * READINGS_PER_HOUR; index++) {
       sources.wallClockMs = START_MS + 2000L * index;
-      sources.tracker.startBatch(sources.wallClockMs, false);
       int rareCount = 0;
       for (int handle = 0; handle < SOURCE_COUNT; handle++) {
         if (random.nextInt(200) != 0) {
           boolean common =
-              sources.tracker.isNextEvent(
-                  sources.rows,
-                  handle * SequenceTracker.ROW_LENGTH,
-                  handle,
-                  0,
-                  computeSequence(handle, index),
-                  computeTimestampMs(handle, index));
+              sources.isNextEvent(
+                  handle, computeSequence(handle, index), computeTimestampMs(handle, index));
           rareCount += common ? 0 : 1;
           recordReading(handle, index);
         }

@@ -35,6 +35,11 @@ final class TrackedSources {
         rows, handle * ROW_LENGTH, handle, generation, sequence, timestampMs);
   }
 
+  boolean isNextEvent(int handle, long sequence, long timestampMs) {
+    tracker.startBatch(wallClockMs, backfill);
+    return tracker.isNextEvent(rows, handle * ROW_LENGTH, handle, 0, sequence, timestampMs);
+  }
+
   /** Returns the outcome that a copy of one source gives without {@link TailEditor}. */
   SequenceOutcome decideFromHistory(int handle, long generation, long sequence, long timestampMs) {
     reference.importSource(0, new WireReader(exportSource(handle)));
