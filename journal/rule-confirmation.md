@@ -123,3 +123,6 @@ Two false commands appeared during this work, both also in the code before it:
   gateway's meters turned silent, so their weights were never added. Scans now add their increases, and the record's frozen weight is a lower limit.
 - The directed test for seed 9301587 still shed 3 s early when the site came back without a pause, and another held meter returned at the same
   time. A scan now reports the last outage of a partition's voters, and the hold restarts there.
+
+Seed 63102302 found a third in the earlier code: backfill replaced frozen values just before the confirming scan, and the copy showed
+their weight only after it. Records cover that. For a sample without one, the rule now applies the scan again just before it decides.

@@ -88,6 +88,9 @@ final class RuleWatch {
   /** When a scan that confirmed the hold ended, on the monotonic clock. */
   private long confirmedNs = NEVER;
 
+  private FrozenValues confirmingValues = new FrozenValues();
+  private long confirmingScanMs;
+
   /**
    * The time of the first of some changes of the held sources, the held count before it (-1 if
    * unknown, or if the topology has changed), and the margin lost with them.
@@ -271,7 +274,7 @@ final class RuleWatch {
         blockRecorded = proposeDecision(true);
         nextBlockRecordMs = nowMs + MIN_BLOCKED_INTERVAL_MS;
       }
-    } else if (hold == null || proof.timeNs() >= confirmedNs) {
+    } else if (hold == null || (proof.timeNs() >= confirmedNs && repeatConfirmation(hold))) {
       finished = proposeDecision(false);
     } else if (!scanning && confirmedNs == NEVER && nowMs >= nextScanMs && needsScan(hold)) {
       startScan(hold, nowMs);
@@ -364,9 +367,17 @@ final class RuleWatch {
       failureMs = Math.max(failureMs, change.timeMs());
     }
     restartAfterFailure(current, Math.max(failureMs, scanMs - values.outageAgeMs));
-    if (current.isConfirmed(values, scanMs, holdMs)) {
-      confirmedNs = context.loop().getNowNs();
+    confirmedNs = current.isConfirmed(values, scanMs, holdMs) ? context.loop().getNowNs() : NEVER;
+    confirmingValues = values;
+    confirmingScanMs = scanMs;
+  }
+
+  /** The copy may have shown only after the confirming scan what its replaced values weighed. */
+  private boolean repeatConfirmation(Hold current) {
+    if (heldChange != null && confirmingValues.replacedAgeMs >= 0) {
+      applyScan(current, confirmingValues, confirmingScanMs, heldChange);
     }
+    return confirmedNs != NEVER;
   }
 
   private void restartAfterFailure(Hold current, long failureMs) {

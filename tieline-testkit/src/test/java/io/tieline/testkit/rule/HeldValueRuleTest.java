@@ -196,6 +196,37 @@ class HeldValueRuleTest {
     assertThat(fixture.waitForCommand()).isBetween(7_500L - downtimeMs, 12_000L);
   }
 
+  /**
+   * A new owner has no record of the first spike, and a scan starts before the copy shows it held.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 200", "true, 0", "true, 200"})
+  void backfillThatReplacesAFrozenSpikeDuringAScanConfirmsNoHold(boolean failover, int delayMs) {
+    fixture.startGateway(1, 39, 10, "");
+    Gateway first = fixture.startGateway(39, 40, 10, "");
+    Gateway second = fixture.startGateway(0, 1, 10, "");
+    fixture.applyPowerRule(REGION, 3_000);
+    first.stopAfterReading(2_000);
+    fixture.runFor(2_000);
+    fixture
+        .cluster
+        .getNetwork()
+        .addRule(
+            SimulatedNetwork.selectBoundary(List.of("b")),
+            _ -> PathConditions.withDelay(80 * RuleFixture.MS));
+    fixture.runFor(1_500);
+    second.powerW = 2_000;
+    if (failover) {
+      SimulatedNode owner = fixture.findOwner("transformer/T3");
+      owner.kill();
+      owner.start();
+    }
+    fixture.runFor(1_500 + delayMs);
+    first.backfill = true;
+    first.stopAfterReading(0);
+    assertThat(fixture.waitForCommand()).isBetween(1_500L - delayMs, 6_000L);
+  }
+
   @Test
   void aFrozenSpikeThatBackfillReplacesDoesNotExtendALaterOne() {
     fixture.startGateway(1, 39, 10, "");
