@@ -138,7 +138,7 @@ final class Election {
     if (leader == null ? nowNs >= nextAttemptNs : isSilentFor(leader, LEADER_TIMEOUT_NS)) {
       startPreVote();
     } else if (isElectionLikely()) {
-      context.requestPreparation(group);
+      context.replays.requestReplay(group);
     }
   }
 
@@ -271,7 +271,7 @@ final class Election {
     return group.log.getConfiguration().hasVoter(context.nodeName)
         && (group.log.getLastIndex() > 0 || getRank(context.nodeName) == 0)
         && pendingVoteSyncCount == 0
-        && !group.applier.isInstallingSnapshot()
+        && !group.snapshots.isInstalling()
         && !context.isDiskStalled();
   }
 

@@ -62,7 +62,7 @@ final class Follower {
   }
 
   boolean isReceivingSnapshot() {
-    return snapshotReceiver.isReceiving() || group.applier.isInstallingSnapshot();
+    return snapshotReceiver.isReceiving() || group.snapshots.isInstalling();
   }
 
   void onNewTerm() {
@@ -81,7 +81,7 @@ final class Follower {
     latestSendTimeNs = Math.max(latestSendTimeNs, append.sendTimeNs());
     latestRound = Math.max(latestRound, header.round());
     LogPosition previous = append.previous();
-    if (group.applier.isInstallingSnapshot() || group.applier.isLogFull()) {
+    if (group.snapshots.isInstalling() || group.snapshots.isLogFull()) {
       // The log must not change until the snapshot replaces it, or the node restarts.
       appendUnanswered = true;
     } else if (log.containsEntry(previous.index(), previous.term())) {

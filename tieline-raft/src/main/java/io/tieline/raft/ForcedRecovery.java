@@ -32,7 +32,7 @@ final class ForcedRecovery {
     if (group == null || group.log.getConfiguration().isEmpty()) {
       reply.onFailure(prefix + " has no data on this node");
     } else if (group.election.getLeaderlessNs() < MIN_LEADERLESS_NS
-        || group.applier.isInstallingSnapshot()) {
+        || group.snapshots.isInstalling()) {
       reply.onFailure(prefix + " had a leader or started less than 2 s ago");
     } else if (!group
         .log
@@ -68,8 +68,10 @@ final class ForcedRecovery {
                 + formerVoters);
     group.beginForcedRecovery(position.term());
     log.commitUpTo(log.getLastIndex());
-    while (group.applier.getAppliedIndex() < log.getLastIndex()) {
-      group.applier.applyCommittedEntries();
+    group.applier.requireCommittedEntries();
+    group.applier.processCommittedEntries();
+    while (group.applier.needsReplay()) {
+      group.applier.runReplayStep();
     }
     group.applier.getStateMachine().onHistoryReset(position.index());
     if (!group.applier.getStateMachine().prepareSnapshot()) {
@@ -78,8 +80,8 @@ final class ForcedRecovery {
       return;
     }
     Configuration configuration = Configuration.ofVoters(position, List.of(context.nodeName));
-    group.applier.replaceLog(
-        group.applier.createSnapshot(position, configuration),
+    group.snapshots.replaceLog(
+        group.snapshots.createSnapshot(position, configuration),
         state -> {
           group.finishForcedRecovery(formerVoters);
           reply.onSuccess(new WireWriter(0));

@@ -17,7 +17,8 @@ final class GroupLog {
   static final int COMMAND = 0;
   static final int CONFIGURATION = 1;
   static final int DISCONTINUITY = 2;
-  static final int KIND_COUNT = 3;
+  static final int CHECKPOINT = 3;
+  static final int KIND_COUNT = 4;
 
   /** What an entry costs besides its payload, so that byte limits also bound the entry count. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;

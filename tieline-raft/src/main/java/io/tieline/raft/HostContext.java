@@ -5,8 +5,6 @@ import io.tieline.raft.storage.LogStore;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +25,11 @@ final class HostContext {
   final SyncGate syncGate;
   final NodeHealth health = new NodeHealth();
 
-  /** Until this time, a group saves a snapshot only if its log is too long. */
-  long earliestSnapshotNs = Long.MIN_VALUE;
+  final CheckpointWriter checkpoints = new CheckpointWriter();
+  final ReplayScheduler replays;
 
   private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
-  private final Timer preparationTimer;
-  private final SequencedSet<RaftGroup> unpreparedGroups = new LinkedHashSet<>();
   private boolean groupsRunning;
   private int snapshotTransferCount;
 
@@ -52,7 +48,7 @@ final class HostContext {
     pacer = new RoundPacer(loop);
     syncGate = new SyncGate(loop, pacer);
     cycleTimer = loop.createTimer(this::runCycle);
-    preparationTimer = loop.createTimer(this::prepareNextGroup);
+    replays = new ReplayScheduler(loop);
     network = new PeerNetwork(loop, clock, nodeName, resolver, listener, this::scheduleCycle);
   }
 
@@ -60,26 +56,6 @@ final class HostContext {
   void enqueueGroup(RaftGroup group) {
     pendingGroups.add(group);
     scheduleCycle();
-  }
-
-  /**
-   * Calls {@link StateMachine#onLeaderSilent} for one group per callback, so that this node's own
-   * heartbeats continue. It skips a group whose leader has been heard since the request. Otherwise
-   * one late heartbeat causes so much work that this node's followers start to prepare too.
-   */
-  void requestPreparation(RaftGroup group) {
-    unpreparedGroups.add(group);
-    preparationTimer.scheduleBy(loop.getNowNs());
-  }
-
-  private void prepareNextGroup() {
-    RaftGroup group = unpreparedGroups.removeFirst();
-    if (!group.isStopped() && !group.isElected() && group.election.isElectionLikely()) {
-      group.applier.getStateMachine().onLeaderSilent();
-    }
-    if (!unpreparedGroups.isEmpty()) {
-      preparationTimer.scheduleBy(loop.getNowNs());
-    }
   }
 
   boolean isDiskStalled() {

@@ -1,66 +1,77 @@
 package io.tieline.raft;
 
 import io.tieline.raft.storage.LogEntry;
-import io.tieline.raft.storage.Snapshot;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Applies committed commands to the state machine, and saves and installs its snapshots. */
+/**
+ * Brings the state machine to the committed log, as far as the replica's role requires.
+ *
+ * <p>A leader applies every command. A follower only stores the commands that the state machine
+ * lets it defer, and drops those that a later {@link Checkpoint} includes. When it needs the state,
+ * it restores the newest checkpoint and replays the commands after it. It needs the state when it
+ * may have to lead, for a command that cannot be deferred, and for a <i>sample</i>: a replay up to
+ * the next checkpoint, which must give the same bytes.
+ */
 final class LogApplier {
-  private static final int FORMAT_VERSION = 1;
+  /** Bounds the work of one callback, so that a long replay does not delay heartbeats. */
+  private static final int MAX_STEP_BYTES = 256 << 10;
 
-  /** Bounds the work of one cycle, so that a long replay does not delay heartbeats. */
-  private static final int MAX_CYCLE_BYTES = 256 << 10;
+  /** The same for a follower whose leader is alive, and waits for its acknowledgements. */
+  private static final int MAX_FOLLOWER_STEP_BYTES = 64 << 10;
 
-  /** A snapshot of 10 MB is due at most every 20 s, which bounds its share of the CPU. */
-  private static final long SNAPSHOT_INTERVAL_NS_PER_BYTE = 2_000;
-
-  /**
-   * A snapshot of 10 MB delays that of any other group by 0.8 s. Groups of equal size become due
-   * together, and would otherwise take a third of the event loop until all are saved.
-   */
-  private static final long NODE_INTERVAL_NS_PER_BYTE = 80;
-
-  /** At this multiple of its threshold, the log is too long to replay and both intervals end. */
-  private static final int MAX_THRESHOLD_FACTOR = 4;
-
-  private static final long MAX_STOPPED_LOG_BYTES = 64 << 20;
+  /** A follower applies the commands of such an interval if they are too few for a checkpoint. */
+  private static final long LIGHT_LOAD_INTERVAL_NS = 5_000_000_000L;
 
   private final RaftGroup group;
   private final HostContext context;
   private final GroupLog log;
   private @Nullable StateMachine stateMachine;
 
-  /** The state in the snapshot on disk, until the state machine exists. */
-  private @Nullable WireReader recoveredState;
-
   private long appliedIndex;
-  private long bytesSinceSnapshot;
-  private int snapshotBytes;
-  private long snapshotThresholdBytes;
-  private long earliestSnapshotNs;
-  private boolean saving;
-  private boolean installing;
 
-  LogApplier(RaftGroup group, @Nullable Snapshot recovered) {
+  /** The committed entries up to this index have passed {@link #storeEntry}. */
+  private long storedIndex;
+
+  /** Even a follower applies the entries up to this index. */
+  private long requiredIndex;
+
+  /** The newest complete checkpoint, apart from {@link #sampleEnd}. */
+  private @Nullable Checkpoint checkpoint;
+
+  private @Nullable Checkpoint incompleteCheckpoint;
+
+  /** The checkpoint with which the running sample will be compared. */
+  private @Nullable Checkpoint sampleEnd;
+
+  private int stateBytes;
+  private long commandBytesSinceCheckpoint;
+  private long lastCheckpointNs;
+  private long pendingChunkBytes;
+  private long intervalCommandBytes;
+  private long intervalStartNs;
+
+  LogApplier(RaftGroup group) {
     this.group = group;
     context = group.context;
     log = group.log;
-    if (recovered != null) {
-      recoveredState = resetLog(recovered);
-    }
-    recordSnapshot(recovered == null ? 0 : recovered.length());
   }
 
   void start(StateMachine created) {
     stateMachine = created;
-    if (recoveredState != null) {
-      created.restoreSnapshot(appliedIndex, recoveredState);
-      recoveredState = null;
-    }
+  }
+
+  /** Continues from a snapshot of {@code length} bytes, which has replaced the log. */
+  void resetTo(long index, int length) {
+    appliedIndex = index;
+    storedIndex = index;
+    checkpoint = null;
+    incompleteCheckpoint = null;
+    sampleEnd = null;
+    stateBytes = length;
   }
 
   StateMachine getStateMachine() {
@@ -71,24 +82,162 @@ final class LogApplier {
     return appliedIndex;
   }
 
-  long getBytesSinceSnapshot() {
-    return bytesSinceSnapshot;
+  /** Returns the index up to which this replica has no work left. */
+  long getProcessedIndex() {
+    return appliedIndex < getRequiredIndex() ? appliedIndex : storedIndex;
   }
 
-  boolean isSavingSnapshot() {
-    return saving;
+  /** Returns the index after which a replay needs the log. */
+  long getResumeIndex() {
+    Checkpoint restorePoint = findRestorePoint();
+    return restorePoint == null ? appliedIndex : restorePoint.index();
   }
 
-  boolean isInstallingSnapshot() {
-    return installing;
+  /** Returns the checkpoint with which a replay starts; null if the applied state is as recent. */
+  @Nullable Checkpoint findRestorePoint() {
+    return checkpoint != null && checkpoint.index() > appliedIndex ? checkpoint : null;
   }
 
-  /** Applies a bounded run of entries, and returns whether there was any. */
-  boolean applyCommittedEntries() {
+  long getReplayBytes() {
+    return log.getBytesBetween(getResumeIndex(), storedIndex);
+  }
+
+  /** On a leader, returns the bytes of the entries that are not applied, without checkpoints. */
+  long getPendingBytes() {
+    return log.getBytesBetween(appliedIndex, log.getLastIndex()) - pendingChunkBytes;
+  }
+
+  /** Returns the size of the latest checkpoint or installed snapshot. */
+  int getStateBytes() {
+    return stateBytes;
+  }
+
+  long getCommandBytesSinceCheckpoint() {
+    return commandBytesSinceCheckpoint;
+  }
+
+  long getLastCheckpointNs() {
+    return lastCheckpointNs;
+  }
+
+  /** Makes a follower apply all that is committed now. */
+  void requireCommittedEntries() {
+    requiredIndex = log.getCommitIndex();
+    group.requestCycle();
+  }
+
+  /** Handles the newly committed entries, and returns whether it applied any. */
+  boolean processCommittedEntries() {
+    while (storedIndex < log.getCommitIndex()) {
+      storeEntry(log.getEntry(++storedIndex));
+    }
+    long nowNs = context.loop.getNowNs();
+    if (nowNs - intervalStartNs >= LIGHT_LOAD_INTERVAL_NS) {
+      if (intervalCommandBytes < context.limits.getCheckpointLogBytes() / 2) {
+        requiredIndex = storedIndex;
+      }
+      intervalCommandBytes = 0;
+      intervalStartNs = nowNs;
+    }
     long startIndex = appliedIndex;
-    while (appliedIndex < log.getCommitIndex()
+    if (group.isLeader()
+        || (findRestorePoint() == null && getReplayBytes() <= MAX_FOLLOWER_STEP_BYTES)) {
+      applyEntries(getRequiredIndex());
+    }
+    if (!group.isLeader()) {
+      context.replays.requestReplay(group);
+    } else if (appliedIndex < storedIndex) {
+      group.requestCycle();
+    }
+    return appliedIndex > startIndex;
+  }
+
+  private void storeEntry(LogEntry entry) {
+    long index = entry.index();
+    long byteCount = log.getBytesBetween(index - 1, index);
+    group.snapshots.addLogBytes(byteCount);
+    if (entry.kind() == GroupLog.COMMAND) {
+      commandBytesSinceCheckpoint += byteCount;
+      intervalCommandBytes += byteCount;
+      if (!getStateMachine().deferCommand(entry.openPayload())) {
+        requiredIndex = Math.max(requiredIndex, index);
+      }
+      return;
+    }
+    if (Math.max(appliedIndex, requiredIndex) == index - 1) {
+      requiredIndex = index;
+    }
+    if (entry.kind() == GroupLog.CHECKPOINT) {
+      pendingChunkBytes = Math.max(0, pendingChunkBytes - byteCount);
+      incompleteCheckpoint = Checkpoint.addChunk(incompleteCheckpoint, entry);
+      if (incompleteCheckpoint != null && incompleteCheckpoint.isComplete()) {
+        addCheckpoint(incompleteCheckpoint);
+        incompleteCheckpoint = null;
+      }
+    }
+  }
+
+  private void addCheckpoint(Checkpoint added) {
+    stateBytes = added.length();
+    if (added.index() <= appliedIndex) {
+      return;
+    }
+    commandBytesSinceCheckpoint = 0;
+    endSample();
+    if (!group.mayLeadSoon()
+        && requiredIndex <= appliedIndex
+        && context.replays.admitSample(getReplayBytes())) {
+      sampleEnd = added;
+    } else {
+      checkpoint = added;
+    }
+  }
+
+  private void endSample() {
+    if (sampleEnd != null) {
+      checkpoint = sampleEnd;
+      sampleEnd = null;
+    }
+  }
+
+  private long getRequiredIndex() {
+    return group.mayLeadSoon() ? storedIndex : Math.min(requiredIndex, storedIndex);
+  }
+
+  /** Returns whether {@link #runReplayStep} has work. A serving leader applies in its cycle. */
+  boolean needsReplay() {
+    return (sampleEnd != null || appliedIndex < getRequiredIndex())
+        && !group.isLeader()
+        && !group.snapshots.isInstalling();
+  }
+
+  void runReplayStep() {
+    if (sampleEnd != null && Math.max(appliedIndex, getRequiredIndex()) > sampleEnd.index()) {
+      endSample();
+    }
+    Checkpoint restorePoint = findRestorePoint();
+    if (restorePoint != null) {
+      WireWriter state = restorePoint.copyState(log, context.replays.buffer.reset());
+      appliedIndex = restorePoint.index();
+      getStateMachine()
+          .restoreCheckpoint(appliedIndex, new WireReader(state.getArray(), 0, state.getLength()));
+    } else if (sampleEnd == null) {
+      applyEntries(getRequiredIndex());
+    } else if (appliedIndex < sampleEnd.index()) {
+      applyEntries(sampleEnd.index());
+    } else {
+      compareSample(sampleEnd);
+      endSample();
+    }
+  }
+
+  /** Applies a bounded run of the entries up to {@code lastIndex}. */
+  private void applyEntries(long lastIndex) {
+    long startIndex = appliedIndex;
+    int maxBytes = group.mayLeadSoon() ? MAX_STEP_BYTES : MAX_FOLLOWER_STEP_BYTES;
+    while (appliedIndex < lastIndex
         && log.getBytesBetween(startIndex, appliedIndex)
-            < context.loop.varyConstant(MAX_CYCLE_BYTES, 100, 2000)) {
+            < context.loop.varyConstant(maxBytes, 100, 2000)) {
       LogEntry entry = log.getEntry(++appliedIndex);
       if (entry.kind() == GroupLog.COMMAND) {
         getStateMachine().apply(entry.index(), entry.openPayload());
@@ -97,101 +246,39 @@ final class LogApplier {
             .applyDiscontinuity(entry.index(), Discontinuity.read(entry.openPayload()));
       }
     }
-    bytesSinceSnapshot += log.getBytesBetween(startIndex, appliedIndex);
-    if (appliedIndex < log.getCommitIndex()) {
-      group.requestCycle();
-    }
-    return appliedIndex > startIndex;
   }
 
-  boolean needsSnapshot() {
-    return !installing
-        && !getStateMachine().isStopped()
-        && bytesSinceSnapshot > 0
-        && (bytesSinceSnapshot >= snapshotThresholdBytes
-            || context.store.needsSnapshot(group.getGroupId()))
-        && (context.loop.getNowNs() >= Math.max(earliestSnapshotNs, context.earliestSnapshotNs)
-            || bytesSinceSnapshot >= MAX_THRESHOLD_FACTOR * snapshotThresholdBytes);
-  }
-
-  /**
-   * Returns whether a stopped state machine has so much log that the replica must accept no more.
-   */
-  boolean isLogFull() {
-    return bytesSinceSnapshot
-            > MAX_STOPPED_LOG_BYTES + MAX_THRESHOLD_FACTOR * snapshotThresholdBytes
-        && getStateMachine().isStopped();
-  }
-
-  void saveSnapshot() {
+  /** Compares the applied state with the leader's, and continues from the leader's. */
+  private void compareSample(Checkpoint expected) {
     if (!getStateMachine().prepareSnapshot()) {
       return;
     }
-    Snapshot snapshot = createSnapshot();
-    recordSnapshot(snapshot.length());
-    context.earliestSnapshotNs =
-        context.loop.getNowNs() + NODE_INTERVAL_NS_PER_BYTE * snapshot.length();
-    saving = true;
-    context.store.saveSnapshot(group.getGroupId(), snapshot, () -> saving = false);
+    int length = expected.length();
+    WireWriter states = expected.copyState(log, context.replays.buffer.reset());
+    getStateMachine().writeSnapshot(states);
+    byte[] bytes = states.getArray();
+    int offset = Arrays.mismatch(bytes, 0, length, bytes, length, states.getLength());
+    if (offset >= 0) {
+      getStateMachine().onDivergence(appliedIndex, offset, length);
+      getStateMachine().restoreCheckpoint(appliedIndex, new WireReader(bytes, 0, length));
+    }
   }
 
-  Snapshot createSnapshot() {
-    return createSnapshot(log.getPosition(appliedIndex), log.getConfigurationAt(appliedIndex));
-  }
-
-  /** Returns the applied state as a snapshot at {@code position}. */
-  Snapshot createSnapshot(LogPosition position, Configuration configuration) {
-    WireWriter output = new WireWriter(snapshotBytes + snapshotBytes / 8 + 1024);
-    configuration.write(output.writeByte(FORMAT_VERSION));
+  /** Writes a leader's applied state for {@link CheckpointWriter}. */
+  void writeCheckpoint(WireWriter output) {
     getStateMachine().writeSnapshot(output);
-    snapshotBytes = output.getLength();
-    return new Snapshot(position.index(), position.term(), output.getArray(), output.getLength());
+    stateBytes = output.getLength();
+    commandBytesSinceCheckpoint = 0;
+    lastCheckpointNs = context.loop.getNowNs();
   }
 
-  /** Makes {@code snapshot} durable, then replaces the log and the state with it. */
-  void installSnapshot(Snapshot snapshot) {
-    replaceLog(snapshot, state -> getStateMachine().restoreSnapshot(snapshot.index(), state));
+  void onChunkProposed(long index) {
+    pendingChunkBytes += log.getBytesBetween(index - 1, index);
   }
 
-  /**
-   * Makes {@code snapshot} durable, replaces the log with it, and passes the state machine's part
-   * of it to {@code callback}.
-   */
-  void replaceLog(Snapshot snapshot, Consumer<WireReader> callback) {
-    installing = true;
-    context.store.saveSnapshot(
-        group.getGroupId(),
-        snapshot,
-        () -> {
-          installing = false;
-          if (!group.isStopped()) {
-            callback.accept(resetLog(snapshot));
-            recordSnapshot(snapshot.length());
-            group.follower.setLeaderContactNs(Replica.NO_TIME);
-            group.commitUpTo(snapshot.index());
-            group.logInfo("installed a snapshot at index " + snapshot.index());
-          }
-        });
-  }
-
-  /** Moves the log to the end of {@code snapshot}, and returns the state machine's part of it. */
-  private WireReader resetLog(Snapshot snapshot) {
-    WireReader input = new WireReader(snapshot.data(), 0, snapshot.length());
-    GroupMetadata.requireVersion("group snapshot", input.readByte(), FORMAT_VERSION);
-    log.reset(new LogPosition(snapshot.term(), snapshot.index()), Configuration.read(input));
-    appliedIndex = snapshot.index();
-    return input;
-  }
-
-  /**
-   * Sets the next snapshot's threshold. It grows with the state, which bounds the cost per logged
-   * byte, and is random, so that a group's replicas reach it at different times.
-   */
-  private void recordSnapshot(int length) {
-    snapshotBytes = length;
-    bytesSinceSnapshot = 0;
-    earliestSnapshotNs = context.loop.getNowNs() + SNAPSHOT_INTERVAL_NS_PER_BYTE * length;
-    long minimumBytes = Math.max(context.limits.snapshotLogBytes(), 3L * length / 2);
-    snapshotThresholdBytes = context.loop.getRandom().nextLong(minimumBytes, minimumBytes * 3 / 2);
+  void onElected() {
+    pendingChunkBytes = 0;
+    lastCheckpointNs = context.loop.getNowNs();
+    endSample();
   }
 }

@@ -29,6 +29,7 @@ final class RaftGroup implements Replica {
   final long incarnation;
   final GroupLog log;
   final LogApplier applier;
+  final SnapshotManager snapshots;
   final Election election;
   final Follower follower;
   final LatencyMonitor latency;
@@ -57,7 +58,8 @@ final class RaftGroup implements Replica {
     this.metadata = metadata;
     incarnation = context.loop.getRandom().nextLong() | 1;
     log = new GroupLog(groupId, context.store, metadata.initial());
-    applier = new LogApplier(this, recovered == null ? null : recovered.snapshot());
+    applier = new LogApplier(this);
+    snapshots = new SnapshotManager(this, recovered == null ? null : recovered.snapshot());
     if (recovered != null) {
       log.restore(recovered.entries());
     }
@@ -76,6 +78,7 @@ final class RaftGroup implements Replica {
 
   void start(StateMachineFactory factory) {
     applier.start(factory.create(this));
+    snapshots.restoreRecoveredState();
   }
 
   void stop() {
@@ -174,16 +177,19 @@ final class RaftGroup implements Replica {
     if (dueIndex > log.getSyncRequestIndex() && context.syncGate.admitSync(this)) {
       log.syncNewEntries(syncListener);
     }
-    boolean applied = applier.applyCommittedEntries();
+    boolean applied = applier.processCommittedEntries();
     if (leader != null) {
       leader.finishCycle(applied);
+      if (applied && isLeader()) {
+        context.checkpoints.onLeaderProgress(this);
+      }
     } else {
       trimLog(follower.getReplicatedIndex(), context.limits.retainedLogBytes());
     }
   }
 
   void trimLog(long unneededIndex, long retainedBytes) {
-    log.trim(applier.getAppliedIndex(), unneededIndex, retainedBytes);
+    log.trim(applier.getResumeIndex(), unneededIndex, retainedBytes);
   }
 
   /** Raises the commit index, and passes the join barrier if the committed log now allows it. */
@@ -194,6 +200,7 @@ final class RaftGroup implements Replica {
             .namesIncarnation(context.nodeName, incarnation)) {
       barrierState = JoinBarrier.State.JOINED;
       joinIndex = log.getCommitIndex();
+      applier.requireCommittedEntries();
     }
   }
 
@@ -212,6 +219,7 @@ final class RaftGroup implements Replica {
 
   void becomeLeader(List<Ballot> ballots, boolean electedByJoinedMajority) {
     previousLeaderContactNs = follower.getLeaderContactNs();
+    applier.onElected();
     leader = new Leader(this, ballots, electedByJoinedMajority);
     if (!votersBeforeRecovery.isEmpty()) {
       leader.membership.setTarget(votersBeforeRecovery, List.of());
@@ -250,6 +258,11 @@ final class RaftGroup implements Replica {
   /** Returns whether this replica won its term's election, even if it cannot serve yet. */
   boolean isElected() {
     return leader != null;
+  }
+
+  /** Returns whether this replica is elected, or an election is likely. */
+  boolean mayLeadSoon() {
+    return leader != null || election.isElectionLikely();
   }
 
   /** Returns the committed configuration if it shows that the sender of a request was removed. */
@@ -309,7 +322,7 @@ final class RaftGroup implements Replica {
         log.getLastPosition().term(),
         log.getLastIndex(),
         log.getCommitIndex(),
-        applier.getAppliedIndex(),
+        applier.getProcessedIndex(),
         WaitReasons.describeWait(this));
   }
 
@@ -335,6 +348,15 @@ final class RaftGroup implements Replica {
 
   @Override
   public long propose(WireWriter header, ByteBuffer body) {
+    long index = proposeEntry(GroupLog.COMMAND, header, body);
+    if (index >= 0 && leader != null) {
+      leader.lastCommandNs = context.loop.getNowNs();
+    }
+    return index;
+  }
+
+  /** Like {@link #propose}, for an entry of any kind. */
+  long proposeEntry(int kind, WireWriter header, ByteBuffer body) {
     byte[] command =
         new WireWriter(header.getLength() + body.limit())
             .writeRaw(header.toBuffer())
@@ -347,8 +369,7 @@ final class RaftGroup implements Replica {
     if (leader == null || !leader.isServing() || leader.transfer.isActive()) {
       return -1;
     }
-    log.append(new LogEntry(log.getLastIndex() + 1, getTerm(), GroupLog.COMMAND, command));
-    leader.lastCommandNs = context.loop.getNowNs();
+    log.append(new LogEntry(log.getLastIndex() + 1, getTerm(), kind, command));
     context.pacer.requestRound(leader, command.length);
     return log.getLastIndex();
   }
@@ -365,7 +386,7 @@ final class RaftGroup implements Replica {
 
   @Override
   public long getPendingBytes() {
-    return log.getBytesBetween(applier.getAppliedIndex(), log.getLastIndex());
+    return applier.getPendingBytes();
   }
 
   @Override

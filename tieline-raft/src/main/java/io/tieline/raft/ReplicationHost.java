@@ -204,12 +204,12 @@ public final class ReplicationHost {
         removeGroup(group, group.getMetadata());
       }
     }
-    if (groups.stream().noneMatch(group -> group.applier.isSavingSnapshot())) {
+    if (groups.stream().noneMatch(group -> group.snapshots.isSaving())) {
       groups.stream()
-          .map(group -> group.applier)
-          .filter(LogApplier::needsSnapshot)
-          .max(Comparator.comparingLong(LogApplier::getBytesSinceSnapshot))
-          .ifPresent(LogApplier::saveSnapshot);
+          .map(group -> group.snapshots)
+          .filter(SnapshotManager::needsSnapshot)
+          .max(Comparator.comparingLong(SnapshotManager::getBytesSinceSnapshot))
+          .ifPresent(SnapshotManager::saveSnapshot);
     }
   }
 

@@ -17,4 +17,9 @@ public record ReplicationLimits(
     int backlogBytes) {
   public static final ReplicationLimits DEFAULT =
       new ReplicationLimits(8 << 20, 8 << 20, 2 << 20, 128 << 10, 128 << 10);
+
+  /** Returns the least amount of commands between two checkpoints. */
+  int getCheckpointLogBytes() {
+    return snapshotLogBytes / 16;
+  }
 }

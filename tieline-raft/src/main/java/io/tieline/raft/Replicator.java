@@ -157,10 +157,9 @@ final class Replicator extends MemberProgress {
     if (index >= log.getBaseIndex()) {
       rewindTo(index);
       heartbeatDue = true;
-    } else if (group.applier.getStateMachine().prepareSnapshot()
-        && context.tryStartSnapshotTransfer()) {
-      rewindTo(group.applier.getAppliedIndex());
-      snapshotSender = new SnapshotSender(group, peer, attempt, group.applier.createSnapshot());
+    } else if (group.snapshots.prepareSnapshot() && context.tryStartSnapshotTransfer()) {
+      rewindTo(group.applier.getResumeIndex());
+      snapshotSender = new SnapshotSender(group, peer, attempt, group.snapshots.createSnapshot());
     }
   }
 

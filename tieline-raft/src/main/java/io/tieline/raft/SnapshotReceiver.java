@@ -28,7 +28,7 @@ final class SnapshotReceiver {
   void onChunk(PeerChannel leader, Header header, SnapshotChunk chunk) {
     LogPosition position = chunk.position();
     if (chunk.attempt() < attempt
-        || group.applier.isInstallingSnapshot()
+        || group.snapshots.isInstalling()
         || group.log.containsEntry(position.index(), position.term())) {
       return;
     }
@@ -51,7 +51,7 @@ final class SnapshotReceiver {
         new Message.SnapshotProgress(header.incarnation(), attempt, receivedBytes));
     if (receivedBytes == buffer.length) {
       data = null;
-      group.applier.installSnapshot(
+      group.snapshots.installSnapshot(
           new Snapshot(position.index(), position.term(), buffer, buffer.length));
     }
   }

@@ -12,6 +12,15 @@ public interface StateMachine {
   void apply(long index, WireReader command);
 
   /**
+   * Sees each command once, as soon as it is committed, and returns whether a follower may leave it
+   * unapplied. The follower's state then lags until it replays the command or restores a later
+   * checkpoint. {@code command} is valid only during the call.
+   */
+  default boolean deferCommand(WireReader command) {
+    return false;
+  }
+
+  /**
    * Applies the first entry of a leader that no majority of joined voters elected. Every disk may
    * have been an old copy, so entries that were committed before may be missing. Never called on a
    * leader that serves.
@@ -45,10 +54,23 @@ public interface StateMachine {
   void onHistoryReset(long index);
 
   /**
-   * On a follower, at each tick while an election is likely to follow. Work that it has deferred
-   * and does now does not delay the takeover.
+   * Like {@link #prepareSnapshot}, on a leader. Returns whether its followers may continue from its
+   * state, which is then logged as a checkpoint.
    */
-  default void onLeaderSilent() {}
+  default boolean prepareCheckpoint() {
+    return false;
+  }
+
+  /** Like {@link #restoreSnapshot}, but {@link #deferCommand} has seen every skipped command. */
+  default void restoreCheckpoint(long index, WireReader input) {
+    restoreSnapshot(index, input);
+  }
+
+  /**
+   * The state at {@code index} differs from the leader's checkpoint of {@code length} bytes, first
+   * at {@code offset}. That checkpoint is restored next.
+   */
+  default void onDivergence(long index, int offset, int length) {}
 
   /** {@link Replica#isLeader} became true. */
   void onLeadershipGained();

@@ -162,6 +162,16 @@ final class ApplicationRunner {
             .encode());
   }
 
+  void reportDivergence(long index, int offset, int length) {
+    String message =
+        ("partition %d: a replay up to entry %d differs from the owner's checkpoint at byte %d of"
+                + " %d; the types of application version %s must be deterministic")
+            .formatted(replica.getGroupId(), index, offset, length, versioned.getNodeVersion());
+    loop.getLog().logWarning(message);
+    host.divergenceCount++;
+    host.failureListener.accept(new IllegalStateException(message));
+  }
+
   private void onFailure(Throwable failure) {
     StackTraceElement[] frames = failure.getStackTrace();
     String text = ControlCharacters.replaceAll(failure.toString());

@@ -43,7 +43,7 @@ final class OwnerTimeEstimator {
     this.replica = replica;
   }
 
-  /** Call this after an entry with the owner time {@code ownerTimeMs} is applied. */
+  /** Call this when an entry with the owner time {@code ownerTimeMs} is committed. */
   void recordEntry(long ownerTimeMs) {
     long nowNs = loop.getNowNs();
     long ownerTimeNs = ownerTimeMs * NS_PER_MS;

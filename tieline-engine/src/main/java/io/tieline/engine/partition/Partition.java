@@ -194,6 +194,22 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return Discontinuity.create(loop.getRandom(), replica);
   }
 
+  /**
+   * A follower keeps only what its node reports current: the actors, losses and the application.
+   */
+  @Override
+  public boolean deferCommand(WireReader command) {
+    EntryType type = EntryType.read(command);
+    if (type.hasOwnerTime()) {
+      ownerTime.recordEntry(type.skipToOwnerTime(command).readVarLong());
+    }
+    // Another version of the application applies every entry, so that its failures show at once.
+    return !runner.isBlocked()
+        && (type.hasOwnerTime()
+            || type == EntryType.CHANGE_STEP
+            || PartitionState.isRuleEntry(type));
+  }
+
   @Override
   public void apply(long index, WireReader command) {
     EntryType type = command.readEnum(EntryType.VALUES);
@@ -240,10 +256,6 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       completeCommand(index, refusal);
       return;
     }
-    ActorGraph graph = state.getGraph();
-    if (graph != null) {
-      ownerTime.recordEntry(graph.getTimeMs());
-    }
     if (owner != null) {
       owner.onApplied(index);
     }
@@ -277,6 +289,23 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   public void restoreSnapshot(long index, WireReader input) {
     runner.versioned.restoreSnapshot(index, input);
     ownerTime.recordSnapshot();
+  }
+
+  @Override
+  public boolean prepareCheckpoint() {
+    return serving && prepareSnapshot();
+  }
+
+  @Override
+  public void restoreCheckpoint(long index, WireReader input) {
+    runner.versioned.restoreSnapshot(index, input);
+  }
+
+  @Override
+  public void onDivergence(long index, int offset, int length) {
+    if (!runner.isBlocked()) {
+      runner.reportDivergence(index, offset, length);
+    }
   }
 
   @Override

@@ -51,6 +51,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   LongSupplier topologyVersionSupplier = () -> 0;
 
   Consumer<Throwable> failureListener = failure -> {};
+  long divergenceCount;
 
   private final EventLoop loop;
   private final Application application;
@@ -92,9 +93,14 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     this.mapSupplier = mapSupplier;
   }
 
-  /** Sets what receives each exception that stops a replica. */
+  /** Sets what receives each exception that stops a replica, and each divergence. */
   public void setFailureListener(Consumer<Throwable> failureListener) {
     this.failureListener = failureListener;
+  }
+
+  /** Returns how often a follower's replay has differed from its owner's checkpoint. */
+  public long getDivergenceCount() {
+    return divergenceCount;
   }
 
   public Application getApplication() {

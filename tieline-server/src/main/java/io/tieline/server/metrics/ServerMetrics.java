@@ -149,7 +149,7 @@ public final class ServerMetrics {
         state -> state.groups().stream().mapToLong(GroupStatus::term).sum());
     addGauge(
         "tieline.unapplied.entries",
-        "Log entries that are not applied yet",
+        "Log entries that wait for their commit or replay",
         state ->
             state.groups().stream()
                 .mapToLong(group -> group.lastIndex() - group.appliedIndex())
@@ -176,6 +176,11 @@ public final class ServerMetrics {
         "tieline.client.connections",
         "Open client connections on the binary port",
         NodeSample::clientConnectionCount);
+    addCounter(
+        "tieline.replay.divergences",
+        "Replays of a follower that differed from the owner's checkpoint",
+        Tags.empty(),
+        NodeSample::divergenceCount);
     addCounter(
         "tieline.link.sent.rows",
         "Rows sent to subscribers",

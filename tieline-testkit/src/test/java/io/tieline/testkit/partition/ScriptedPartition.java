@@ -139,6 +139,8 @@ final class ScriptedPartition {
   }
 
   private void applyEntry(long index, byte[] command) {
+    leader.machine().deferCommand(new WireReader(command));
+    follower.machine().deferCommand(new WireReader(command));
     leader.machine().apply(index, new WireReader(command));
     if (!defersFollower) {
       applyNextEntryAtFollower();

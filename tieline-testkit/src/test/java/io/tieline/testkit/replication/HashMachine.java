@@ -16,6 +16,11 @@ final class HashMachine implements StateMachine {
   private static final int PADDING_BYTES = 1500;
 
   final Replica replica;
+  int appliedCommandCount;
+
+  /** Set until this replica reports a divergence. */
+  boolean corruptsSnapshots;
+
   private final TestNode node;
   private final GroupHistory history;
   private final Map<Long, byte[]> proposals = new HashMap<>();
@@ -55,11 +60,14 @@ final class HashMachine implements StateMachine {
     hash = hash * 1_000_003 + Arrays.hashCode(command);
     history.recordCommand(commandIndex, index, hash);
     commandIndex = index;
+    appliedCommandCount++;
+    node.applyListener.run();
   }
 
   @Override
   public void writeSnapshot(WireWriter output) {
     output.writeBytes(new byte[PADDING_BYTES]).writeVarLong(commandIndex).writeLong(hash);
+    output.writeBoolean(corruptsSnapshots);
   }
 
   @Override
@@ -78,8 +86,20 @@ final class HashMachine implements StateMachine {
   }
 
   @Override
-  public void onLeaderSilent() {
-    node.leaderSilenceListener.run();
+  public boolean deferCommand(WireReader command) {
+    return node.defersCommands();
+  }
+
+  @Override
+  public boolean prepareCheckpoint() {
+    assertThat(leading).isTrue();
+    return node.defersCommands() && node.writesCheckpoints;
+  }
+
+  @Override
+  public void onDivergence(long index, int offset, int length) {
+    assertThat(corruptsSnapshots).as("a divergence at index %d is expected", index).isTrue();
+    corruptsSnapshots = false;
   }
 
   @Override

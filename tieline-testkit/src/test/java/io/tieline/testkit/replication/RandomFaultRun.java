@@ -69,6 +69,7 @@ final class RandomFaultRun {
   private @Nullable TestNode regressedNode;
   private boolean proposing = true;
 
+  /** With a negative {@code seed}, followers defer commands. */
   RandomFaultRun(long seed) {
     random = new SplittableRandom(~seed);
     cluster =
@@ -76,6 +77,7 @@ final class RandomFaultRun {
             seed,
             random.nextInt(3, 7),
             random.nextInt(4) == 0 ? ReplicationLimits.DEFAULT : TestCluster.SMALL_LIMITS);
+    cluster.defersCommands = seed < 0;
     cluster.conditions =
         new PathConditions(
             drawDurationNs(10 * MS),

@@ -12,8 +12,17 @@ class RandomFaultTest {
 
   @Test
   void groupsStayConsistentAndConverge() {
+    checkSeeds(LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT));
+  }
+
+  @Test
+  void groupsWithCheckpointsStayConsistentAndConverge() {
+    checkSeeds(LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT / 3).map(seed -> -seed));
+  }
+
+  private static void checkSeeds(LongStream seeds) {
     List<String> failures =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        seeds
             .parallel()
             .mapToObj(RandomFaultTest::runSeed)
             .filter(failure -> !failure.isEmpty())

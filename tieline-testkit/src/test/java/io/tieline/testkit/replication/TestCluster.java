@@ -25,6 +25,9 @@ final class TestCluster {
   final List<TestNode> nodes = new ArrayList<>();
   PathConditions conditions = PathConditions.LOCAL;
 
+  /** Whether followers store commands without applying them, and leaders log checkpoints. */
+  boolean defersCommands;
+
   /** By node name: the conditions of what it sends, in place of {@link #conditions}. */
   final Map<String, PathConditions> senderConditions = new HashMap<>();
 

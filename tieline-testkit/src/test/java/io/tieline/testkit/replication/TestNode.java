@@ -22,7 +22,8 @@ final class TestNode {
   /** The state machines of the running process, by group id. */
   final Map<Integer, HashMachine> machines = new TreeMap<>();
 
-  Runnable leaderSilenceListener = () -> {};
+  Runnable applyListener = () -> {};
+  boolean writesCheckpoints = true;
   private final TestCluster cluster;
   private @Nullable SimulatedLoop loop;
   private @Nullable ReplicationHost host;
@@ -67,6 +68,10 @@ final class TestNode {
   void restart() {
     kill();
     start();
+  }
+
+  boolean defersCommands() {
+    return cluster.defersCommands;
   }
 
   boolean isRunning() {

@@ -1,0 +1,58 @@
+package io.tieline.raft;
+
+import io.tieline.raft.storage.LogEntry;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's state, as chunks in its log. Commands may lie between the chunks. Each chunk has
+ * {@code index}, {@code length}, its offset, and its bytes.
+ *
+ * @param index the last entry that the state includes, which precedes the first chunk
+ * @param loggedBytes the bytes in the chunks up to {@code lastChunkIndex}
+ */
+record Checkpoint(
+    long index, int length, int loggedBytes, long firstChunkIndex, long lastChunkIndex) {
+  static WireWriter writeChunkHeader(WireWriter output, long index, int length, int offset) {
+    return output.writeVarLong(index).writeVarLong(length).writeVarLong(offset);
+  }
+
+  /**
+   * Returns the checkpoint that {@code chunk} starts, or {@code previous} with that chunk. Returns
+   * null if the preceding chunks are missing, because a snapshot has replaced them.
+   */
+  static @Nullable Checkpoint addChunk(@Nullable Checkpoint previous, LogEntry chunk) {
+    WireReader input = chunk.openPayload();
+    long index = input.readVarLong();
+    int length = input.readVarInt();
+    int offset = input.readVarInt();
+    if (offset == 0) {
+      return new Checkpoint(index, length, input.getRemaining(), chunk.index(), chunk.index());
+    }
+    return previous == null || previous.loggedBytes != offset
+        ? null
+        : new Checkpoint(
+            index, length, offset + input.getRemaining(), previous.firstChunkIndex, chunk.index());
+  }
+
+  boolean isComplete() {
+    return loggedBytes == length;
+  }
+
+  /** Appends the state, as {@link StateMachine#writeSnapshot} wrote it, to {@code output}. */
+  WireWriter copyState(GroupLog log, WireWriter output) {
+    output.ensureCapacity(length);
+    for (long chunkIndex = firstChunkIndex; chunkIndex <= lastChunkIndex; chunkIndex++) {
+      LogEntry entry = log.getEntry(chunkIndex);
+      if (entry.kind() == GroupLog.CHECKPOINT) {
+        WireReader input = entry.openPayload();
+        input.readVarLong();
+        input.readVarLong();
+        input.readVarLong();
+        output.writeRaw(input.readBuffer(input.getRemaining()));
+      }
+    }
+    return output;
+  }
+}

@@ -1,0 +1,91 @@
+package io.tieline.raft;
+
+import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the {@linkplain Checkpoint checkpoints} of the groups that a node leads, one at a time and
+ * paced, so that they do not delay the commits of commands.
+ *
+ * <p>The interval trades their cost against the commands that a new leader must replay; see
+ * journal/checkpoints.md.
+ */
+final class CheckpointWriter {
+  /** A checkpoint is due after this time, if the commands since have half of its size. */
+  private static final int INTERVAL_MS = 3_000;
+
+  /** It is due earlier if they have this multiple of its size. */
+  private static final int MAX_COMMAND_RATIO = 6;
+
+  private static final int NS_PER_BYTE = 32;
+  private static final int MAX_PENDING_CHUNK_COUNT = 8;
+  private static final int MIN_CHUNK_BYTES = 256;
+
+  private final WireWriter state = new WireWriter(0);
+  private final WireWriter header = new WireWriter();
+  private @Nullable RaftGroup activeGroup;
+  private long term;
+  private long stateIndex;
+  private int loggedBytes;
+  private long lastChunkIndex;
+  private long lastChunkNs;
+
+  /** Call this after the leader of {@code group} has applied entries. */
+  void onLeaderProgress(RaftGroup group) {
+    if (activeGroup != null && (activeGroup.getTerm() != term || !activeGroup.isLeader())) {
+      activeGroup = null;
+    }
+    if (activeGroup == null
+        && isDue(group)
+        && group.applier.getStateMachine().prepareCheckpoint()) {
+      group.applier.writeCheckpoint(state.reset());
+      activeGroup = group;
+      term = group.getTerm();
+      stateIndex = group.applier.getAppliedIndex();
+      loggedBytes = 0;
+      lastChunkIndex = 0;
+      lastChunkNs = group.context.loop.getNowNs();
+    }
+    if (activeGroup == group && group.log.getCommitIndex() >= lastChunkIndex) {
+      proposeChunks(group);
+    }
+  }
+
+  private static boolean isDue(RaftGroup group) {
+    LogApplier applier = group.applier;
+    long commandBytes = applier.getCommandBytesSinceCheckpoint();
+    long stateBytes = applier.getStateBytes();
+    long minCommandBytes = group.context.limits.getCheckpointLogBytes();
+    if (commandBytes < Math.max(minCommandBytes, stateBytes / 2)) {
+      return false;
+    }
+    return commandBytes >= MAX_COMMAND_RATIO * Math.max(minCommandBytes, stateBytes)
+        || group.context.loop.getNowNs() - applier.getLastCheckpointNs()
+            >= group.context.loop.varyConstant(INTERVAL_MS, 50, 1_000) * 1_000_000L;
+  }
+
+  private void proposeChunks(RaftGroup group) {
+    long nowNs = group.context.loop.getNowNs();
+    int chunkBytes = Math.max(MIN_CHUNK_BYTES, group.context.limits.messageBytes());
+    int chunkCount =
+        Math.clamp((nowNs - lastChunkNs) / NS_PER_BYTE / chunkBytes, 1, MAX_PENDING_CHUNK_COUNT);
+    lastChunkNs = nowNs;
+    for (; chunkCount > 0 && activeGroup != null; chunkCount--) {
+      int length = Math.min(chunkBytes, state.getLength() - loggedBytes);
+      lastChunkIndex =
+          group.proposeEntry(
+              GroupLog.CHECKPOINT,
+              Checkpoint.writeChunkHeader(
+                  header.reset(), stateIndex, state.getLength(), loggedBytes),
+              ByteBuffer.wrap(state.getArray()).slice(loggedBytes, length));
+      loggedBytes += length;
+      if (lastChunkIndex >= 0) {
+        group.applier.onChunkProposed(lastChunkIndex);
+      }
+      if (lastChunkIndex < 0 || loggedBytes == state.getLength()) {
+        activeGroup = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.tieline.raft;
+
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Runs the replays of a node's replicas, one bounded step per callback, so that the node's own
+ * heartbeats and acknowledgements continue. It also chooses the intervals between two checkpoints
+ * that a follower replays as samples.
+ */
+final class ReplayScheduler {
+  /**
+   * A node replays one part in 2 to the power of this. Its first samples are closer together, so
+   * that the code of a takeover is compiled soon after the start.
+   */
+  private static final int MAX_SAMPLE_SHIFT = 5;
+
+  /** Replicas that may have to serve come first, and of those the one that can serve soonest. */
+  private static final Comparator<RaftGroup> ORDER =
+      Comparator.<RaftGroup, Boolean>comparing(group -> !group.isElected())
+          .thenComparing(group -> !group.mayLeadSoon())
+          .thenComparingLong(group -> group.applier.getReplayBytes());
+
+  /** Holds a checkpoint during one step. */
+  final WireWriter buffer = new WireWriter(0);
+
+  private final EventLoop loop;
+  private final Timer timer;
+  private final Set<RaftGroup> groups = new LinkedHashSet<>();
+  private int sampleShift;
+  private long bytesUntilSample;
+
+  ReplayScheduler(EventLoop loop) {
+    this.loop = loop;
+    timer = loop.createTimer(this::runStep);
+  }
+
+  /** Calls {@link LogApplier#runReplayStep} for as long as {@link LogApplier#needsReplay} holds. */
+  void requestReplay(RaftGroup group) {
+    if (group.applier.needsReplay()) {
+      groups.add(group);
+      timer.scheduleBy(loop.getNowNs());
+    }
+  }
+
+  /** Returns whether to replay an interval of {@code byteCount} bytes rather than skip it. */
+  boolean admitSample(long byteCount) {
+    bytesUntilSample -= byteCount;
+    if (bytesUntilSample > 0 || !groups.isEmpty()) {
+      return false;
+    }
+    sampleShift = Math.min(sampleShift + 1, loop.varyConstant(MAX_SAMPLE_SHIFT, 0, 2));
+    // The random part keeps the samples from always falling on the same group.
+    long meanBytes = byteCount << sampleShift;
+    bytesUntilSample = meanBytes / 2 + loop.getRandom().nextLong(meanBytes + 1);
+    return true;
+  }
+
+  private void runStep() {
+    // Otherwise one late heartbeat causes so much work that this node's followers replay too.
+    groups.removeIf(group -> group.isStopped() || !group.applier.needsReplay());
+    if (!groups.isEmpty()) {
+      RaftGroup group = Collections.min(groups, ORDER);
+      group.applier.runReplayStep();
+      if (!group.applier.needsReplay()) {
+        group.requestCycle();
+      }
+      timer.scheduleBy(loop.getNowNs());
+    }
+  }
+}

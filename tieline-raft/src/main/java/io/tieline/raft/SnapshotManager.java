@@ -1,0 +1,180 @@
+package io.tieline.raft;
+
+import io.tieline.raft.storage.Snapshot;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Saves a replica's snapshots, which free its log on disk, and installs those of its leader. */
+final class SnapshotManager {
+  private static final int FORMAT_VERSION = 1;
+
+  /** A snapshot of 2.5 MB is due at most every 20 s, which bounds its share of the CPU. */
+  private static final long INTERVAL_NS_PER_BYTE = 8_000;
+
+  /** At this multiple of its threshold, the log is too long and that interval ends. */
+  private static final int MAX_THRESHOLD_FACTOR = 4;
+
+  private static final long MAX_STOPPED_LOG_BYTES = 64 << 20;
+
+  private final RaftGroup group;
+  private final HostContext context;
+  private final GroupLog log;
+  private final LogApplier applier;
+
+  /** The state in the snapshot on disk, until the state machine exists. */
+  private @Nullable WireReader recoveredState;
+
+  private long bytesSinceSnapshot;
+  private int snapshotBytes;
+  private long thresholdBytes;
+  private long earliestSnapshotNs;
+  private boolean saving;
+  private boolean installing;
+
+  SnapshotManager(RaftGroup group, @Nullable Snapshot recovered) {
+    this.group = group;
+    context = group.context;
+    log = group.log;
+    applier = group.applier;
+    if (recovered != null) {
+      recoveredState = resetLog(recovered);
+    }
+    recordSnapshot(recovered == null ? 0 : recovered.length());
+  }
+
+  void restoreRecoveredState() {
+    if (recoveredState != null) {
+      applier.getStateMachine().restoreSnapshot(applier.getAppliedIndex(), recoveredState);
+      recoveredState = null;
+    }
+  }
+
+  void addLogBytes(long byteCount) {
+    bytesSinceSnapshot += byteCount;
+  }
+
+  long getBytesSinceSnapshot() {
+    return bytesSinceSnapshot;
+  }
+
+  boolean isSaving() {
+    return saving;
+  }
+
+  boolean isInstalling() {
+    return installing;
+  }
+
+  boolean needsSnapshot() {
+    if (installing || bytesSinceSnapshot == 0 || applier.getStateMachine().isStopped()) {
+      return false;
+    }
+    return bytesSinceSnapshot >= MAX_THRESHOLD_FACTOR * thresholdBytes
+        || (context.loop.getNowNs() >= earliestSnapshotNs
+            && hasRecentState()
+            && (bytesSinceSnapshot >= thresholdBytes
+                || context.store.needsSnapshot(group.getGroupId())));
+  }
+
+  /** Returns whether a snapshot without a replay would free at least half of the log. */
+  private boolean hasRecentState() {
+    return applier.getReplayBytes() <= bytesSinceSnapshot / 2;
+  }
+
+  /**
+   * Returns whether a stopped state machine has so much log that the replica must accept no more.
+   */
+  boolean isLogFull() {
+    return bytesSinceSnapshot > MAX_STOPPED_LOG_BYTES + MAX_THRESHOLD_FACTOR * thresholdBytes
+        && applier.getStateMachine().isStopped();
+  }
+
+  void saveSnapshot() {
+    if (!hasRecentState()) {
+      // The leaders have logged no checkpoint for too long.
+      applier.requireCommittedEntries();
+    } else if (prepareSnapshot()) {
+      Snapshot snapshot = createSnapshot();
+      recordSnapshot(snapshot.length());
+      saving = true;
+      context.store.saveSnapshot(group.getGroupId(), snapshot, () -> saving = false);
+    }
+  }
+
+  /** Precedes {@link #createSnapshot}. Returns false if the replica has no valid state. */
+  boolean prepareSnapshot() {
+    return applier.findRestorePoint() != null || applier.getStateMachine().prepareSnapshot();
+  }
+
+  /** Returns the state at {@link LogApplier#getResumeIndex}. */
+  Snapshot createSnapshot() {
+    long index = applier.getResumeIndex();
+    return createSnapshot(log.getPosition(index), log.getConfigurationAt(index));
+  }
+
+  /** Returns that state as a snapshot at {@code position}. */
+  Snapshot createSnapshot(LogPosition position, Configuration configuration) {
+    int expectedBytes = Math.max(snapshotBytes, applier.getStateBytes());
+    WireWriter output = new WireWriter(expectedBytes + expectedBytes / 8 + 1024);
+    configuration.write(output.writeByte(FORMAT_VERSION));
+    Checkpoint restorePoint = applier.findRestorePoint();
+    if (restorePoint != null) {
+      restorePoint.copyState(log, output);
+    } else {
+      applier.getStateMachine().writeSnapshot(output);
+    }
+    snapshotBytes = output.getLength();
+    return new Snapshot(position.index(), position.term(), output.getArray(), output.getLength());
+  }
+
+  /** Makes {@code snapshot} durable, then replaces the log and the state with it. */
+  void installSnapshot(Snapshot snapshot) {
+    replaceLog(
+        snapshot, state -> applier.getStateMachine().restoreSnapshot(snapshot.index(), state));
+  }
+
+  /**
+   * Makes {@code snapshot} durable, replaces the log with it, and passes the state machine's part
+   * of it to {@code callback}.
+   */
+  void replaceLog(Snapshot snapshot, Consumer<WireReader> callback) {
+    installing = true;
+    context.store.saveSnapshot(
+        group.getGroupId(),
+        snapshot,
+        () -> {
+          installing = false;
+          if (!group.isStopped()) {
+            callback.accept(resetLog(snapshot));
+            recordSnapshot(snapshot.length());
+            group.follower.setLeaderContactNs(Replica.NO_TIME);
+            group.commitUpTo(snapshot.index());
+            group.logInfo("installed a snapshot at index " + snapshot.index());
+          }
+        });
+  }
+
+  /** Moves the log to the end of {@code snapshot}, and returns the state machine's part of it. */
+  private WireReader resetLog(Snapshot snapshot) {
+    WireReader input = new WireReader(snapshot.data(), 0, snapshot.length());
+    GroupMetadata.requireVersion("group snapshot", input.readByte(), FORMAT_VERSION);
+    log.reset(new LogPosition(snapshot.term(), snapshot.index()), Configuration.read(input));
+    applier.resetTo(snapshot.index(), snapshot.length());
+    return input;
+  }
+
+  /**
+   * Sets the next snapshot's threshold. It grows with the state, which bounds the cost per logged
+   * byte, and is random, so that a group's replicas reach it at different times. At {@link
+   * #MAX_THRESHOLD_FACTOR} it must be twice the longest log that a checkpoint leaves to replay.
+   */
+  private void recordSnapshot(int length) {
+    snapshotBytes = length;
+    bytesSinceSnapshot = applier.getReplayBytes();
+    earliestSnapshotNs = context.loop.getNowNs() + INTERVAL_NS_PER_BYTE * length;
+    long minimumBytes = Math.max(context.limits.snapshotLogBytes(), 4L * length);
+    thresholdBytes = context.loop.getRandom().nextLong(minimumBytes, minimumBytes * 3 / 2);
+  }
+}
