@@ -94,10 +94,10 @@ final class BinaryEncoder implements FrameEncoder {
   }
 
   @Override
-  public boolean writeDelta(int linkId, RowTable table, int slot, long heldVersion) {
+  public boolean writeDelta(int linkId, RowColumns rows, int slot, long heldVersion) {
     int startLength = output.getLength();
     LinkFormat.writeLinkTag(output, LinkFormat.DELTA_ROW, linkId, previousLinkId);
-    boolean written = table.writeDelta(slot, heldVersion, output);
+    boolean written = rows.writeDelta(slot, heldVersion, output);
     if (written) {
       previousLinkId = linkId;
     } else {
@@ -108,11 +108,11 @@ final class BinaryEncoder implements FrameEncoder {
 
   @Override
   public void writeRow(int linkId, Copy copy) {
-    long[] row = copy.getRow();
+
     writeLinkTag(LinkFormat.FULL_ROW, linkId)
         .writeVarLong(copy.getVersion())
-        .writeVarLong(row.length);
-    LinkFormat.writeFields(output, row);
+        .writeVarLong(copy.table.rows.getRowLength(copy.slot));
+    copy.table.rows.writeFields(copy.slot, output);
   }
 
   @Override

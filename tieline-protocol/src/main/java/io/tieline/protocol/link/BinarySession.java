@@ -182,7 +182,14 @@ final class BinarySession implements ConnectionListener {
           request.background() ? StreamKind.BACKGROUND : StreamKind.forPriority(schema.priority());
       int linkId = request.linkId();
 
-      ActorAddress address = new ActorAddress(schema.name(), request.actorId());
+      if (request.partial() && !fromNode) {
+        throw new MalformedDataException(
+            "link " + linkId + " of a client names a partial aggregate");
+      }
+      ActorAddress address =
+          request.partial()
+              ? PartialAddress.createAddress(schema.name(), request.actorId())
+              : new ActorAddress(schema.name(), request.actorId());
       PublishedLink previous = linkId < links.length ? links[linkId] : null;
       if (previous == null || !previous.copy.address.equals(address)) {
         unsubscribe(linkId);
@@ -210,7 +217,11 @@ final class BinarySession implements ConnectionListener {
 
     private boolean isBudgeted(ActorAddress address) {
       ClusterSettings settings = cache.getMap().getSettings();
-      return !fromNode || settings.schemas().get(settings.findTypeIndex(address.type())).isSource();
+      return !fromNode
+          || settings
+              .schemas()
+              .get(settings.findTypeIndex(PartialAddress.getSchemaName(address)))
+              .isSource();
     }
 
     private boolean tryGrowLinks(int linkId) {

@@ -2,7 +2,6 @@ package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.runtime.EventLoop;
-import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -332,11 +331,6 @@ final class CopyTable extends ObservableRowTable {
   @Override
   public int readRow(int slot, long[] destination) {
     return rows.readRow(slot, destination);
-  }
-
-  @Override
-  public boolean writeDelta(int slot, long heldVersion, WireWriter output) {
-    return rows.writeDelta(slot, heldVersion, output);
   }
 
   @Override

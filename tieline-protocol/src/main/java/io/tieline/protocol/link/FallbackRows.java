@@ -5,7 +5,6 @@ import io.tieline.api.ActorSchema;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +42,7 @@ public final class FallbackRows {
   public static FallbackRows encodeRows(RowTable ownedTable, List<ActorAddress> views, long nowNs) {
     WireWriter output = new WireWriter();
     WireWriter payload = new WireWriter();
+    RowDelta fields = new RowDelta();
     long[] row = new long[RowLayout.MAX_LENGTH];
     for (ActorAddress view : views) {
       int slot = ownedTable.acquire(view);
@@ -53,7 +53,8 @@ public final class FallbackRows {
             .writeLong(ownedTable.getHistoryId())
             .writeVarLong(ownedTable.getVersion(slot))
             .writeVarLong(length);
-        LinkFormat.writeFields(payload, Arrays.copyOf(row, length));
+        fields.setFields(row, length);
+        fields.writeFields(payload);
         LinkFormat.writeProof(
             payload, ownedTable.getProof(ownedTable.getProofGroup(slot)).shiftTime(-nowNs));
         MapCodec.writeAddress(output, view).writeBytes(payload.toByteArray());
@@ -104,7 +105,7 @@ public final class FallbackRows {
     long[] row = new long[payload.readIndex(RowLayout.MAX_LENGTH + 1)];
     RowDelta fields = new RowDelta();
     fields.readFields(payload);
-    Arrays.setAll(row, fields::getDifference);
+    fields.addToRow(row);
     Proof proof =
         LinkFormat.readProof(payload)
             .convertTimes(offsetNs -> encodingTimeNs + ClockDrift.getLowerBound(offsetNs));

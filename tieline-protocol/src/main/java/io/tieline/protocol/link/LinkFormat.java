@@ -121,16 +121,4 @@ final class LinkFormat {
     return new Proof(
         timeNs, hasFeeds ? timeNs + readTime(input) : timeNs, hasFeeds, 0, reason, retention);
   }
-
-  /** Writes a bit mask of the fields that are not zero, then their values. */
-  static void writeFields(WireWriter output, long[] row) {
-    long mask = 0;
-    for (int index = 0; index < row.length; index++) {
-      mask |= (row[index] == 0 ? 0L : 1L) << index;
-    }
-    output.writeVarLong(mask);
-    for (; mask != 0; mask &= mask - 1) {
-      output.writeSignedVarLong(row[Long.numberOfTrailingZeros(mask)]);
-    }
-  }
 }

@@ -66,7 +66,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   private final int[] batchSlots = new int[BATCH_ROW_COUNT];
   private final int[] batchLengths = new int[BATCH_ROW_COUNT];
-  private final long[][] batchRows = new long[BATCH_ROW_COUNT][RowLayout.MAX_LENGTH];
+  private final long[][] batchRows = new long[BATCH_ROW_COUNT][PartialLayout.MAX_LENGTH];
 
   // By the owner's slot.
   private final BitSet acquiredSlots = new BitSet();

@@ -205,7 +205,7 @@ final class PublisherStream {
     }
     long version = table.rows.getVersion(link.slot);
     if (version > link.heldVersion) {
-      if (!encoder.writeDelta(link.id, table, link.slot, link.heldVersion)) {
+      if (!encoder.writeDelta(link.id, table.rows, link.slot, link.heldVersion)) {
         encoder.writeRow(link.id, link.copy);
       }
       link.heldVersion = version;

@@ -9,8 +9,8 @@ import java.util.Arrays;
  * and a sweep visits slots in ascending order, so a sweep reads a few arrays sequentially.
  *
  * <p>Each slot also has the encoded {@link RowDelta} from the last version that a consumer took,
- * its <i>base</i>. All links of the slot share it, and relays and the log pass its bytes on without
- * encoding them again. A consumer that holds another version needs the full row.
+ * its <i>base</i>. All links of the slot share it, and relays pass its bytes on without encoding
+ * them again. A consumer that holds another version needs the full row.
  */
 public final class RowColumns {
   /** A longer delta is not stored, because it saves little against the full row. */
@@ -21,7 +21,11 @@ public final class RowColumns {
 
   private final RowDelta computedDelta = new RowDelta();
   private final WireWriter encodedDelta = new WireWriter(2 * MAX_DELTA_BYTES);
+  private final long[] mergedDifferences = new long[PartialLayout.MAX_LENGTH];
+
+  /** A column may end after the last slot whose row reaches it, since few rows are partials. */
   private long[][] columns = {};
+
   private long[] versions = {};
 
   /** {@link Copy#NO_VERSION} for a slot without a delta. */
@@ -35,9 +39,6 @@ public final class RowColumns {
   private byte[] deltas = {};
 
   public void setCapacity(int slotCount) {
-    for (int field = 0; field < columns.length; field++) {
-      columns[field] = Arrays.copyOf(columns[field], slotCount);
-    }
     versions = Arrays.copyOf(versions, slotCount);
     baseVersions = Arrays.copyOf(baseVersions, slotCount);
     consumed = Arrays.copyOf(consumed, slotCount);
@@ -78,20 +79,22 @@ public final class RowColumns {
     setRow(slot, version, row, length, ALL_VALUES);
   }
 
-  /** Reads {@code row} only at the indexes in {@code changedMask}; no other value may differ. */
+  /** Of the first 64 values of {@code row}, only those in {@code changedMask} may differ. */
   void setRow(int slot, long version, long[] row, int length, long changedMask) {
     if (length != rowLengths[slot]) {
       setRowLength(slot, length);
     }
     RowDelta delta = computedDelta;
-    long mask = 0;
-    for (long bits = changedMask & ((1L << length) - 1); bits != 0; bits &= bits - 1) {
+    delta.count = 0;
+    for (long bits = changedMask & (-1L >>> Math.max(0, Long.SIZE - length));
+        bits != 0;
+        bits &= bits - 1) {
       int field = Long.numberOfTrailingZeros(bits);
-      long difference = row[field] - columns[field][slot];
-      delta.differences[field] = difference;
-      mask |= (difference | -difference) >>> (Long.SIZE - 1) << field;
+      delta.addDifference(field, row[field] - columns[field][slot]);
     }
-    delta.mask = mask;
+    for (int field = Long.SIZE; field < length; field++) {
+      delta.addDifference(field, row[field] - columns[field][slot]);
+    }
     delta.versionIncrement = version - versions[slot];
     addDifferences(slot, delta);
     encodeDelta(slot, delta);
@@ -100,7 +103,12 @@ public final class RowColumns {
   private void setRowLength(int slot, int length) {
     while (columns.length < length) {
       columns = Arrays.copyOf(columns, columns.length + 1);
-      columns[columns.length - 1] = new long[versions.length];
+      columns[columns.length - 1] = new long[0];
+    }
+    for (int field = 0; field < length; field++) {
+      if (columns[field].length <= slot) {
+        columns[field] = Arrays.copyOf(columns[field], Math.min(versions.length, 2 * slot + 1));
+      }
     }
     rowLengths[slot] = (byte) length;
     clearDelta(slot);
@@ -118,9 +126,8 @@ public final class RowColumns {
 
   private void addDifferences(int slot, RowDelta delta) {
     versions[slot] += delta.versionIncrement;
-    for (long mask = delta.mask; mask != 0; mask &= mask - 1) {
-      int field = Long.numberOfTrailingZeros(mask);
-      columns[field][slot] += delta.differences[field];
+    for (int position = 0; position < delta.count; position++) {
+      columns[delta.indexes[position]][slot] += delta.differences[position];
     }
   }
 
@@ -130,7 +137,12 @@ public final class RowColumns {
       if (baseVersions[slot] == Copy.NO_VERSION) {
         return;
       }
-      delta.addEncoded(new WireReader(deltas, slot * MAX_DELTA_BYTES, deltaLengths[slot]));
+      Arrays.fill(mergedDifferences, 0, rowLengths[slot], 0);
+      delta.addToRow(mergedDifferences);
+      delta.read(new WireReader(deltas, slot * MAX_DELTA_BYTES, deltaLengths[slot]));
+      delta.addToRow(mergedDifferences);
+      delta.setFields(mergedDifferences, rowLengths[slot]);
+      delta.versionIncrement = versions[slot] - baseVersions[slot];
     }
     delta.write(encodedDelta.reset());
     storeDelta(slot, delta, encodedDelta.getArray(), 0, encodedDelta.getLength());
@@ -145,8 +157,21 @@ public final class RowColumns {
     }
   }
 
-  /** See {@link RowTable#writeDelta}. */
-  public boolean writeDelta(int slot, long heldVersion, WireWriter output) {
+  /** Writes the row as its differences from zeros. */
+  void writeFields(int slot, WireWriter output) {
+    computedDelta.count = 0;
+    for (int field = 0; field < rowLengths[slot]; field++) {
+      computedDelta.addDifference(field, columns[field][slot]);
+    }
+    computedDelta.writeFields(output);
+  }
+
+  /**
+   * Writes the {@link RowDelta} since {@code heldVersion}, or returns false if the slot has another
+   * base. Either way the caller is expected to hold the present version next, so the next delta
+   * starts there.
+   */
+  boolean writeDelta(int slot, long heldVersion, WireWriter output) {
     consumed[slot] = true;
     if (heldVersion != baseVersions[slot] || heldVersion == Copy.NO_VERSION) {
       return false;

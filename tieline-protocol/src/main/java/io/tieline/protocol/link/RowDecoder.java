@@ -2,6 +2,7 @@ package io.tieline.protocol.link;
 
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowDecoder {
   private final RowDelta delta = new RowDelta();
-  private final long[] row = new long[RowLayout.MAX_LENGTH];
+  private final long[] row = new long[PartialLayout.MAX_LENGTH];
 
   void readDeltaRow(WireReader frame, @Nullable CopyTable table, int slot) {
     int offset = frame.getPosition();
@@ -26,13 +27,12 @@ final class RowDecoder {
 
   void readFullRow(WireReader frame, @Nullable CopyTable table, int slot) {
     long version = frame.readVarLong();
-    int length = frame.readIndex(RowLayout.MAX_LENGTH + 1);
+    int length = frame.readIndex(PartialLayout.MAX_LENGTH + 1);
     delta.readFields(frame);
     if (table != null && table.confirmedSlots.get(slot)) {
       checkRow(table, slot, version, length);
-      for (int field = 0; field < length; field++) {
-        row[field] = delta.getDifference(field);
-      }
+      Arrays.fill(row, 0, length, 0);
+      delta.addToRow(row);
       table.rows.setRow(slot, version, row, length);
       table.markChanged(slot);
     }
@@ -40,11 +40,13 @@ final class RowDecoder {
 
   private void checkRow(CopyTable table, int slot, long version, int length) {
     long heldVersion = table.rows.getVersion(slot);
-    if (version <= heldVersion || length < RowLayout.FIRST_FIELD || delta.mask >>> length != 0) {
+    if (version <= heldVersion
+        || length < RowLayout.FIRST_FIELD
+        || length < delta.getMinRowLength()) {
       throw new MalformedDataException(
           String.format(
-              "row of %s has version %d, %d fields and field mask %x, and version %d is held",
-              table.getCopy(slot).address, version, length, delta.mask, heldVersion));
+              "row of %s has version %d, %d values and changes to %d, and version %d is held",
+              table.getCopy(slot).address, version, length, delta.getMinRowLength(), heldVersion));
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.tieline.protocol.link;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.runtime.wire.WireWriter;
 
 /**
  * The committed rows of one partition, at its owner or in a cache of copies, with their proofs.
@@ -80,17 +79,6 @@ public interface RowTable {
    * Copies a present row, in {@link RowLayout}, into {@code destination} and returns its length.
    */
   int readRow(int slot, long[] destination);
-
-  /**
-   * Writes the change of a present row since {@code heldVersion}, in the encoding of {@link
-   * RowDelta}, if the table has that delta. Either way the caller is expected to hold the present
-   * version next, so the table's next delta starts there.
-   *
-   * @return false if nothing was written, and the caller needs {@link #readRow}
-   */
-  default boolean writeDelta(int slot, long heldVersion, WireWriter output) {
-    return false;
-  }
 
   /**
    * Returns the proof group of a present row: a small, dense number that is not reused while a slot

@@ -124,7 +124,7 @@ final class SubscriberChannel implements Upstream {
 
   private void queueSubscription(Copy copy) {
     ClusterSettings settings = cache.getMap().getSettings();
-    int typeIndex = settings.findTypeIndex(copy.address.type());
+    int typeIndex = settings.findTypeIndex(PartialAddress.getSchemaName(copy.address));
     if (typeIndex >= 0 && connection.dialer.isConnected()) {
       unsentCopiesByPriority.get(settings.schemas().get(typeIndex).priority().ordinal()).add(copy);
       connection.scheduleSend();
@@ -178,7 +178,8 @@ final class SubscriberChannel implements Upstream {
             new SubscriptionCodec.Subscription(
                 copy.slot,
                 lastSerial,
-                settings.findTypeIndex(copy.address.type()),
+                settings.findTypeIndex(PartialAddress.getSchemaName(copy.address)),
+                PartialAddress.isPartial(copy.address),
                 copy.address.id(),
                 copy.getHeldVersion(),
                 copy.background));

@@ -16,6 +16,7 @@ final class SubscriptionCodec {
       int linkId,
       int serial,
       int typeIndex,
+      boolean partial,
       String actorId,
       HeldVersion held,
       boolean background) {}
@@ -32,7 +33,10 @@ final class SubscriptionCodec {
     int sharedLength = mismatchIndex < 0 ? actorId.length : mismatchIndex;
     LinkFormat.writeLinkTag(output, LinkFormat.SUBSCRIBE, subscription.linkId(), previousLinkId)
         .writeSignedVarLong(subscription.serial() - previousSerial)
-        .writeVarLong(subscription.typeIndex() << 1 | (subscription.background() ? 1 : 0))
+        .writeVarLong(
+            subscription.typeIndex() << 2
+                | (subscription.partial() ? 2 : 0)
+                | (subscription.background() ? 1 : 0))
         .writeVarLong(sharedLength)
         .writeBytes(Arrays.copyOfRange(actorId, sharedLength, actorId.length))
         .writeSignedVarLong(subscription.held().version() - previousVersion)
@@ -44,21 +48,24 @@ final class SubscriptionCodec {
   Subscription readSubscription(WireReader input, long tag, int typeCount) {
     int linkId = LinkFormat.getLinkId(tag, previousLinkId);
     int serial = (previousSerial + (int) input.readSignedVarLong()) & Integer.MAX_VALUE;
-    int typeAndPace = input.readIndex(2L * typeCount);
+    int typeAndPace = input.readIndex(4L * typeCount);
+    boolean partial = (typeAndPace & 2) != 0;
+    int maxIdLength = partial ? PartialAddress.MAX_ID_LENGTH : LinkFormat.MAX_ID_LENGTH;
     int sharedLength = input.readIndex(previousActorId.length + 1);
     byte[] suffix = input.readBytes();
     byte[] actorId = Arrays.copyOf(previousActorId, sharedLength + suffix.length);
     System.arraycopy(suffix, 0, actorId, sharedLength, suffix.length);
     String id = new String(actorId, StandardCharsets.UTF_8);
-    if (id.length() > LinkFormat.MAX_ID_LENGTH) {
+    if (id.length() > maxIdLength) {
       throw new MalformedDataException(
-          "actor id has " + id.length() + " characters; the limit is " + LinkFormat.MAX_ID_LENGTH);
+          "actor id has " + id.length() + " characters; the limit is " + maxIdLength);
     }
     long heldVersion = previousVersion + input.readSignedVarLong();
     HeldVersion held =
         new HeldVersion(previousHistoryId + input.readSignedVarLong(), heldVersion, false);
     Subscription subscription =
-        new Subscription(linkId, serial, typeAndPace >>> 1, id, held, (typeAndPace & 1) != 0);
+        new Subscription(
+            linkId, serial, typeAndPace >>> 2, partial, id, held, (typeAndPace & 1) != 0);
     setPrevious(subscription, actorId);
     return subscription;
   }

@@ -7,9 +7,10 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowColumnsTest {
-  private static final int ROW_LENGTH = 6;
 
   private final WireWriter output = new WireWriter();
   private final RowDelta delta = new RowDelta();
@@ -22,7 +23,7 @@ class RowColumnsTest {
   }
 
   private static long[] readRow(RowColumns rows) {
-    long[] row = new long[RowLayout.MAX_LENGTH];
+    long[] row = new long[PartialLayout.MAX_LENGTH];
     return Arrays.copyOf(row, rows.readRow(0, row));
   }
 
@@ -43,17 +44,18 @@ class RowColumnsTest {
     return hasDelta;
   }
 
-  @Test
-  void relayedRowsEqualTheOriginalAtAnyPace() {
+  @ParameterizedTest
+  @ValueSource(ints = {6, 64, 101})
+  void relayedRowsEqualTheOriginalAtAnyPace(int rowLength) {
     SplittableRandom random = new SplittableRandom(1);
     RowColumns owner = createColumns();
     RowColumns relay = createColumns();
     RowColumns[] readers = {createColumns(), createColumns()};
-    long[] row = new long[ROW_LENGTH];
+    long[] row = new long[rowLength];
     int deltaCount = 0;
     for (long version = 1; version < 40_000; version += random.nextInt(1, 4)) {
-      row[random.nextInt(ROW_LENGTH)] += random.nextLong() >> random.nextInt(Long.SIZE);
-      owner.setRow(0, version, row, ROW_LENGTH);
+      row[random.nextInt(rowLength)] += random.nextLong() >> random.nextInt(Long.SIZE);
+      owner.setRow(0, version, row, rowLength);
       assertThat(readRow(owner)).isEqualTo(row);
       if (random.nextInt(2) == 0) {
         transferRow(owner, relay);

@@ -38,13 +38,20 @@ class SubscriptionCodecTest {
                 4_000_000,
                 Integer.MAX_VALUE,
                 2,
+                true,
                 "Té1",
                 new HeldVersion(HeldVersion.UNKNOWN_HISTORY, 1L << 52, false),
                 true),
             new Subscription(
-                0, 1, 0, "Tè1", new HeldVersion(Long.MAX_VALUE, Copy.NO_VERSION, false), false),
-            new Subscription(0, 2, 1, "Tè1", new HeldVersion(0, 0, false), false),
-            new Subscription(7, 3, 1, "T", new HeldVersion(7, 9, false), true));
+                0,
+                1,
+                0,
+                false,
+                "Tè1",
+                new HeldVersion(Long.MAX_VALUE, Copy.NO_VERSION, false),
+                false),
+            new Subscription(0, 2, 1, false, "Tè1", new HeldVersion(0, 0, false), false),
+            new Subscription(7, 3, 1, false, "T", new HeldVersion(7, 9, false), true));
     assertThat(decodeSubscriptions(encodeSubscriptions(subscriptions))).isEqualTo(subscriptions);
   }
 
@@ -54,7 +61,13 @@ class SubscriptionCodecTest {
         IntStream.range(10_000, 11_000)
             .mapToObj(id ->
                 new Subscription(
-                    id, id, 1, "T" + id, new HeldVersion(7, 5_000_000 + id % 40, false), false))
+                    id,
+                    id,
+                    1,
+                    false,
+                    "T" + id,
+                    new HeldVersion(7, 5_000_000 + id % 40, false),
+                    false))
             .toList();
     assertThat(encodeSubscriptions(subscriptions).length).isLessThan(9 * subscriptions.size());
   }
@@ -63,7 +76,7 @@ class SubscriptionCodecTest {
   void negativeLinkIdIsMalformed() {
     byte[] bytes =
         encodeSubscriptions(
-            List.of(new Subscription(-1, 1, 0, "T", new HeldVersion(0, 0, false), false)));
+            List.of(new Subscription(-1, 1, 0, false, "T", new HeldVersion(0, 0, false), false)));
     assertThatThrownBy(() -> decodeSubscriptions(bytes))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("link id -1");

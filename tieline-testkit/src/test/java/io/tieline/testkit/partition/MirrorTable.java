@@ -2,11 +2,10 @@ package io.tieline.testkit.partition;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.link.ObservableRowTable;
+import io.tieline.protocol.link.PartialLayout;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowColumns;
-import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.RowTable;
-import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,12 +34,16 @@ final class MirrorTable extends ObservableRowTable {
 
   /** Copies every acquired row, and the proofs, from the table of the partition's owner. */
   void copyFrom(RowTable owned) {
-    long[] row = new long[RowLayout.MAX_LENGTH];
+    long[] row = new long[PartialLayout.MAX_LENGTH];
     Map<Integer, Proof> ownedProofs = new HashMap<>();
     for (int slot = 0; slot < copies.size(); slot++) {
       Copy copy = copies.get(slot);
       if (copy.referenceCount > 0) {
+        // The slot stays acquired, so that the owner updates a partial incrementally.
         int ownedSlot = owned.acquire(copy.address);
+        if (owned.getState(ownedSlot) != State.PRESENT) {
+          continue;
+        }
         int proofGroup = owned.getProofGroup(ownedSlot);
         ownedProofs.computeIfAbsent(proofGroup, owned::getProof);
         if (owned.getVersion(ownedSlot) > getVersion(slot) || proofGroup != proofGroups[slot]) {
@@ -50,7 +53,6 @@ final class MirrorTable extends ObservableRowTable {
               Arrays.copyOf(row, owned.readRow(ownedSlot, row)),
               proofGroup);
         }
-        owned.release(ownedSlot);
       }
     }
     setProofs(ownedProofs);
@@ -112,11 +114,6 @@ final class MirrorTable extends ObservableRowTable {
   @Override
   public int readRow(int slot, long[] destination) {
     return rows.readRow(slot, destination);
-  }
-
-  @Override
-  public boolean writeDelta(int slot, long heldVersion, WireWriter output) {
-    return rows.writeDelta(slot, heldVersion, output);
   }
 
   @Override

@@ -11,9 +11,6 @@ import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget;
-import io.tieline.protocol.link.Proof;
-import io.tieline.protocol.link.RowLayout;
-import io.tieline.protocol.link.StaleReason;
 import io.tieline.runtime.wire.WireWriter;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -21,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -30,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures the engine alone, without sockets or disks. Not a test; see docs/development.md.
  *
- * <p>Arguments: {@code readings random|ordered|timestamps READINGS_PER_ROUND}, or {@code inputs
- * INPUT_COUNT CHANGED_PERCENT}. Each figure is thread CPU time, over the cycles after the warm-up:
- * the median for the owner, and the mean for the follower, which works in long runs.
+ * <p>Arguments: {@code readings random|ordered|timestamps READINGS_PER_ROUND}. Each figure is
+ * thread CPU time, over the cycles after the warm-up: the median for the owner, and the mean for
+ * the follower, which works in long runs.
  */
 final class PartitionBenchmark {
   /** One node of the default fleet holds six replicas of this size. */
@@ -43,7 +39,6 @@ final class PartitionBenchmark {
   private static final int WARM_UP_CYCLE_COUNT = 30;
   private static final long CYCLE_NS = 2_000_000_000L;
   private static final long MAX_ROUND_NS = 200_000_000;
-  private static final int SWEEPS_PER_CYCLE = 100;
 
   private static final IngestTarget.Callback EXPECT_SAVED =
       new IngestTarget.Callback() {
@@ -69,11 +64,7 @@ final class PartitionBenchmark {
 
   public static void main(String[] arguments) {
     PartitionBenchmark benchmark = new PartitionBenchmark();
-    String details =
-        arguments[0].equals("readings")
-            ? benchmark.measureReadings(arguments[1], Integer.parseInt(arguments[2]))
-            : benchmark.measureInputs(
-                Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+    String details = benchmark.measureReadings(arguments[1], Integer.parseInt(arguments[2]));
     System.out.printf(
         "%s: owner %.1f ns, follower %.1f ns; %s%n",
         String.join(" ", arguments),
@@ -169,67 +160,6 @@ final class PartitionBenchmark {
       events.addEvent(handle, 0, sequence, timestampMs, fields, 0);
     }
     return events;
-  }
-
-  /**
-   * A region whose inputs are all remote gets a sweep every 20 ms. The costs are per changed row.
-   */
-  private String measureInputs(int inputCount, int changedPercent) {
-    ScriptedCluster cluster = new ScriptedCluster(new GridApplication(), 2);
-    List<ViewDefinition> transformers =
-        IntStream.range(0, inputCount)
-            .mapToObj(index -> ScriptedCluster.createTransformer("T" + index, 0))
-            .toList();
-    ViewDefinition region =
-        ScriptedCluster.createView(
-            "region/R",
-            transformers.stream().map(view -> view.address().toString()).toArray(String[]::new));
-    cluster.cutPartitionIds.add(1);
-    cluster.define(List.of(List.of(region), transformers));
-    cluster.getPartition(0).defersFollower = true;
-    List<String> fields = cluster.settings.schemas().getLast().fields();
-    int powerIndex = RowLayout.FIRST_FIELD + fields.indexOf("power_w");
-    long[][] rows = new long[inputCount][RowLayout.FIRST_FIELD + fields.size()];
-    int changedCount = inputCount * changedPercent / 100;
-    long version = 0;
-    for (int cycle = 0; cycle < CYCLE_COUNT; cycle++) {
-      long ownerNs = 0;
-      for (int sweep = 0; sweep < SWEEPS_PER_CYCLE; sweep++) {
-        version++;
-        for (int slot = 0, remaining = changedCount; remaining > 0; slot++) {
-          if (random.nextInt(inputCount - slot) >= remaining) {
-            continue;
-          }
-          remaining--;
-          changeRow(rows[slot], fields);
-          cluster.getMirror(1).setRow(slot, version, rows[slot], 0);
-        }
-        long startNs = readCpuTimeNs();
-        cluster
-            .getMirror(1)
-            .setProofs(
-                Map.of(0, new Proof(cluster.loop.getNowNs(), 0, StaleReason.OWNER_UNREACHABLE)));
-        cluster.world.runFor(CYCLE_NS / SWEEPS_PER_CYCLE);
-        ownerNs += readCpuTimeNs() - startNs;
-      }
-      finishCycle(cluster, 1, ownerNs, changedCount * SWEEPS_PER_CYCLE);
-    }
-    checkPower(cluster, region, Arrays.stream(rows).mapToLong(row -> row[powerIndex]).sum());
-    return "%.2f ms per sweep at the owner; %.1f B of log per row"
-        .formatted(
-            getMedian(ownerCostsNs) * changedCount / 1e6,
-            (double) cluster.getPartition(0).countLogBytes() / (version * changedCount));
-  }
-
-  /** Changes a transformer's row as one reading does. */
-  private void changeRow(long[] row, List<String> fields) {
-    row[RowLayout.FIRST_FIELD + fields.indexOf("reading_count")]++;
-    row[RowLayout.FIRST_FIELD + fields.indexOf("energy_wh")]++;
-    row[RowLayout.FIRST_FIELD + fields.indexOf("power_w")] += random.nextInt(-500, 500);
-    int minimumIndex = RowLayout.FIRST_FIELD + fields.indexOf("min_voltage_mv");
-    if (row[minimumIndex] == 0 || random.nextInt(25) == 0) {
-      row[minimumIndex] = random.nextInt(222_000, 223_000);
-    }
   }
 
   /** Lets the followers apply the cycle's entries, in the order in which the owners did. */

@@ -11,8 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.Explanation.Kind;
+import io.tieline.protocol.link.PartialAddress;
+import io.tieline.protocol.link.PartialLayout;
 import io.tieline.protocol.link.Proof;
-import io.tieline.protocol.link.RowLayout;
 import io.tieline.protocol.link.StaleReason;
 import io.tieline.testkit.partition.ScriptedCluster.Read;
 import java.util.Arrays;
@@ -131,7 +132,10 @@ class RemoteInputTest {
     Explanation link = explain(0, "region/RA").causes().getFirst();
     assertThat(link)
         .extracting(Explanation::kind, Explanation::subject, Explanation::partitionId)
-        .containsExactly(Kind.LINK, "transformer/B", 1);
+        .containsExactly(
+            Kind.LINK,
+            new PartialAddress("region", "transformer", List.of("B")).encode().toString(),
+            1);
     assertThat(explain(1, link.subject()).causes())
         .singleElement()
         .extracting(Explanation::kind, Explanation::subject)
@@ -146,7 +150,7 @@ class RemoteInputTest {
   @ValueSource(booleans = {false, true})
   void rolledBackInputEndsEveryEarlierProof(boolean parentFailsOver) {
     MirrorTable mirror = cluster.getMirror(1);
-    long[] oldRow = new long[RowLayout.MAX_LENGTH];
+    long[] oldRow = new long[PartialLayout.MAX_LENGTH];
     oldRow = Arrays.copyOf(oldRow, mirror.readRow(0, oldRow));
     cluster.save(createReading("MB", 2, 4_000));
     cluster.runForMs(100);

@@ -254,6 +254,22 @@ class SilenceAndFeedTest {
   }
 
   @Test
+  void restoredFeedHasItsNewProofWhenASnapshotPublishesTheViews() {
+    runFeed("gateway", "M1", 100);
+    cluster.runForMs(3_000);
+    partition.stalled = true;
+    submitBacklog();
+    cluster.confirmFeed(0, "gateway");
+    cluster.runForMs(1);
+    int proposalCount = partition.getReplica().proposals.size();
+    submitBacklog();
+    partition.commitProposals(proposalCount);
+    partition.writeLeaderSnapshot();
+
+    assertThat(cluster.read("transformer/T1").status()).isEqualTo(FRESH);
+  }
+
+  @Test
   void feedNearTheTimeoutIsRestoredOnlyOnceItsProofsStopExpiring() {
     runFeed("gateway", "M1", 100);
     cluster.runForMs(1_200);

@@ -3,10 +3,12 @@ package io.tieline.engine.partition.explain;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.Explanation.Kind;
 import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.link.PartialAddress;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.control.ControlClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -73,14 +75,29 @@ public final class Explainer {
           callback);
     }
 
+    /** The owner of a partial explains the member that is furthest behind. */
+    private void followLink(Explanation link, Consumer<Explanation> callback) {
+      ActorAddress address = ActorAddress.parse(link.subject());
+      PartialAddress partial = Objects.requireNonNull(PartialAddress.decode(address));
+      String firstMember =
+          new ActorAddress(partial.memberType(), partial.memberIds().getFirst()).toString();
+      if (loop.getNowNs() >= deadlineNs || followedLinkCount++ >= MAX_FOLLOWED_LINK_COUNT) {
+        callback.accept(link.withSubject(firstMember));
+        return;
+      }
+      explainView(
+          address,
+          link.partitionId(),
+          input -> {
+            String member = input.subject().equals(link.subject()) ? firstMember : input.subject();
+            callback.accept(
+                link.withSubject(member).withCauses(List.of(input.withSubject(member))));
+          });
+    }
+
     private void followLinks(Explanation explanation, Consumer<Explanation> callback) {
-      if (explanation.kind() == Kind.LINK
-          && loop.getNowNs() < deadlineNs
-          && followedLinkCount++ < MAX_FOLLOWED_LINK_COUNT) {
-        explainView(
-            ActorAddress.parse(explanation.subject()),
-            explanation.partitionId(),
-            input -> callback.accept(explanation.withCauses(List.of(input))));
+      if (explanation.kind() == Kind.LINK) {
+        followLink(explanation, callback);
         return;
       }
       List<Explanation> causes = new ArrayList<>(explanation.causes());

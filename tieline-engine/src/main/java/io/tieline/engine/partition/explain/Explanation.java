@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * One finding, with the findings that cause it.
  *
- * @param subject a view's address; for {@link Kind#FEED}, the feed's name
+ * @param subject a view's address; for {@link Kind#FEED}, the feed's name. An owner gives a {@link
+ *     Kind#LINK} the address of a partial, which {@link Explainer} replaces by that of a member
  * @param partitionId the partition that the subject belongs to; -1 if unknown
  * @param ageMs the proven age of the subject; -1 without a proof
  * @param message a sentence for an operator; it can contain ids and names that users chose
@@ -48,6 +49,10 @@ public record Explanation(
 
   public Explanation withCauses(List<Explanation> newCauses) {
     return new Explanation(kind, subject, partitionId, status, ageMs, message, newCauses);
+  }
+
+  Explanation withSubject(String newSubject) {
+    return new Explanation(kind, newSubject, partitionId, status, ageMs, message, causes);
   }
 
   public WireWriter write(WireWriter output) {

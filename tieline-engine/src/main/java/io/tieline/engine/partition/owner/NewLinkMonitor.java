@@ -49,12 +49,7 @@ final class NewLinkMonitor {
     }
     recordReleases();
     WireWriter records = new WireWriter();
-    InputCodec codec = new InputCodec(views);
-    IntConsumer recordWriter =
-        view -> {
-          codec.addProven(view);
-          codec.writeBlock(records);
-        };
+    IntConsumer recordWriter = view -> InputCodec.writeProven(records, view);
     for (int view = views.findUnprovenView(0); view >= 0; view = views.findUnprovenView(view + 1)) {
       if (getProofNs(view) >= log.getStartNs()) {
         recordWriter.accept(view);

@@ -2,9 +2,11 @@ package io.tieline.engine.partition.owner;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
+import io.tieline.engine.partition.state.Combiner;
 import io.tieline.engine.partition.state.GraphObserver;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.protocol.link.ObservableRowTable;
+import io.tieline.protocol.link.PartialAddress;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     private int referenceCount;
     private int feedId;
     private ProofGroups.@Nullable Group sourceGroup;
+    private @Nullable OwnedPartial partial;
 
     Slot(ActorAddress address, int number, boolean source, int handle) {
       this.address = address;
@@ -44,6 +47,8 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   private final ActorGraph graph;
   private final ProofGroups groups;
   private final FeedMonitor feeds;
+  private final OwnerLog log;
+  private final Map<Combiner, OwnedPartial> partials = new HashMap<>();
   private final WithheldViews withheldViews;
   private final List<@Nullable Slot> slots = new ArrayList<>();
   private final IntArrayList freeNumbers = new IntArrayList();
@@ -56,6 +61,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds) {
     this.feeds = feeds;
+    this.log = log;
     withheldViews = new WithheldViews(log);
     this.graph = graph;
     this.groups = groups;
@@ -86,8 +92,22 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
       slotsBySource.put(handle, number);
     } else if (handle != NONE) {
       slotsByView[handle] = number;
+    } else {
+      openPartial(slot);
     }
     return slot;
+  }
+
+  private void openPartial(Slot slot) {
+    PartialAddress address = PartialAddress.decode(slot.address);
+    Combiner combiner =
+        address == null
+            ? null
+            : graph.getCombiners().openCombiner(address, () -> notifySlotChanged(slot.number));
+    if (combiner != null) {
+      slot.partial = new OwnedPartial(slot.number, combiner, groups);
+      partials.put(combiner, slot.partial);
+    }
   }
 
   @Override
@@ -104,6 +124,11 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     if (slot.sourceGroup != null) {
       groups.releaseGroup(slot.sourceGroup);
     }
+    if (slot.partial != null) {
+      graph.getCombiners().closeCombiner(slot.partial.combiner);
+      partials.remove(slot.partial.combiner);
+      slot.partial.close();
+    }
     slotsByAddress.remove(slot.address);
     slots.set(number, null);
     freeNumbers.addInt(number);
@@ -115,13 +140,19 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     if (view != NONE) {
       return withheldViews.containsView(view) ? State.PENDING : State.PRESENT;
     }
+    OwnedPartial partial = getSlot(number).partial;
+    if (partial != null) {
+      return partial.updateState(withheldViews, log);
+    }
     return getSlot(number).source ? State.PRESENT : State.GONE;
   }
 
   @Override
   public boolean hasRemoteInputs(int number) {
     int view = viewsBySlot.getInt(number);
-    return view != NONE && groups.getViewGroup(view).hasRemoteInputs();
+    return view != NONE
+        ? groups.getViewGroup(view).hasRemoteInputs()
+        : getSlot(number).partial != null;
   }
 
   @Override
@@ -135,14 +166,22 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     if (view != NONE) {
       return graph.getViews().getPublishedVersion(view);
     }
+    OwnedPartial partial = getSlot(number).partial;
+    if (partial != null) {
+      return Math.max(partial.combiner.getVersion(), graph.getHistory().getFirstVersion());
+    }
     return getSlot(number).source ? graph.getSources().getVersion(getSlot(number).handle) : 0;
   }
 
   @Override
   public int readRow(int number, long[] destination) {
     int view = viewsBySlot.getInt(number);
-    return view != NONE
-        ? graph.getViews().readPublishedRow(view, destination)
+    if (view != NONE) {
+      return graph.getViews().readPublishedRow(view, destination);
+    }
+    OwnedPartial partial = getSlot(number).partial;
+    return partial != null
+        ? partial.combiner.readRow(destination)
         : graph.readSourceRow(getSlot(number).handle, destination);
   }
 
@@ -153,6 +192,9 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
       return groups.getViewGroup(view).getNumber();
     }
     Slot slot = getSlot(number);
+    if (slot.partial != null) {
+      return slot.partial.getProofGroup();
+    }
     int feedId = graph.getSources().getFeedId(slot.handle);
     ProofGroups.Group oldGroup = slot.sourceGroup;
     if (oldGroup != null && feedId == slot.feedId) {
@@ -198,7 +240,8 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   /** Edits, snapshots and rules publish too. A row must never be read under its former group. */
   @Override
   public void onViewsPublished() {
-    groups.regroupViews(view -> onViewPublished(view, 0));
+    feeds.onViewsPublished();
+    groups.regroupViews(this::republishView);
     groups.renewProofs(groups.getOwnerProof());
   }
 
@@ -245,7 +288,24 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   }
 
   void publishExpiredViews() {
-    withheldViews.removeExpiredViews(view -> onViewPublished(view, 0));
+    withheldViews.removeExpiredViews(this::republishView);
+  }
+
+  /** Reports a change of the view's state or proof group. */
+  private void republishView(int view) {
+    onViewPublished(view, 0);
+    graph
+        .getCombiners()
+        .forEachCombiner(
+            view,
+            combiner -> {
+              // The table of a former term can still have combiners of the graph.
+              OwnedPartial partial = partials.get(combiner);
+              if (partial != null) {
+                partial.regrouped = true;
+                notifySlotChanged(partial.number);
+              }
+            });
   }
 
   private Slot getSlot(int number) {

@@ -82,6 +82,10 @@ final class OwnerLog {
     return proposeEntry(body.toBuffer());
   }
 
+  void logWarning(String message) {
+    loop.getLog().logWarning("partition " + replica.getGroupId() + ": " + message);
+  }
+
   void runBeforeNextRound(Runnable task) {
     replica.runBeforeNextRound(task);
   }

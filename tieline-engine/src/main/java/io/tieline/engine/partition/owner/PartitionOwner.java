@@ -112,7 +112,7 @@ public final class PartitionOwner implements IngestTarget {
         new FeedMonitor(log, graph.getFeeds(), loop.getRandom().nextLong(), inheritedMs, elapsedMs);
 
     feedRemovals = new FeedRemovals(log);
-    inputs = new RemoteInputs(log, graph.getViews(), rowTables, inheritedMs, this::onProgress);
+    inputs = new RemoteInputs(log, graph, rowTables, inheritedMs, this::onProgress);
     groups = new ProofGroups(graph, feeds, inputs);
     newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
     table = new OwnedRowTable(graph, log, groups, feeds);
@@ -320,7 +320,7 @@ public final class PartitionOwner implements IngestTarget {
       return;
     }
     ready |= tickIndex > 0 && log.isApplied(tickIndex);
-    feeds.onViewsPublished();
+
     inputs.onProgress();
     groups.renewProofs(createOwnerProof());
     newLinks.proposeProvenViews();

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Groups the rows of a partition by what their proofs depend on.
@@ -74,6 +75,13 @@ final class ProofGroups {
   Group acquireSourceGroup(int feedId) {
     scratch.clear();
     addFeed(feedId);
+    return acquireGroup();
+  }
+
+  /** Returns the group of a row that depends on all of {@code views}. The caller releases it. */
+  Group acquireUnionGroup(IntStream views) {
+    scratch.clear();
+    views.mapToObj(view -> groupsByView[view]).forEach(group -> scratch.or(group.dependencies));
     return acquireGroup();
   }
 

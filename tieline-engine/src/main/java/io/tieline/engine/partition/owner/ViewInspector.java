@@ -5,26 +5,45 @@ import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.Explanation.Kind;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.FeedTable.Feed;
+import io.tieline.engine.partition.state.Partial;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.engine.partition.state.ViewTable;
 import io.tieline.protocol.link.DegradedReason;
 import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.PartialAddress;
+import io.tieline.protocol.link.PartialLayout;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowLayout;
+import io.tieline.protocol.link.StaleReason;
 import io.tieline.protocol.link.ViewStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Answers one request for an explanation, from what the owner of one partition knows. */
 final class ViewInspector {
   private static final int MAX_EXAMPLE_COUNT = 5;
   private static final int MAX_LINK_COUNT = 32;
   private static final int MAX_DEPTH = 4;
+
+  private record InputCounts(long staleCount, long degradedCount) {
+    static final InputCounts NONE = new InputCounts(0, 0);
+
+    InputCounts add(InputCounts other) {
+      return new InputCounts(staleCount + other.staleCount, degradedCount + other.degradedCount);
+    }
+
+    @Override
+    public String toString() {
+      return staleCount + " stale and " + degradedCount + " degraded inputs";
+    }
+  }
 
   private final int partitionId;
   private final ActorGraph graph;
@@ -55,7 +74,9 @@ final class ViewInspector {
 
   Explanation explain(ActorAddress address) {
     int typeIndex = graph.getSettings().findTypeIndex(address.type());
-    int handle = graph.findHandle(typeIndex, address.id());
+    PartialAddress partial = PartialAddress.decode(address);
+    int handle =
+        partial == null ? graph.findHandle(typeIndex, address.id()) : findWorstMember(partial);
     if (handle < 0) {
       return Explanation.createFailure(
           Kind.NOT_FOUND,
@@ -71,7 +92,26 @@ final class ViewInspector {
           getAgeMs(groups.getOwnerProof().timeNs()),
           "no majority of partition " + partitionId + " has confirmed its owner recently");
     }
-    return graph.isSourceType(typeIndex) ? explainSource(address, handle) : explainView(handle, 0);
+    return partial == null && graph.isSourceType(typeIndex)
+        ? explainSource(address, handle)
+        : explainView(handle, 0);
+  }
+
+  private int findWorstMember(PartialAddress partial) {
+    List<Integer> members = Arrays.stream(views.findOwnedMembers(partial)).boxed().toList();
+    return Stream.concat(listNonFreshViews(members, true).stream(), members.stream())
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Lists the oldest first. A view that only silence degrades needs {@code listsDegraded}. */
+  private List<Integer> listNonFreshViews(List<Integer> candidates, boolean listsDegraded) {
+    return candidates.stream()
+        .filter(view -> isBehind(view) || (listsDegraded && views.isDegraded(view)))
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(view -> !isExpired(getProof(view).timeNs()))
+                .thenComparingLong(view -> getProof(view).feedTimeNs()))
+        .toList();
   }
 
   private Explanation explainSource(ActorAddress address, int handle) {
@@ -92,24 +132,22 @@ final class ViewInspector {
   private Explanation explainView(int view, int depth) {
     ViewNode node = views.getNode(view);
     boolean degraded = views.isDegraded(view);
-    List<Integer> nonFreshInputs =
-        node.inputs().stream()
-            .filter(input -> isBehind(input) || (degraded && views.isDegraded(input)))
-            .sorted(
-                Comparator.<Integer, Boolean>comparing(
-                        input -> !isExpired(getProof(input).timeNs()))
-                    .thenComparingLong(input -> getProof(input).feedTimeNs()))
-            .toList();
+    List<Integer> nonFreshInputs = listNonFreshViews(node.localInputs(), degraded);
+    long staleCount =
+        nonFreshInputs.stream()
+            .filter(input -> getFreshness(input).status() == ViewStatus.STALE)
+            .count();
+    InputCounts counts = new InputCounts(staleCount, nonFreshInputs.size() - staleCount);
     List<Explanation> causes = new ArrayList<>();
     addSourceCauses(node.address(), node.sources(), degraded, causes);
-    addLinkCauses(nonFreshInputs, causes);
+    counts = counts.add(addLinkCauses(view, degraded, causes));
     nonFreshInputs.stream()
-        .filter(input -> depth < MAX_DEPTH && !views.getNode(input).isRemote())
+        .filter(input -> depth < MAX_DEPTH)
         .limit(MAX_EXAMPLE_COUNT)
         .forEach(input -> causes.add(explainView(input, depth + 1)));
     String message = "at its owner";
-    if (!nonFreshInputs.isEmpty()) {
-      message += ", with " + describeInputs(nonFreshInputs) + " of " + node.inputs().size();
+    if (!counts.equals(InputCounts.NONE)) {
+      message += ", with " + counts + " of " + node.inputs().size();
     }
     if (views.hasMixedTopology(view)) {
       message += "; a topology change has not yet reached all of its inputs";
@@ -120,40 +158,48 @@ final class ViewInspector {
         .withCauses(causes);
   }
 
-  /**
-   * Adds a finding for each partition of non-fresh remote inputs, which names the oldest of them.
-   */
-  private void addLinkCauses(List<Integer> nonFreshInputs, List<Explanation> causes) {
-    Map<Integer, List<Integer>> inputsByPartition =
-        nonFreshInputs.stream()
-            .filter(input -> views.getNode(input).isRemote())
-            .collect(
-                Collectors.groupingBy(
-                    input -> views.getNode(input).remotePartitionId(),
-                    TreeMap::new,
-                    Collectors.toList()));
-    for (List<Integer> linked :
-        inputsByPartition.values().stream().limit(MAX_LINK_COUNT).toList()) {
-      ViewNode oldest = views.getNode(linked.getFirst());
-      Freshness freshness = getFreshness(linked.getFirst());
-      causes.add(
-          new Explanation(
-              Kind.LINK,
-              oldest.address().toString(),
-              oldest.remotePartitionId(),
-              freshness.status(),
-              freshness.ageMs(),
-              describeInputs(linked) + " on the link from partition " + oldest.remotePartitionId(),
-              List.of()));
+  /** Adds a finding for each partial with inputs that are not fresh, and counts those. */
+  private InputCounts addLinkCauses(int view, boolean degraded, List<Explanation> causes) {
+    InputCounts total = InputCounts.NONE;
+    int maxCauseCount = causes.size() + MAX_LINK_COUNT;
+    for (Partial partial : graph.getPartials().listPartials(view)) {
+      Proof proof = inputs.getPartialProof(partial);
+      InputCounts counts = countMembers(partial, proof, degraded);
+      total = total.add(counts);
+      if (!counts.equals(InputCounts.NONE) && causes.size() < maxCauseCount) {
+        boolean staleByFeed =
+            isExpired(proof.timeNs())
+                ? proof.reason() == StaleReason.FEED_BEHIND
+                : counts.staleCount() > 0;
+        causes.add(
+            new Explanation(
+                Kind.LINK,
+                partial.getAddress().toString(),
+                partial.getPartitionId(),
+                counts.staleCount() > 0 ? ViewStatus.STALE : ViewStatus.DEGRADED,
+                getAgeMs(staleByFeed ? proof.feedTimeNs() : proof.timeNs()),
+                counts + " on the link from partition " + partial.getPartitionId(),
+                List.of()));
+      }
     }
+    return total;
   }
 
-  private String describeInputs(List<Integer> nonFreshInputs) {
-    long staleCount =
-        nonFreshInputs.stream()
-            .filter(input -> getFreshness(input).status() == ViewStatus.STALE)
-            .count();
-    return staleCount + " stale and " + (nonFreshInputs.size() - staleCount) + " degraded inputs";
+  /**
+   * A time of {@code proof} that has expired counts as one member, until the row has the number.
+   */
+  private InputCounts countMembers(Partial partial, Proof proof, boolean countsDegraded) {
+    if (partial.getStatus() == Partial.Status.LINK_CUT) {
+      return new InputCounts(partial.getMemberCount(), 0);
+    }
+    long statusCounts = partial.getRowValue(PartialLayout.STATUS_COUNTS);
+    long staleCount = Math.max((int) statusCounts, isExpired(proof.timeNs()) ? 1 : 0);
+    boolean feedBehind = isExpired(proof.feedTimeNs());
+    return new InputCounts(
+        staleCount,
+        Math.max(
+            countsDegraded || feedBehind ? statusCounts >>> Integer.SIZE : 0,
+            feedBehind && staleCount == 0 ? 1 : 0));
   }
 
   private void addSourceCauses(
@@ -216,9 +262,7 @@ final class ViewInspector {
   }
 
   private Proof getProof(int view) {
-    return views.getNode(view).isRemote()
-        ? inputs.getInputProof(view)
-        : groups.getProof(groups.getViewGroup(view).getNumber());
+    return groups.getProof(groups.getViewGroup(view).getNumber());
   }
 
   /** Returns whether the view is stale, or degraded by a feed. */

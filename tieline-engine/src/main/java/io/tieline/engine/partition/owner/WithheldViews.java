@@ -28,6 +28,10 @@ final class WithheldViews {
     return views.get(view);
   }
 
+  boolean isEmpty() {
+    return views.isEmpty();
+  }
+
   void setWithheld(int view, boolean withheld) {
     views.set(view, withheld);
     if (withheld) {

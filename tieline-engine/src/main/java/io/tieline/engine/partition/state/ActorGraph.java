@@ -41,7 +41,8 @@ public final class ActorGraph {
   private final EventColumns scratch;
   private final EventApplier eventApplier;
   private final SourceCursor publishedSource;
-  private final InputCodec inputCodec;
+  private final PartialTable partials;
+  private final Combiners combiners = new Combiners(this);
   private @Nullable FailureGuard guard;
   private long topologyVersion;
   private VersionHistory history = new VersionHistory();
@@ -79,7 +80,7 @@ public final class ActorGraph {
     evaluator = new ViewEvaluator(this);
     appliedIndex = index;
     publishedSource = new SourceCursor(sources, types);
-    inputCodec = new InputCodec(views);
+    partials = new PartialTable(views);
     statuses = new SourceStatuses(this);
     eventApplier = new EventApplier(this, scratch);
   }
@@ -98,6 +99,10 @@ public final class ActorGraph {
     for (int view = 0; view < graph.views.getCount(); view++) {
       graph.views.topologyVersions[view] = topologyVersion;
       graph.views.setRowTopologyVersion(view, topologyVersion);
+    }
+    graph.partials.indexLinks();
+    graph.partials.listPartials().forEach(graph.partials::computeLocally);
+    for (int view = 0; view < graph.views.getCount(); view++) {
       graph.evaluator.initializeView(view, index);
     }
     graph.evaluator.onTopologyChanged();
@@ -157,6 +162,14 @@ public final class ActorGraph {
 
   public ViewTable getViews() {
     return views;
+  }
+
+  public PartialTable getPartials() {
+    return partials;
+  }
+
+  public Combiners getCombiners() {
+    return combiners;
   }
 
   public FeedTable getFeeds() {
@@ -299,7 +312,9 @@ public final class ActorGraph {
       observer.onSourceChanged(handle);
     }
     for (int view = 0; view < views.getCount(); view++) {
-      evaluator.markDirty(view, version);
+      if (!views.getNode(view).isRemote()) {
+        evaluator.markDirty(view, version);
+      }
     }
     publishViews();
   }
@@ -312,7 +327,8 @@ public final class ActorGraph {
     setClocks(input.readVarLong(), input.readVarLong());
     switch (type) {
       case EVENTS, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
-      case INPUTS, INPUTS_V1 -> inputCodec.applyBlocks(type, input, evaluator, version);
+      case INPUTS -> InputCodec.applyRecords(this, input, version);
+      case INPUTS_V1 -> Version1Inputs.applyBlocks(this, input, version);
       default -> statuses.applyFeedStatuses(input, version);
     }
     if (timeMs / SILENCE_RESOLUTION_MS != previousTimeMs / SILENCE_RESOLUTION_MS) {
@@ -376,9 +392,7 @@ public final class ActorGraph {
     graph.adaptRows();
     graph.evaluator.deriveAllViews();
     Arrays.fill(graph.views.silenceDeadlinesMs, 0);
-    if (changesSchemas) {
-      graph.views.requestRemoteRows();
-    }
+
     return graph;
   }
 
@@ -397,7 +411,7 @@ public final class ActorGraph {
     output.writeVarLong(timeMs).writeVarLong(wallClockMs);
     history.writeSnapshot(output.writeVarLong(appliedIndex));
     feeds.writeSnapshot(output);
-    new ViewTableCodec(views, types).writeSnapshot(output);
+    new ViewTableCodec(views, partials, types).writeSnapshot(output);
     sources.writeSnapshot(output);
   }
 
@@ -419,9 +433,11 @@ public final class ActorGraph {
       graph.history.restoreSnapshot(input);
     }
     graph.feeds.restoreSnapshot(input, formatVersion);
-    new ViewTableCodec(graph.views, graph.types).restoreSnapshot(input, formatVersion);
+    new ViewTableCodec(graph.views, graph.partials, graph.types)
+        .restoreSnapshot(input, formatVersion);
     graph.sources.restoreSnapshot(
         input, formatVersion, Objects.requireNonNullElse(replaced, graph).sources);
+
     graph.indexSources();
     return graph;
   }

@@ -8,6 +8,7 @@ import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -79,12 +80,16 @@ final class GraphEditor {
     editSources(edited, imports, version);
     edited.indexSources();
     edited.getFeeds().rejoinAllFeeds();
+    for (int view = 0; view < views.getCount(); view++) {
+      if (views.getNode(view).isRemote()) {
+        copyRemoteInput(view);
+      }
+    }
+    BitSet relinkedViews = edited.getPartials().continueFrom(graph.getPartials());
     Set<ActorAddress> unprovenViews = new HashSet<>(edit.unprovenViews());
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
-      if (node.isRemote()) {
-        copyRemoteInput(view);
-      } else {
+      if (!node.isRemote()) {
         copyDerivedFields(view, imports.get(node.address()));
         views.silenceDeadlinesMs[view] = 0;
         // The inputs of a view that arrives may be older here than its readers have seen.
@@ -95,11 +100,14 @@ final class GraphEditor {
             arrivesWithInputs || (oldView >= 0 && graph.getViews().arrivingViews.get(oldView)));
         views.unprovenViews.set(
             view,
-            arrivesWithInputs || unprovenViews.contains(node.address()) || hasUnprovenInput(node));
+            arrivesWithInputs
+                || unprovenViews.contains(node.address())
+                || relinkedViews.get(view)
+                || hasUnprovenInput(node));
       }
       edited.evaluator.initializeView(view, version);
     }
-    TopologyAgreement.updateViews(views, edited.evaluator, version);
+    TopologyAgreement.updateViews(edited, version);
     edited.statuses.markSilentSources(edited.getTimeMs(), version);
     edited.publishViews();
     return edited;
@@ -145,13 +153,8 @@ final class GraphEditor {
           views.working,
           views.getOffset(view) + ViewTable.STALE_COUNT,
           ViewTable.ROW - ViewTable.STALE_COUNT + views.getRowLength(view));
-      views.proofWallClocksMs[view] = oldViews.proofWallClocksMs[oldView];
     }
-    if (oldView >= 0 && oldViews.getNode(oldView).remotePartitionId() == node.remotePartitionId()) {
-      views.remoteVersions[view] = oldViews.remoteVersions[oldView];
-      views.historyIds[view] = oldViews.historyIds[oldView];
-      views.retentions[view] = oldViews.retentions[oldView];
-    } else {
+    if (oldView < 0 || oldViews.getNode(oldView).remotePartitionId() != node.remotePartitionId()) {
       views.setRowTopologyVersion(view, RowLayout.MIXED_TOPOLOGY);
     }
   }

@@ -58,7 +58,7 @@ final class InPlaceEditor {
     }
     edit.views().forEach(entry -> editView(entry, imports, version));
     changedViews.stream().forEach(view -> recomputeView(view, version));
-    TopologyAgreement.updateViews(views, graph.evaluator, version);
+    TopologyAgreement.updateViews(graph, version);
     graph.statuses.markSilentSources(graph.getTimeMs(), version);
     graph.publishViews();
   }

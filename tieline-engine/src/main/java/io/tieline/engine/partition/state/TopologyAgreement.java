@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.protocol.link.PartialLayout;
 import io.tieline.protocol.link.RowLayout;
 
 /**
@@ -11,7 +12,8 @@ final class TopologyAgreement {
   private TopologyAgreement() {}
 
   /** Updates every view, inputs first. Reads every link, so call it only after a change. */
-  static void updateViews(ViewTable views, ViewEvaluator evaluator, long version) {
+  static void updateViews(ActorGraph graph, long version) {
+    ViewTable views = graph.getViews();
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
       if (node.isRemote()) {
@@ -22,14 +24,22 @@ final class TopologyAgreement {
         int input = node.inputs().getInt(index);
         long inputVersion = views.getRowTopologyVersion(input);
         agrees &=
-            inputVersion != RowLayout.MIXED_TOPOLOGY
-                && Math.abs(inputVersion) == views.topologyVersions[input];
+            views.getNode(input).isRemote()
+                || (inputVersion != RowLayout.MIXED_TOPOLOGY
+                    && Math.abs(inputVersion) == views.topologyVersions[input]);
+      }
+      for (Partial partial : graph.getPartials().listPartials(view)) {
+        agrees &=
+            partial.row[PartialLayout.TOPOLOGY_DIGEST] != RowLayout.MIXED_TOPOLOGY
+                && partial.row[PartialLayout.TOPOLOGY_DIGEST]
+                    == Combiner.computeDigest(
+                        partial.members, member -> views.topologyVersions[member]);
       }
       int sign = views.arrivingViews.get(view) ? -1 : 1;
       long topologyVersion =
           agrees ? sign * views.topologyVersions[view] : RowLayout.MIXED_TOPOLOGY;
       if (views.getRowTopologyVersion(view) != topologyVersion) {
-        evaluator.markDirty(view, version);
+        graph.evaluator.markDirty(view, version);
         views.setRowTopologyVersion(view, topologyVersion);
       }
     }

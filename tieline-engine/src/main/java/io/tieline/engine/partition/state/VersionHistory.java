@@ -49,6 +49,11 @@ public final class VersionHistory {
     return id;
   }
 
+  /** Returns a version that no row of this history is below. */
+  public long getFirstVersion() {
+    return Math.max(1, firstVersion);
+  }
+
   /** Returns when a loss of committed entries was detected; 0 if none is unacknowledged. */
   public long getLossWallClockMs() {
     return lossWallClockMs;

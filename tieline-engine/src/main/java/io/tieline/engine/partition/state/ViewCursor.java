@@ -95,6 +95,28 @@ final class ViewCursor implements Accumulator {
     return this;
   }
 
+  /** Adds or retracts the contribution of a partial. */
+  void addPartial(int sign, Partial partial) {
+    this.sign = sign;
+    views.working[offset + ViewTable.STALE_COUNT] +=
+        partial.status == Partial.Status.FRESH ? 0 : sign;
+    for (int index = RowLayout.SOURCE_COUNT; index < RowLayout.FIRST_FIELD; index++) {
+      addToCount(index, sign * partial.row[index]);
+    }
+    for (long mask = layout.sumMask() & partial.getFieldMask(); mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      views.working[offset + FIRST_FIELD + field] += sign * partial.getContribution(field);
+    }
+    addExtremes(partial);
+  }
+
+  void addExtremes(Partial partial) {
+    for (long mask = extremeMask & partial.getFieldMask(); mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      addToInheritedExtreme(field, partial.getContribution(field));
+    }
+  }
+
   /** Adds the engine's counts of a linked view. */
   void addCounts(ViewInput input) {
     for (int index = RowLayout.SOURCE_COUNT; index < RowLayout.FIRST_FIELD; index++) {

@@ -141,29 +141,11 @@ final class ViewEvaluator {
     }
   }
 
-  /**
-   * Call this before changing the working row of a remote input. If it returns true, the row was
-   * retracted from its parents while it is in the cache, and {@link #finishInputChange} must follow
-   * the change. Otherwise the view is dirty, and is published later.
-   */
-  boolean startInputChange(int view, long version) {
-    if (suspended || views.isDirty(view) || !links.isRemote(view)) {
-      markDirty(view, version);
-      return false;
-    }
-    int versionOffset = views.getOffset(view) + ViewTable.VERSION;
-    views.working[versionOffset] = Math.max(views.working[versionOffset], version);
-    newInput.moveToWorkingRow(view);
-    retractFromParents(view, newInput);
-    return true;
-  }
-
-  /**
-   * Ends the change of a remote input. {@code oldRow} has the former values at the indexes in
-   * {@code changedMask}; both follow {@link RowLayout}.
-   */
-  void finishInputChange(int view, long changedMask, long[] oldRow) {
-    replaceInParents(view, changedMask, oldRow, 0);
+  /** Retracts a partial from its parent before it changes, or adds it afterward. */
+  void addPartial(int sign, Partial partial, long version) {
+    markDirty(partial.parent, version);
+    cursor.moveTo(partial.parent);
+    cursor.addPartial(sign, partial);
   }
 
   /** Retracts what {@code addInput} contributes. {@link #replaceInParents} must follow. */
@@ -199,8 +181,9 @@ final class ViewEvaluator {
 
   /** Accumulates every input of a view that has none accumulated yet. */
   void initializeView(int view, long version) {
-    markDirty(view, version);
+
     if (!views.getNode(view).isRemote()) {
+      markDirty(view, version);
       accumulateAllInputs(view);
       if (views.getNode(view).inputs().isEmpty()) {
         deriveFields();
@@ -229,6 +212,7 @@ final class ViewEvaluator {
       dirty.clear();
     }
     views.clearCopies();
+    graph.getCombiners().notifyListeners();
   }
 
   /** Returns the indexes in {@link RowLayout} whose values changed, as a bit mask. */
@@ -236,19 +220,18 @@ final class ViewEvaluator {
     long[] rows = views.working;
     int offset = views.getOffset(view);
     newInput.moveToWorkingRow(view);
-    if (!links.isRemote(view)) {
-      repairExtremes(view);
-      if (links.hasViewInputs(view)) {
-        deriveFields();
-      }
-      rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
-          cursor.getLayout().type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
+    repairExtremes(view);
+    if (links.hasViewInputs(view)) {
+      deriveFields();
     }
+    rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
+        cursor.getLayout().type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
     long[] oldRows = views.getPublishedRows(view);
     int oldOffset = views.getPublishedOffset(view) + ViewTable.ROW;
     long changedMask = views.compareRow(view, oldRows, oldOffset);
     retractFromParents(view, oldInput.moveToPublishedRow(view));
     replaceInParents(view, changedMask, oldRows, oldOffset);
+    graph.getCombiners().replaceMember(view, changedMask, oldInput, newInput);
     views.markClean(view);
     return changedMask;
   }
@@ -292,7 +275,8 @@ final class ViewEvaluator {
       type.addInput(scannedSource.moveTo(handles.getInt(index)), extremeAccumulator);
     }
     if (!node.inputs().isEmpty()) {
-      scanLinkedViews(node.inputs());
+      scanLinkedViews(node.localInputs());
+      graph.getPartials().listPartials(view).forEach(cursor::addExtremes);
     }
   }
 
@@ -316,8 +300,11 @@ final class ViewEvaluator {
       scannedSource.moveTo(node.sources().getInt(index));
       type.addInput(scannedSource, cursor.startSource(ADD, scannedSource));
     }
-    for (int index = 0; index < node.inputs().size(); index++) {
-      scannedInput.moveToPublishedRow(node.inputs().getInt(index));
+    for (Partial partial : graph.getPartials().listPartials(view)) {
+      cursor.addPartial(ADD, partial);
+    }
+    for (int index = 0; index < node.localInputs().size(); index++) {
+      scannedInput.moveToPublishedRow(node.localInputs().getInt(index));
       type.addInput(scannedInput, cursor.startView(ADD, scannedInput));
       cursor.addCounts(scannedInput);
       cursor.addInheritedFields(scannedInput, cursor.getLayout().fieldMask());

@@ -67,6 +67,10 @@ final class ViewInput implements Input {
     return rows[offset + ViewTable.STALE_COUNT] != 0;
   }
 
+  long getVersion() {
+    return rows[offset + ViewTable.VERSION];
+  }
+
   /** Returns the value at {@code index} in {@link RowLayout}. */
   long getRowValue(int index) {
     return rows[offset + ViewTable.ROW + index];

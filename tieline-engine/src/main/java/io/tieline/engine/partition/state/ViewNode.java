@@ -10,6 +10,7 @@ import org.agrona.collections.IntArrayList;
  * @param remotePartitionId the partition of a remote input; otherwise {@link #LOCAL}
  * @param sources the handles of the linked sources
  * @param inputs the indexes of the linked views, which all have lower type indexes
+ * @param localInputs those of {@code inputs} that this partition owns
  * @param parents the indexes of the views that link this one
  */
 public record ViewNode(
@@ -18,6 +19,7 @@ public record ViewNode(
     int remotePartitionId,
     IntArrayList sources,
     IntArrayList inputs,
+    IntArrayList localInputs,
     IntArrayList parents) {
   public static final int LOCAL = -1;
 
@@ -26,6 +28,7 @@ public record ViewNode(
         address,
         typeIndex,
         remotePartitionId,
+        new IntArrayList(),
         new IntArrayList(),
         new IntArrayList(),
         new IntArrayList());

@@ -3,7 +3,7 @@ package io.tieline.engine.partition.state;
 import static io.tieline.api.ActorSchema.NULL;
 
 import io.tieline.api.ActorAddress;
-import io.tieline.protocol.link.Retention;
+import io.tieline.protocol.link.PartialAddress;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -30,7 +30,10 @@ public final class ViewTable {
   /** While the view is dirty, one more than the offset of its copy; otherwise 0. */
   private static final int COPY = 2;
 
-  /** The number of direct inputs that are cut off; for a remote input, 1 if it is cut off. */
+  /**
+   * The number of local inputs and partials that are cut off; for a remote input, 1 if it is cut
+   * off.
+   */
   static final int STALE_COUNT = 3;
 
   /** The start of the row in {@link RowLayout}. */
@@ -45,18 +48,6 @@ public final class ViewTable {
 
   /** A lower bound on the owner time at which one of the view's sources becomes silent. */
   long[] silenceDeadlinesMs = new long[0];
-
-  /** The version of a remote input at its owner; 0 until a row has arrived. */
-  long[] remoteVersions = new long[0];
-
-  /** The wall-clock time of a stale remote input's last proof; 0 if unknown. */
-  long[] proofWallClocksMs = new long[0];
-
-  /** The history of a remote input's row, as far as its lineage is concerned. */
-  long[] historyIds = new long[0];
-
-  /** The ordinal of the {@link Retention} of a remote input's row. */
-  long[] retentions = new long[0];
 
   /** The topology version that defined a view; for a remote input, the one expected of its row. */
   long[] topologyVersions = new long[0];
@@ -164,28 +155,24 @@ public final class ViewTable {
         != 0;
   }
 
-  public long getRemoteVersion(int view) {
-    return remoteVersions[view];
+  /** Returns the indexes of the members of a partial that this partition owns. */
+  public int[] findOwnedMembers(PartialAddress address) {
+    return address.memberIds().stream()
+        .mapToInt(id -> findOwnedView(new ActorAddress(address.memberType(), id)))
+        .filter(view -> view >= 0)
+        .toArray();
   }
 
-  public long getHistoryId(int view) {
-    return historyIds[view];
+  /** Ends the view's wait for a proof of its new inputs, or else for one after its arrival. */
+  void markProven(int view) {
+    (unprovenViews.get(view) ? unprovenViews : arrivingViews).clear(view);
   }
 
-  public Retention getRetention(int view) {
-    return Retention.fromOrdinal((int) retentions[view]);
-  }
-
-  public long getProofWallClockMs(int view) {
-    return proofWallClocksMs[view];
-  }
-
-  /**
-   * Makes the next owner log each remote input's row again, because the logged one lacks appended
-   * fields.
-   */
-  void requestRemoteRows() {
-    Arrays.setAll(remoteVersions, view -> Math.max(0, remoteVersions[view] - 1));
+  /** Empties the row of a remote input, which a {@link Partial} has superseded. */
+  void clearRemoteRow(int view) {
+    Arrays.fill(working, view * stride, (view + 1) * stride, 0);
+    initializeRows(view, nodes.get(view));
+    setRowTopologyVersion(view, RowLayout.MIXED_TOPOLOGY);
   }
 
   int getOffset(int view) {
@@ -216,12 +203,6 @@ public final class ViewTable {
 
   public long getParameter(int view, int parameter) {
     return parameter < parameters.length ? parameters[parameter][view] : NULL;
-  }
-
-  /** Brings what a record of a remote input touches into the cache; see {@link RowLoader}. */
-  public void loadInput(int view) {
-    loader.loadRow(working, view * stride, stride);
-    loader.loadRow(remoteVersions, view, 1);
   }
 
   /** Brings what an event touches of its source's view into the cache. */
@@ -325,7 +306,7 @@ public final class ViewTable {
   private void readParameters(int view, WireReader input) {
     int parameterCount = input.readIndex(MAX_PARAMETER_COUNT + 1);
     while (parameters.length < parameterCount) {
-      long[] column = new long[remoteVersions.length];
+      long[] column = new long[topologyVersions.length];
       Arrays.fill(column, NULL);
       parameters = Arrays.copyOf(parameters, parameters.length + 1);
       parameters[parameters.length - 1] = column;
@@ -350,22 +331,23 @@ public final class ViewTable {
           node.address() + " links " + inputNode.address() + " twice");
     }
     node.inputs().addInt(input);
+    if (!inputNode.isRemote()) {
+      node.localInputs().addInt(input);
+    }
     inputNode.parents().addInt(view);
   }
 
   void ensureCapacity(int viewCount) {
-    if (viewCount <= remoteVersions.length) {
+    if (viewCount <= topologyVersions.length) {
       return;
     }
-    int capacity = Math.max(viewCount, remoteVersions.length + remoteVersions.length / 8);
+    int capacity = Math.max(viewCount, topologyVersions.length + topologyVersions.length / 8);
     working = Arrays.copyOf(working, Math.multiplyExact(capacity, stride));
 
     silenceDeadlinesMs = Arrays.copyOf(silenceDeadlinesMs, capacity);
-    remoteVersions = Arrays.copyOf(remoteVersions, capacity);
-    historyIds = Arrays.copyOf(historyIds, capacity);
-    retentions = Arrays.copyOf(retentions, capacity);
+
     topologyVersions = Arrays.copyOf(topologyVersions, capacity);
-    proofWallClocksMs = Arrays.copyOf(proofWallClocksMs, capacity);
+
     for (int parameter = 0; parameter < parameters.length; parameter++) {
       parameters[parameter] = Arrays.copyOf(parameters[parameter], capacity);
     }

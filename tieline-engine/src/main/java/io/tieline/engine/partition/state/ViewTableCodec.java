@@ -3,15 +3,12 @@ package io.tieline.engine.partition.state;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /** The part of a snapshot that holds a {@link ViewTable}. */
-record ViewTableCodec(ViewTable views, ActorTypes types) {
+record ViewTableCodec(ViewTable views, PartialTable partials, ActorTypes types) {
   /** {@link ViewTable#FIRST_FIELD} in a snapshot of format version 1. */
   private static final int VERSION_1_FIRST_FIELD = 6;
-
-  private static final int VERSION_1_COLUMN_COUNT = 4;
 
   /** Writes the table. Every view must be published. */
   void writeSnapshot(WireWriter output) {
@@ -29,11 +26,11 @@ record ViewTableCodec(ViewTable views, ActorTypes types) {
           node.inputs());
     }
     RowCodec.writeRows(output, views.working, count, views.stride);
-    for (long[] column : listColumns(PartitionState.SNAPSHOT_VERSION)) {
-      RowCodec.writeRows(output, column, count, 1);
-    }
+    RowCodec.writeRows(output, views.silenceDeadlinesMs, count, 1);
+    RowCodec.writeRows(output, views.topologyVersions, count, 1);
     output.writeBytes(views.unprovenViews.toByteArray());
     output.writeBytes(views.arrivingViews.toByteArray());
+    partials.listPartials().forEach(partial -> partial.writeState(output));
   }
 
   /** Fills an empty table. The caller restores the lists of sources. */
@@ -54,22 +51,24 @@ record ViewTableCodec(ViewTable views, ActorTypes types) {
         storedExtremeCapacity,
         formatVersion == 1 ? VERSION_1_FIRST_FIELD : ViewTable.FIRST_FIELD);
 
-    listColumns(formatVersion).forEach(column -> stored.readColumn(input, column));
+    stored.readColumn(input, views.silenceDeadlinesMs);
+    long[] proofWallClocksMs = new long[formatVersion == 1 ? count : 0];
+    if (formatVersion == 1) {
+      stored.readColumn(input, new long[count]); // The versions of the remote inputs.
+      stored.readColumn(input, proofWallClocksMs);
+    }
+    stored.readColumn(input, views.topologyVersions);
     views.unprovenViews.or(BitSet.valueOf(input.readBytes()));
     views.arrivingViews.or(BitSet.valueOf(input.readBytes()));
-  }
-
-  /** Returns the stored arrays that have one value for each view. */
-  private List<long[]> listColumns(int formatVersion) {
-    List<long[]> columns =
-        List.of(
-            views.silenceDeadlinesMs,
-            views.remoteVersions,
-            views.proofWallClocksMs,
-            views.topologyVersions,
-            views.historyIds,
-            views.retentions);
-    return formatVersion == 1 ? columns.subList(0, VERSION_1_COLUMN_COUNT) : columns;
+    partials.indexLinks();
+    for (Partial partial : partials.listPartials()) {
+      if (formatVersion == 1) {
+        partials.computeLocally(partial);
+        Version1Inputs.setProofTime(partial, view -> proofWallClocksMs[view]);
+      } else {
+        partial.readState(input);
+      }
+    }
   }
 
   private int computeVersion1ExtremeCapacity(SnapshotRows stored) {

@@ -1,0 +1,157 @@
+package io.tieline.engine.partition.owner;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.state.InputCodec;
+import io.tieline.engine.partition.state.Partial;
+import io.tieline.engine.partition.state.Partial.Status;
+import io.tieline.protocol.link.HeldVersion;
+import io.tieline.protocol.link.Proof;
+import io.tieline.protocol.link.Retention;
+import io.tieline.protocol.link.RowTable;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.function.LongSupplier;
+
+/** An owner's link to one partial of another partition. */
+final class InputLink {
+  final Partial partial;
+  final RowTable table;
+  final int slot;
+
+  /** The proof of the table's row at the last sweep, with the retention that the parent has. */
+  Proof proof;
+
+  /** When the table last reported progress. */
+  final LongSupplier updateNs;
+
+  /** Whether the table's row may differ from the logged one. */
+  boolean changed = true;
+
+  private final OwnerLog log;
+  private final long inheritedProofWallClockMs;
+
+  /**
+   * The slot whose proof expires only if all members are stale. If a member can be cut off alone,
+   * that is a partial without members, which has the proof of their owner.
+   */
+  private final int ownerSlot;
+
+  private final ProofTimeout ownTimeout = new ProofTimeout();
+  private final ProofTimeout ownerTimeout = new ProofTimeout();
+
+  /** The row has not changed its lineage after this time. */
+  private long lineageChangeNs;
+
+  InputLink(
+      OwnerLog log,
+      Partial partial,
+      RowTable table,
+      LongSupplier updateNs,
+      ActorAddress ownerAddress,
+      long inheritedProofWallClockMs) {
+    this.inheritedProofWallClockMs = inheritedProofWallClockMs;
+    this.log = log;
+    this.partial = partial;
+    this.table = table;
+    this.updateNs = updateNs;
+    proof = Proof.NONE.withRetention(partial.getRetention());
+    lineageChangeNs = log.getStartNs();
+    slot = table.acquire(partial.getAddress());
+    ownerSlot = table.acquire(ownerAddress);
+  }
+
+  /**
+   * Captures {@link #proof}, and writes the records that make the logged partial equal to the
+   * table's. The records of the previous call must be applied.
+   */
+  void writeChanges(WireWriter output, long[] scratchRow) {
+    Proof tableProof = findProof(slot);
+    boolean present =
+        table.getState(slot) == RowTable.State.PRESENT
+            && (!changed || writeRow(output, tableProof, scratchRow));
+    proof =
+        present
+            ? tableProof.withRetention(writeRetention(output, tableProof))
+            : Proof.NONE.withRetention(partial.getRetention());
+
+    Status logged = partial.getStatus();
+    boolean cut = ownTimeout.isExpired(proof, logged != Status.FRESH);
+    boolean linkCut =
+        ownerTimeout.isExpired(present ? findProof(ownerSlot) : proof, logged == Status.LINK_CUT);
+    Status cutStatus = linkCut ? Status.LINK_CUT : Status.INPUT_CUT;
+    if (!cut && logged != Status.FRESH) {
+      InputCodec.writeStatus(output, partial, Status.FRESH, 0);
+    } else if (cut && logged != cutStatus) {
+      InputCodec.writeStatus(
+          output,
+          partial,
+          cutStatus,
+          proof.hasTime() ? log.convertToWallClockMs(proof.timeNs()) : getLoggedProofWallClockMs());
+    }
+  }
+
+  long getLoggedProofWallClockMs() {
+    return partial.getStatus() == Status.FRESH
+        ? inheritedProofWallClockMs
+        : partial.getProofWallClockMs();
+  }
+
+  private Proof findProof(int tableSlot) {
+    return table.getState(tableSlot) == RowTable.State.PRESENT
+        ? table.getProof(table.getProofGroup(tableSlot))
+        : Proof.NONE;
+  }
+
+  /** Returns whether the table's row is logged once {@code output} is applied. */
+  private boolean writeRow(WireWriter output, Proof tableProof, long[] row) {
+    long version = table.getVersion(slot);
+    int length = table.readRow(slot, row);
+    if (version <= partial.getVersion() && partial.hasRow(row, length)) {
+      changed = false;
+      return true;
+    }
+    // The table is behind the log, or the logged row is of a lost history. Only a proof from
+    // after the logged row's time can show the latter, and then the table's row replaces it.
+    if (version <= partial.getVersion() && tableProof.timeNs() <= log.getStartNs()) {
+      return false;
+    }
+    InputCodec.writeRow(output, partial, version, row, length);
+    return true;
+  }
+
+  /**
+   * A row of another lineage may lack events that earlier proofs vouch for, until it has a proof
+   * from after all of those. The record is in the entry of the row, so every later owner has both.
+   */
+  private Retention writeRetention(WireWriter output, Proof tableProof) {
+    long historyId = table.getRowHistoryId(slot);
+    boolean lineageChanged = !HeldVersion.sharesLineage(historyId, partial.getHistoryId());
+    if (lineageChanged) {
+      lineageChangeNs = log.getNowNs();
+    }
+    boolean rolledBack =
+        lineageChanged
+            || (partial.getRetention() == Retention.NONE && tableProof.timeNs() <= lineageChangeNs);
+    Retention retention = rolledBack ? Retention.NONE : tableProof.retention();
+    if (lineageChanged || retention != partial.getRetention()) {
+      InputCodec.writeRetention(output, partial, historyId, retention);
+    }
+    return retention;
+  }
+
+  void close() {
+    table.release(slot);
+    table.release(ownerSlot);
+  }
+
+  /** Decides whether a proof has expired, also while it has no time. */
+  private final class ProofTimeout {
+    private long provenNs = Proof.NO_TIME;
+
+    /** Without a time, {@code loggedResult} stays until the last time or the link is too old. */
+    boolean isExpired(Proof current, boolean loggedResult) {
+      provenNs = current.hasTime() ? current.timeNs() : provenNs;
+      return log.isExpired(provenNs == Proof.NO_TIME ? log.getStartNs() : provenNs)
+          || (loggedResult && !current.hasTime());
+    }
+  }
+}
