@@ -65,7 +65,7 @@ public final class CsvTable {
       List<String> optionalNames,
       Consumer<String> ignoredListener)
       throws IOException {
-    lines = new LineReader(new InputStreamReader(input, StandardCharsets.UTF_8));
+    lines = new LineReader(input);
     names = Stream.concat(requiredNames.stream(), optionalNames.stream()).toList();
     header = Header.readHeader(lines, names, requiredNames.size());
     cellIndexes = header.cellIndexes;

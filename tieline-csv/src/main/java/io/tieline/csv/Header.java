@@ -1,5 +1,6 @@
 package io.tieline.csv;
 
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ final class Header {
   private static final int MAX_TITLE_COUNT = 200;
 
   final char separator;
-  final char[] text;
+  final byte[] text;
   final List<Title> titles;
 
   /** The cell index of each column, or -1. */
@@ -33,7 +34,7 @@ final class Header {
     this.requiredCount = requiredCount;
     this.titles = titles;
     separator = cells.getSeparator();
-    text = record.toCharArray();
+    text = record.getBytes(StandardCharsets.UTF_8);
     cellTexts = IntStream.range(0, cells.getCount()).mapToObj(cells::getText).toList();
     normalizedNames = cellTexts.stream().map(ColumnNames::normalizeName).toList();
     cellIndexes = names.stream().mapToInt(this::findCellIndex).toArray();

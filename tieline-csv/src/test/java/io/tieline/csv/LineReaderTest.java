@@ -1,5 +1,7 @@
 package io.tieline.csv;
 
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,9 +24,9 @@ class LineReaderTest {
       int maxChunkLength = random.nextBoolean() ? 3 : 10_000;
       LineReader reader =
           new LineReader(
-              new StringReader(text.toString()) {
+              new ByteArrayInputStream(text.toString().getBytes(StandardCharsets.UTF_8)) {
                 @Override
-                public int read(char[] buffer, int offset, int length) throws IOException {
+                public int read(byte[] buffer, int offset, int length) {
                   return super.read(
                       buffer, offset, Math.min(length, 1 + random.nextInt(maxChunkLength)));
                 }

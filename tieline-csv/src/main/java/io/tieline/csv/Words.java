@@ -1,0 +1,74 @@
+package io.tieline.csv;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Scans UTF-8 text eight bytes at a time. An array has {@link #SLACK_BYTES} after its text. */
+final class Words {
+  static final int SLACK_BYTES = Long.BYTES;
+
+  private static final long ONES = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Words() {}
+
+  /** Returns {@code text} in UTF-8, followed by {@link #SLACK_BYTES}. */
+  static byte[] encodeText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return Arrays.copyOf(bytes, bytes.length + SLACK_BYTES);
+  }
+
+  static long readWord(byte[] text, int index) {
+    return (long) LONG.get(text, index);
+  }
+
+  /** Returns the index of the first CR or LF from {@code fromIndex} on, or {@code limit}. */
+  static int findLineEnd(byte[] text, int fromIndex, int limit) {
+    for (int index = fromIndex; index < limit; index += Long.BYTES) {
+      long word = readWord(text, index);
+      long matches = matchByte(word, '\n') | matchByte(word, '\r');
+      if (matches != 0) {
+        return Math.min(limit, index + countBytesBefore(matches));
+      }
+    }
+    return limit;
+  }
+
+  /** Returns the first index of the ASCII {@code character} from {@code fromIndex} on, or {@code limit}. */
+  static int findCharacter(byte[] text, char character, int fromIndex, int limit) {
+    for (int index = fromIndex; index < limit; index += Long.BYTES) {
+      long matches = matchByte(readWord(text, index), character);
+      if (matches != 0) {
+        return Math.min(limit, index + countBytesBefore(matches));
+      }
+    }
+    return limit;
+  }
+
+  /** Returns the number of digits with which {@code word} starts. */
+  static int countDigits(long word) {
+    return countBytesBefore(((word + (0x7F - '9') * ONES) | (word - '0' * ONES)) & HIGH_BITS);
+  }
+
+  /** Returns the value of the first {@code count} bytes of {@code word}, which are 1 to 8 digits. */
+  static long parseDigits(long word, int count) {
+    long digits = (word & 0x0F * ONES) << (Long.SIZE - Byte.SIZE * count);
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long quadruples = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (quadruples * 10_000 + (quadruples >>> 32)) & 0xFFFFFFFFL;
+  }
+
+  /** Sets the high bit of the first byte that equals {@code character}, and of no earlier byte. */
+  private static long matchByte(long word, char character) {
+    long differences = word ^ character * ONES;
+    return (differences - ONES) & ~differences & HIGH_BITS;
+  }
+
+  private static int countBytesBefore(long matches) {
+    return Long.numberOfTrailingZeros(matches) >>> 3;
+  }
+}
