@@ -1,5 +1,7 @@
 package io.tieline.formats;
 
+import tools.jackson.core.sym.PropertyNameMatcher;
+import tools.jackson.core.util.Named;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
 import io.tieline.csv.ColumnNames;
@@ -23,6 +25,9 @@ public final class EventLayout {
   /** The index of each value by its name and its normalized name; the id's is the value count. */
   final Map<String, Integer> keyIndexes = new HashMap<>();
 
+  /** Finds the index of a key that is spelled as in the schema, without decoding it. */
+  final PropertyNameMatcher keyMatcher;
+
   public EventLayout(EventSchema schema) {
     this.schema = schema;
     validator = new EventValidator(schema);
@@ -33,7 +38,13 @@ public final class EventLayout {
             .toList();
     valueNames.forEach(name -> keyIndexes.put(name, keyIndexes.size()));
     keyIndexes.put(schema.idField(), valueNames.size());
+    keyMatcher = JsonEventReader.FACTORY.constructNameMatcher(
+        Stream.concat(valueNames.stream(), Stream.of(schema.idField())).map(Named::fromString).toList(), false);
     Map.copyOf(keyIndexes)
         .forEach((name, index) -> keyIndexes.putIfAbsent(ColumnNames.normalizeName(name), index));
   }
+
+  public int getFieldCount() {
+ return schema.fields().size();
+ }
 }

@@ -1,5 +1,6 @@
 package io.tieline.formats;
 
+import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
@@ -87,6 +88,19 @@ public abstract class EventReader {
     idLength = bytes.length;
   }
 
+  /** Like {@link #setId(String)}, without allocation for an ASCII id. */
+  final void setId(char[] text, int offset, int length) {
+    int count = 0;
+    for (; count < Math.min(length, idBytes.length) && text[offset + count] < 0x80; count++) {
+      idBytes[count] = (byte) text[offset + count];
+    }
+    if (count == length) {
+      idLength = length;
+    } else {
+      setId(new String(text, offset, length));
+    }
+  }
+
   final void setValue(int valueIndex, long value) {
     if (value == ActorSchema.NULL) {
       rejectEvent(valueNames.get(valueIndex) + " " + value + " is out of range");
@@ -158,6 +172,11 @@ public abstract class EventReader {
   public final long[] getFields() {
     System.arraycopy(values, FIRST_FIELD, fields, 0, fields.length);
     return fields;
+  }
+
+  /** Appends the event, which must be valid, to {@code buffer}. */
+  public final void copyEvent(EventBuffer buffer, long tag) {
+    buffer.addEvent(idBytes, idLength, values, tag);
   }
 
   /** Returns the line, counted from 1, on which the event starts. */

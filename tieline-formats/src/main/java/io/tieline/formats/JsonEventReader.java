@@ -1,5 +1,6 @@
 package io.tieline.formats;
 
+import tools.jackson.core.sym.PropertyNameMatcher;
 import io.tieline.csv.ColumnNames;
 import io.tieline.csv.CsvException;
 import io.tieline.runtime.ControlCharacters;
@@ -18,6 +19,7 @@ abstract class JsonEventReader extends EventReader {
   private static final BigDecimal MIN_VALUE = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_VALUE = BigDecimal.valueOf(Long.MAX_VALUE);
 
+  private final PropertyNameMatcher keyMatcher;
   private final Map<String, Integer> keyIndexes;
 
   /** Caches {@link #findKeyIndex} for the keys that are not spelled as in the schema. */
@@ -25,6 +27,7 @@ abstract class JsonEventReader extends EventReader {
 
   JsonEventReader(EventLayout layout) {
     super(layout);
+    keyMatcher = layout.keyMatcher;
     keyIndexes = layout.keyIndexes;
   }
 
@@ -36,9 +39,10 @@ abstract class JsonEventReader extends EventReader {
       return;
     }
     long seenKeys = 0;
-    for (String key; (key = parser.nextName()) != null; parser.skipChildren()) {
+    for (int match; (match = parser.nextNameMatch(keyMatcher)) != PropertyNameMatcher.MATCH_END_OBJECT; parser.skipChildren()) {
+      String key = parser.currentName();
       JsonToken token = parser.nextToken();
-      int index = findKeyIndex(key);
+      int index = match >= 0 ? match : findKeyIndex(key);
       if (index < 0) {
         continue;
       }
@@ -52,7 +56,7 @@ abstract class JsonEventReader extends EventReader {
       if (index < valueNames.size()) {
         parseValue(parser, index);
       } else if (token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT) {
-        setId(parser.getString());
+        setId(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
       } else {
         rejectEvent(key + " must be a string, got " + CsvException.quoteText(parser.getString()));
       }

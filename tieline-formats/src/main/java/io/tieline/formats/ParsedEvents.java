@@ -36,22 +36,14 @@ public final class ParsedEvents {
    * @throws MalformedInputException if the input as a whole cannot be read
    */
   public static ParsedEvents parse(
-      EventFormat format, InputStream input, EventSchema schema, EventBuffer buffer, int maxCount)
+      EventFormat format, InputStream input, EventLayout layout, EventBuffer buffer, int maxCount)
       throws IOException {
-    EventReader reader = format.openReader(input, new EventLayout(schema));
+    EventReader reader = format.openReader(input, layout);
     ParsedEvents events = new ParsedEvents(buffer, reader.getIgnoredNames());
     while (events.getCount() <= maxCount && reader.readEvent()) {
       String error = reader.getError();
       if (error == null) {
-        events.validEvents.addEvent(
-            reader.idBytes,
-            0,
-            reader.idLength,
-            reader.getGeneration(),
-            reader.getSequence(),
-            reader.getTimestampMs(),
-            reader.getFields(),
-            reader.getLineNumber());
+        reader.copyEvent(buffer, reader.getLineNumber());
       } else {
         events.invalidIndexes.addInt(events.getCount());
         events.invalidLineNumbers.addInt((int) reader.getLineNumber());

@@ -43,7 +43,7 @@ public final class EventBuffer {
   public void addEvent(
       String id, long generation, long sequence, long timestampMs, long[] fields, long tag) {
     byte[] bytes = normalizeId(id).getBytes(StandardCharsets.UTF_8);
-    addEvent(bytes, 0, bytes.length, generation, sequence, timestampMs, fields, tag);
+    addRow(addId(bytes, bytes.length), generation, sequence, timestampMs, fields, tag);
   }
 
   /**
@@ -64,39 +64,47 @@ public final class EventBuffer {
     return id;
   }
 
-  /** Adds an event whose source id is given as UTF-8. */
-  public void addEvent(
-      byte[] id,
-      int idOffset,
-      int idLength,
-      long generation,
-      long sequence,
-      long timestampMs,
-      long[] fields,
-      long tag) {
-    addRow(
-        ~((long) ids.getLength() << 32 | idLength), generation, sequence, timestampMs, fields, tag);
-    if (ids.getLength() + idLength > ids.getArray().length) {
-      growthListener.accept((long) ids.getArray().length + idLength);
-    }
-    ids.writeRaw(id, idOffset, idLength);
+  /**
+   * Adds an event whose source id is the first {@code idLength} bytes of {@code id}, in UTF-8.
+   *
+   * @param values the generation, the sequence, the timestamp and the fields
+   */
+  public void addEvent(byte[] id, int idLength, long[] values, long tag) {
+    int offset = startRow(addId(id, idLength), tag);
+    System.arraycopy(values, 0, rows, offset + GENERATION, rowLength - GENERATION);
   }
 
-  private void addRow(
-      long source, long generation, long sequence, long timestampMs, long[] fields, long tag) {
+  /** Returns the value for {@link #SOURCE}. */
+  private long addId(byte[] id, int idLength) {
+    int offset = ids.getLength();
+    if (offset + idLength > ids.getArray().length) {
+      growthListener.accept((long) ids.getArray().length + idLength);
+    }
+    ids.writeRaw(id, 0, idLength);
+    return ~((long) offset << 32 | idLength);
+  }
+
+  /** Returns the offset of the new row. */
+  private int startRow(long source, long tag) {
     int offset = count * rowLength;
     if (offset == rows.length) {
       reserveEvents(Math.max(16, 2 * count));
     }
     rows[offset + SOURCE] = source;
     rows[offset + TAG] = tag;
+    count++;
+    return offset;
+  }
+
+  private void addRow(
+      long source, long generation, long sequence, long timestampMs, long[] fields, long tag) {
+    int offset = startRow(source, tag);
     rows[offset + GENERATION] = generation;
     rows[offset + SEQUENCE] = sequence;
     rows[offset + TIMESTAMP] = timestampMs;
     for (int index = FIRST_FIELD; index < rowLength; index++) {
       rows[offset + index] = fields[index - FIRST_FIELD];
     }
-    count++;
   }
 
   /** {@code listener} gets the added bytes before each growth, and may throw to refuse it. */

@@ -102,14 +102,15 @@ public final class IngestStream {
     }
     long[] rows = events.getRows();
     long nowNs = router.loop.getNowNs();
+    int[] stagedSources = new int[Math.min(SourceTable.STAGE_COUNT, toIndex - fromIndex)];
     for (int index = fromIndex; index < toIndex; index++) {
-      if ((index - fromIndex) % SourceTable.PREFETCH_COUNT == 0) {
-        sources.prefetchSources(
-            events, index, Math.min(toIndex, index + SourceTable.PREFETCH_COUNT));
+      int stagedIndex = (index - fromIndex) % SourceTable.STAGE_COUNT;
+      if (stagedIndex == 0) {
+        sources.findSources(events, index, Math.min(toIndex - index, SourceTable.STAGE_COUNT), stagedSources);
       }
       int offset = index * (EventBuffer.FIRST_FIELD + fieldCount);
       long tag = tagWithIndex ? index : rows[offset + EventBuffer.TAG];
-      Admission admission = closed ? Admission.BUSY : offerEvent(events, offset, tag, nowNs);
+      Admission admission = closed ? Admission.BUSY : offerEvent(stagedSources[stagedIndex], events, offset, tag, nowNs);
       if (admission == Admission.BUSY) {
         return index;
       }
@@ -127,20 +128,16 @@ public final class IngestStream {
     return toIndex;
   }
 
-  private Admission offerEvent(EventBuffer events, int offset, long tag, long nowNs) {
+  private Admission offerEvent(int source, EventBuffer events, int offset, long tag, long nowNs) {
     long[] rows = events.getRows();
-    long reference = rows[offset + EventBuffer.SOURCE];
-    int idOffset = (int) (~reference >>> 32);
-    int idLength = (int) ~reference;
-    int source =
-        reference >= 0
-            ? (int) reference
-            : sources.findSource(events.getIdBytes(), idOffset, idLength);
-    if (reference >= 0 && !sources.isRegistered(source)) {
+    if (source == SourceTable.UNREGISTERED) {
       return Admission.UNREGISTERED;
     }
     long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
     if (route == SourceTable.NO_ROUTE) {
+      long idRange = ~rows[offset + EventBuffer.SOURCE];
+      int idOffset = (int) (idRange >>> 32);
+      int idLength = (int) idRange;
       Admission cached =
           source < 0 ? locator.checkUnknownCache(events.getIdBytes(), idOffset, idLength) : null;
       if (cached != null) {

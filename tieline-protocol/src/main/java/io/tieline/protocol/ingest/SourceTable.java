@@ -14,15 +14,23 @@ final class SourceTable {
   /** The route of a source that must be located. Others are {@code queueIndex << 32 | handle}. */
   static final long NO_ROUTE = -1;
 
-  static final int PREFETCH_COUNT = 64;
+  /** The source of an id that the table lacks. */
+  static final int ABSENT = -1;
+
+  /** The source of a number that {@link #registerSource} has not returned. */
+  static final int UNREGISTERED = -2;
+
+  static final int STAGE_COUNT = 64;
 
   /** The memory of an entry without its id. */
   private static final int ENTRY_BYTES = 30;
 
   private final long hashSeed;
-  private final int[] staged = new int[PREFETCH_COUNT];
+  private final int[] staged = new int[STAGE_COUNT];
+ private final int[] stagedIndexes = new int[STAGE_COUNT];
+ private final int[] stagedHashes = new int[STAGE_COUNT];
 
-  /** Keeps the compiler from removing the loads of {@link #prefetchSources}. */
+  /** Keeps the compiler from removing the loads of {@link #findSources}. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchChecksum;
 
@@ -70,7 +78,7 @@ final class SourceTable {
   }
 
   /** Returns whether {@link #registerSource} has returned {@code source}. */
-  boolean isRegistered(int source) {
+  private boolean isRegistered(int source) {
     return registeredCount == count ? source < count : registeredSources.get(source);
   }
 
@@ -94,9 +102,12 @@ final class SourceTable {
     return new String(idBytes, offset, idOffsets[source + 1] - offset, StandardCharsets.UTF_8);
   }
 
-  /** Returns the source's number, or -1. */
+  /** Returns the source's number, or {@link #ABSENT}. */
   int findSource(byte[] id, int offset, int length) {
-    int hash = computeHash(id, offset, length);
+    return findSource(computeHash(id, offset, length), id, offset, length);
+  }
+
+  private int findSource(int hash, byte[] id, int offset, int length) {
     for (int index = hash; slots[index = findSlotIndex(hash, index)] != 0; index++) {
       int source = (int) slots[index] - 1;
       if (Arrays.equals(
@@ -104,30 +115,36 @@ final class SourceTable {
         return source;
       }
     }
-    return -1;
+    return ABSENT;
   }
 
   /**
-   * Loads what {@link #findSource} and {@link #getRoute} will read for up to {@link
-   * #PREFETCH_COUNT} events. One look-up is a chain of four cache misses; in stages, the misses of
-   * different events overlap.
+   * Fills {@code sources} for up to {@link #STAGE_COUNT} events, each with a number,
+   * {@link #ABSENT} or {@link #UNREGISTERED}. One look-up is a chain of four cache misses; in stages, the misses of different events overlap.
    */
-  void prefetchSources(EventBuffer events, int fromIndex, int toIndex) {
+  void findSources(EventBuffer events, int fromIndex, int eventCount, int[] sources) {
     long[] rows = events.getRows();
+    byte[] ids = events.getIdBytes();
     int rowLength = EventBuffer.FIRST_FIELD + events.getFieldCount();
     int idCount = 0;
-    for (int index = fromIndex; index < toIndex; index++) {
-      long idRange = ~rows[index * rowLength + EventBuffer.SOURCE];
-      if (idRange >= 0) {
-        staged[idCount++] = computeHash(events.getIdBytes(), (int) (idRange >>> 32), (int) idRange);
+    long checksum = 0;
+    for (int index = 0; index < eventCount; index++) {
+      long reference = rows[(fromIndex + index) * rowLength + EventBuffer.SOURCE];
+      if (reference < 0) {
+        stagedIndexes[idCount] = index;
+        stagedHashes[idCount++] = computeHash(ids, (int) (~reference >>> 32), (int) ~reference);
+      } else if (isRegistered((int) reference)) {
+        sources[index] = (int) reference;
+        checksum += routes[(int) reference];
+      } else {
+        sources[index] = UNREGISTERED;
       }
     }
-    long checksum = 0;
     for (int index = 0; index < idCount; index++) {
-      checksum += slots[staged[index] & (slots.length - 1)];
+      checksum += slots[stagedHashes[index] & (slots.length - 1)];
     }
     for (int index = 0; index < idCount; index++) {
-      long slot = slots[findSlotIndex(staged[index], staged[index])];
+      long slot = slots[findSlotIndex(stagedHashes[index], stagedHashes[index])];
       staged[index] = Math.max(0, (int) slot - 1);
     }
     for (int index = 0; index < idCount; index++) {
@@ -136,6 +153,10 @@ final class SourceTable {
     }
     for (int index = 0; index < idCount; index++) {
       checksum += idBytes[Math.min(staged[index], idBytes.length - 1)];
+    }
+    for (int index = 0; index < idCount; index++) {
+      long idRange = ~rows[(fromIndex + stagedIndexes[index]) * rowLength + EventBuffer.SOURCE];
+      sources[stagedIndexes[index]] = findSource(stagedHashes[index], ids, (int) (idRange >>> 32), (int) idRange);
     }
     prefetchChecksum += checksum;
   }
@@ -155,7 +176,8 @@ final class SourceTable {
   /** Returns the source's number, and adds it without a route if it is new. */
   int addSource(String id) {
     byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    int source = findSource(bytes, 0, bytes.length);
+    int hash = computeHash(bytes, 0, bytes.length);
+    int source = findSource(hash, bytes, 0, bytes.length);
     if (source >= 0) {
       return source;
     }
@@ -163,7 +185,7 @@ final class SourceTable {
     System.arraycopy(bytes, 0, idBytes, idOffsets[count], bytes.length);
     idOffsets[count + 1] = idOffsets[count] + bytes.length;
     routes[count] = NO_ROUTE;
-    insertSlot((long) computeHash(bytes, 0, bytes.length) << 32 | (count + 1));
+    insertSlot((long) hash << 32 | (count + 1));
     return count++;
   }
 

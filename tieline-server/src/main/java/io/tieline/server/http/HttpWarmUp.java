@@ -1,5 +1,6 @@
 package io.tieline.server.http;
 
+import io.tieline.formats.EventLayout;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
@@ -101,7 +102,7 @@ final class HttpWarmUp {
                     .executeBlocking(
                         () ->
                             ParsedEvents.parse(
-                                format, body, EVENTS, new EventBuffer(1), EVENT_COUNT),
+                                format, body, new EventLayout(EVENTS), new EventBuffer(1), EVENT_COUNT),
                         false)
                     .compose(events ->
                         new IngestResponse(

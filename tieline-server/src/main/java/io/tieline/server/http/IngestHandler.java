@@ -1,5 +1,8 @@
 package io.tieline.server.http;
 
+import java.util.Map;
+import java.util.HashMap;
+import io.tieline.formats.EventLayout;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.csv.CsvException;
@@ -67,7 +70,7 @@ final class IngestHandler {
   private record Submission(
       int typeIndex,
       ActorSchema source,
-      EventSchema schema,
+      EventLayout layout,
       EventFormat format,
       String feed,
       boolean backfill,
@@ -77,6 +80,7 @@ final class IngestHandler {
   private final IngestRouter router;
   private final ServerMetrics metrics;
   private final long startupEndNs = NettyLoop.readClockNs() + STARTUP_DURATION_NS;
+  private final Map<EventSchema, EventLayout> layouts = new HashMap<>();
   private final BodyReader bodies = new BodyReader();
   private final EventBufferPool buffers = new EventBufferPool();
 
@@ -92,7 +96,7 @@ final class IngestHandler {
         request,
         body -> {
           long startNs = NettyLoop.readClockNs();
-          EventBuffer buffer = buffers.acquireBuffer(submission.schema().fields().size());
+          EventBuffer buffer = buffers.acquireBuffer(submission.layout().getFieldCount());
           Future<ParsedEvents> parsed =
               body.getLength() <= MAX_INLINE_BYTES
                   ? Future.succeededFuture(parseBody(submission, body, buffer))
@@ -137,7 +141,7 @@ final class IngestHandler {
         return new Submission(
             typeIndex,
             schemas.get(typeIndex),
-            schema,
+layouts.computeIfAbsent(schema, EventLayout::new),
             getFormat(request),
             feed,
             Parameters.getBoolean(request, "backfill"),
@@ -207,7 +211,7 @@ final class IngestHandler {
           ParsedEvents.parse(
               isHeartbeat ? EventFormat.JSON_LINES : submission.format(),
               body,
-              submission.schema(),
+              submission.layout(),
               buffer,
               MAX_EVENT_COUNT);
       if (events.getCount() > MAX_EVENT_COUNT) {
