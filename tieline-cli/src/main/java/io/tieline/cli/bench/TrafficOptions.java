@@ -1,5 +1,6 @@
 package io.tieline.cli.bench;
 
+import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.devtools.load.SequenceMode;
 import io.tieline.devtools.load.Shard;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,12 @@ final class TrafficOptions {
   @Option(
       names = "--gateways-per-site",
       paramLabel = "N",
-      description = "Feeds per site and shard, each with its own client (default: by rate).")
+      description = "Gateways per site and shard, each with its own client (default: by rate).")
   private int gatewaysPerSite;
+
+  @Option(names = "--feeds-per-gateway", paramLabel = "N", converter = PositiveIntegerConverter.class,
+      description = "Feeds in each gateway's Java client; neighbouring meters use different ones (default: 1).")
+  private int feedsPerGateway = 1;
 
   @Option(
       names = "--shard",
@@ -47,6 +52,10 @@ final class TrafficOptions {
   int getGatewaysPerSite() {
     return gatewaysPerSite;
   }
+
+  int getFeedsPerGateway() {
+ return feedsPerGateway;
+ }
 
   Shard getShard() {
     return Shard.parse(shard);

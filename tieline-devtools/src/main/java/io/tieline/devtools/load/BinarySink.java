@@ -15,7 +15,7 @@ final class BinarySink implements ReadingSink {
   private static final int MAX_PENDING_BACKFILL_COUNT = 60_000;
 
   private final TielineClient client;
-  private final EventWriter writer;
+  private final EventWriter[] writers;
   private final EventWriter backfillWriter;
   private final AtomicInteger pendingBackfillCount = new AtomicInteger();
   private final int[] sources;
@@ -23,14 +23,17 @@ final class BinarySink implements ReadingSink {
   BinarySink(
       ClusterAccess cluster,
       String site,
-      String feed,
+      String feed, int feedCount, 
       List<String> meterIds,
       ResultCounters counters)
       throws IOException, InterruptedException {
     client = cluster.connect(site);
     try {
       WriterOptions options = WriterOptions.forType(GridTypes.METER).withFeed(feed);
-      writer = client.openWriter(options.withListener(counters));
+      writers = new EventWriter[feedCount];
+      for (int index = 0; index < feedCount; index++) {
+        writers[index] = client.openWriter(options.withFeed(index == 0 ? feed : feed + "-" + index).withListener(counters));
+      }
       backfillWriter =
           client.openWriter(
               options
@@ -39,7 +42,7 @@ final class BinarySink implements ReadingSink {
                     pendingBackfillCount.decrementAndGet();
                     counters.onResult(tag, result);
                   }));
-      sources = writer.registerSources(meterIds);
+      sources = writers[0].registerSources(meterIds);
     } catch (InterruptedException | RuntimeException exception) {
       client.close();
       throw exception;
@@ -49,7 +52,7 @@ final class BinarySink implements ReadingSink {
   @Override
   public void writeReading(int meter, long sequence, long timestampMs, long[] fields, long tag)
       throws InterruptedException {
-    writer.write(sources[meter], 0, sequence, timestampMs, fields, tag);
+    writers[meter % writers.length].write(sources[meter], 0, sequence, timestampMs, fields, tag);
   }
 
   @Override
@@ -66,7 +69,12 @@ final class BinarySink implements ReadingSink {
 
   @Override
   public boolean flush(Duration timeout) throws InterruptedException {
-    return writer.flush(timeout) && backfillWriter.flush(timeout);
+    for (EventWriter writer : writers) {
+      if (!writer.flush(timeout)) {
+        return false;
+      }
+    }
+    return backfillWriter.flush(timeout);
   }
 
   @Override

@@ -90,7 +90,7 @@ final class Gateway implements AutoCloseable {
     EventFormat httpFormat = options.httpFormat();
     sink =
         httpFormat == null
-            ? new BinarySink(cluster, site, feed, meterIds, counters)
+            ? new BinarySink(cluster, site, feed, options.feedsPerGateway(), meterIds, counters)
             : new HttpSink(cluster, httpFormat, site, feed, meterIds, counters);
     numbered = options.sequenceMode() == SequenceMode.COUNTER;
     // Microseconds are above the counters of earlier runs.
