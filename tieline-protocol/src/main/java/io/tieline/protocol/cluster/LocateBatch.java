@@ -156,7 +156,7 @@ final class LocateBatch {
         return null;
       }
       int expectedLength = (encodedIds.getLength() / idCount + 1) * positions.length;
-      return LookupCodec.writeEncodedQuery(
+      return LookupCodec.writeQuery(
           new WireWriter(expectedLength).writeBoolean(confirming),
           typeIndex,
           encodedIds.getArray(),

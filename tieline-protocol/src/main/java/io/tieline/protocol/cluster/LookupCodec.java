@@ -55,12 +55,17 @@ public final class LookupCodec {
     return new String(input.getArray(), input.skipBytes(length), length, StandardCharsets.UTF_8);
   }
 
-  /** Reads the ids of a query, and checks their count before it allocates them. */
-  public static List<String> readIds(WireReader input) {
+  /** Reads the number of ids in a query, and checks it. */
+  public static int readIdCount(WireReader input) {
     int count = input.readVarInt();
     if (count == 0 || count > MAX_ID_COUNT) {
       throw new MalformedDataException("expected 1 to " + MAX_ID_COUNT + " ids, got " + count);
     }
+    return count;
+  }
+
+  public static List<String> readIds(WireReader input) {
+    int count = readIdCount(input);
     List<String> ids = new ArrayList<>(count);
     while (ids.size() < count) {
       ids.add(readId(input));
@@ -68,16 +73,12 @@ public final class LookupCodec {
     return ids;
   }
 
-  public static WireWriter writeQuery(WireWriter output, int typeIndex, List<String> ids) {
-    return output.writeVarLong(typeIndex).writeList(ids, WireWriter::writeString);
-  }
-
   /**
-   * Like {@link #writeQuery}, for the ids at {@code positions} of a sequence of encoded strings.
+   * Writes a query: the type index, and the list of the ids at {@code positions} of a sequence of encoded strings.
    *
    * @param idOffsets where each id starts in {@code encodedIds}, and where the last one ends
    */
-  static WireWriter writeEncodedQuery(
+  static WireWriter writeQuery(
       WireWriter output, int typeIndex, byte[] encodedIds, int[] idOffsets, int[] positions) {
     output.writeVarLong(typeIndex).writeVarLong(positions.length);
     for (int position : positions) {

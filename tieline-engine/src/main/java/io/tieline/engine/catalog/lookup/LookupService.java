@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.lookup;
 
+import io.tieline.engine.partition.state.ActorKey;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.catalog.ProofWaiter;
 import io.tieline.engine.partition.PartitionHost;
@@ -96,16 +97,16 @@ public final class LookupService {
     boolean confirming = request.readBoolean();
     int typeIndex = readTypeIndex(request);
     int requestBytes = request.getRemaining();
-    List<String> ids = LookupCodec.readIds(request);
-    Consumer<WireWriter> resultHandler = admitSearch(ids, requestBytes, reply);
+    ActorKey[] keys = ReplicaQueryServer.readKeys(typeIndex, request);
+    Consumer<WireWriter> resultHandler = admitSearch(keys.length, requestBytes, reply);
     if (resultHandler == null) {
       return;
     }
-    if (ids.size() > MAX_IMMEDIATE_ID_COUNT) {
-      queuedSearches.add(() -> startSearch(typeIndex, ids, confirming, resultHandler));
+    if (keys.length > MAX_IMMEDIATE_ID_COUNT) {
+      queuedSearches.add(() -> startSearch(typeIndex, keys, confirming, resultHandler));
       queueTimer.scheduleBy(peers.getLoop().getNowNs());
     } else {
-      startSearch(typeIndex, ids, confirming, resultHandler);
+      startSearch(typeIndex, keys, confirming, resultHandler);
     }
   }
 
@@ -113,7 +114,7 @@ public final class LookupService {
     int typeIndex = readTypeIndex(request);
     int requestBytes = request.getRemaining();
     List<String> ids = LookupCodec.readIds(request);
-    Consumer<WireWriter> resultHandler = admitSearch(ids, requestBytes, reply);
+    Consumer<WireWriter> resultHandler = admitSearch(ids.size(), requestBytes, reply);
     if (resultHandler == null) {
       return;
     }
@@ -133,9 +134,9 @@ public final class LookupService {
 
   /** Returns the handler that ends the search, or null after refusing it for lack of memory. */
   private @Nullable Consumer<WireWriter> admitSearch(
-      List<String> ids, int requestBytes, ControlCallback reply) {
-    long searchBytes = requestBytes + (long) ID_OVERHEAD_BYTES * ids.size();
-    boolean bulk = ids.size() > MAX_IMMEDIATE_ID_COUNT;
+      int idCount, int requestBytes, ControlCallback reply) {
+    long searchBytes = requestBytes + (long) ID_OVERHEAD_BYTES * idCount;
+    boolean bulk = idCount > MAX_IMMEDIATE_ID_COUNT;
     long maxBytes = HeapShare.LOOKUPS.computeBytes(peers.getLoop().getMaxHeapBytes());
     if (openSearchCount >= (bulk ? MAX_BULK_SEARCH_COUNT : MAX_SEARCH_COUNT)
         || openSearchBytes + searchBytes > (bulk ? maxBytes / 4 * 3 : maxBytes)) {
@@ -167,12 +168,12 @@ public final class LookupService {
   }
 
   private void startSearch(
-      int typeIndex, List<String> ids, boolean confirming, Consumer<WireWriter> resultHandler) {
+      int typeIndex, ActorKey[] keys, boolean confirming, Consumer<WireWriter> resultHandler) {
     SiteMap site = Objects.requireNonNull(directory.getOwnSite());
     SiteSearch search =
-        new SiteSearch(peers, fanOutQueue, site, typeIndex, ids, confirming, resultHandler);
+        new SiteSearch(peers, fanOutQueue, site, typeIndex, keys, confirming, resultHandler);
     // The confirmed version lets a router cache the unknown ids of a bulk look-up.
-    if (confirming && (index.getShardCount() > 0 || ids.size() > MAX_IMMEDIATE_ID_COUNT)) {
+    if (confirming && (index.getShardCount() > 0 || keys.length > MAX_IMMEDIATE_ID_COUNT)) {
       searchAfterCatalogCheck(site, search);
     } else {
       searchIndexOrPartitions(search);

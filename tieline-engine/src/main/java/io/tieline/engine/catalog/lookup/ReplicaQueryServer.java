@@ -66,8 +66,16 @@ final class ReplicaQueryServer {
         HASH_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::listHashes));
   }
 
-  static ActorKey[] createKeys(int typeIndex, List<String> ids) {
-    return ids.stream().map(id -> new ActorKey(typeIndex, id)).toArray(ActorKey[]::new);
+  /** Reads the ids that end a query, without decoding them. */
+  static ActorKey[] readKeys(int typeIndex, WireReader input) {
+    ActorKey[] keys = new ActorKey[LookupCodec.readIdCount(input)];
+    byte[] bytes = input.readRaw(input.getRemaining());
+    WireReader ids = new WireReader(bytes);
+    for (int position = 0; position < keys.length; position++) {
+      int length = ids.readIndex(LookupCodec.MAX_ID_BYTES + 1);
+      keys[position] = new ActorKey(typeIndex, bytes, ids.skipBytes(length), length);
+    }
+    return keys;
   }
 
   /** Fills in the locations of those {@code keys} that have none yet and are in the partition. */
@@ -142,7 +150,7 @@ final class ReplicaQueryServer {
 
   private void findIds(Map<Integer, ActorIndex> indexes, WireReader arguments, WireWriter result) {
     int typeIndex = arguments.readIndex(countTypes());
-    ActorKey[] keys = createKeys(typeIndex, arguments.readList(WireReader::readString));
+    ActorKey[] keys = readKeys(typeIndex, arguments);
     long[] locations = new long[keys.length];
     Arrays.fill(locations, Directory.UNKNOWN);
     indexes.forEach((partitionId, index) -> findLocations(partitionId, index, keys, locations));

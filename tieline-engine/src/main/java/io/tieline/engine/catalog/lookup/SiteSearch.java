@@ -37,7 +37,7 @@ final class SiteSearch {
   private final SitePeers peers;
   private final SiteMap site;
   private final int typeIndex;
-  private final List<String> ids;
+  private final ActorKey[] keys;
   private final boolean confirming;
   private final Consumer<WireWriter> resultHandler;
   private final long[] locations;
@@ -62,17 +62,17 @@ final class SiteSearch {
       FanOutQueue fanOutQueue,
       SiteMap site,
       int typeIndex,
-      List<String> ids,
+      ActorKey[] keys,
       boolean confirming,
       Consumer<WireWriter> resultHandler) {
     this.peers = peers;
     this.fanOutQueue = fanOutQueue;
     this.site = site;
     this.typeIndex = typeIndex;
-    this.ids = ids;
+    this.keys = keys;
     this.confirming = confirming;
     this.resultHandler = resultHandler;
-    locations = new long[ids.size()];
+    locations = new long[keys.length];
     Arrays.fill(locations, Directory.UNKNOWN);
   }
 
@@ -83,7 +83,6 @@ final class SiteSearch {
 
   /** Reads the replicas in {@code host}, and asks every other partition for the remaining ids. */
   void searchPartitions(PartitionHost host) {
-    ActorKey[] keys = ReplicaQueryServer.createKeys(typeIndex, ids);
     for (PartitionInfo partition : site.partitions()) {
       ActorIndex index = confirming ? null : host.findOwnedActorIndex(partition.id());
       if (index == null) {
@@ -98,15 +97,15 @@ final class SiteSearch {
   /** Asks {@code index}, which must have shards, and then the partitions that it names. */
   void searchIndex(IdIndex index) {
     Map<Integer, ShardQuery> queries = new TreeMap<>();
-    for (int position = 0; position < ids.size(); position++) {
-      long hash = IndexLayout.hashId(typeIndex, ids.get(position));
+    for (int position = 0; position < keys.length; position++) {
+      long hash = IndexLayout.hashId(typeIndex, keys[position].getId());
       ShardQuery query =
           queries.computeIfAbsent(
               IndexLayout.getShard(hash, index.getShardCount()), shard -> new ShardQuery());
       query.positions.addInt(position);
       query.hashes.addLong(hash);
     }
-    unhintedPositions.set(0, ids.size());
+    unhintedPositions.set(0, keys.length);
     openShardCount = queries.size();
     queries.forEach((shard, query) -> index.getChannel(shard).requestHints(query));
   }
@@ -155,13 +154,13 @@ final class SiteSearch {
   private void startReplicaQuery() {
     deadlineNs = peers.getLoop().getNowNs() + MAX_DURATION_NS;
     if (IndexLayout.countShards(site) == 0) {
-      queryReplicas(selectUnhintedStep(ids.size()), this::sendReply);
+      queryReplicas(selectUnhintedStep(keys.length), this::sendReply);
     } else if (unhintedPositions.isEmpty()
         && uncoveredPartitions.isEmpty()
         && hintedPositions.size() <= FanOutQueue.MAX_UNQUEUED_PARTITION_COUNT) {
       queryReplicas(selectStep(), this::sendReply);
     } else {
-      fanOutQueue.addSearch(this::runStep, ids.size() <= MAX_STEP_ID_COUNT);
+      fanOutQueue.addSearch(this::runStep, keys.length <= MAX_STEP_ID_COUNT);
     }
   }
 
@@ -196,7 +195,7 @@ final class SiteSearch {
   private Map<Integer, BitSet> selectUnhintedStep(int maxCount) {
     BitSet forUncovered = new BitSet();
     BitSet forAll = new BitSet();
-    for (int count = 0; count < maxCount && nextPosition < ids.size(); nextPosition++) {
+    for (int count = 0; count < maxCount && nextPosition < keys.length; nextPosition++) {
       boolean unhinted = unhintedPositions.get(nextPosition);
       if (locations[nextPosition] < 0 && (unhinted || !uncoveredPartitions.isEmpty())) {
         forUncovered.set(nextPosition);
@@ -223,8 +222,10 @@ final class SiteSearch {
               BitSet selected = new BitSet();
               partitionIds.forEach(partitionId -> selected.or(step.get(partitionId)));
               int[] positions = selected.stream().toArray();
-              LookupCodec.writeQuery(
-                  output, typeIndex, Arrays.stream(positions).mapToObj(ids::get).toList());
+output.writeVarLong(typeIndex).writeVarLong(positions.length);
+for (int position : positions) {
+ keys[position].writeId(output);
+}
               return (covered, result) ->
                   LookupCodec.readMatches(
                       result,

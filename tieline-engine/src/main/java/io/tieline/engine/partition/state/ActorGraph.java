@@ -239,7 +239,7 @@ public final class ActorGraph {
     }
     return types.isSource(typeIndex)
         ? sources.findHandle(key)
-        : views.findOwnedView(new ActorAddress(types.getSchema(typeIndex).name(), key.id));
+        : views.findOwnedView(new ActorAddress(types.getSchema(typeIndex).name(), key.getId()));
   }
 
   int findHandle(ActorAddress address) {

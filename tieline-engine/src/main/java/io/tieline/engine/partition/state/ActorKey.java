@@ -1,19 +1,40 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.runtime.wire.WireWriter;
 import io.tieline.runtime.wire.IdHash;
 import java.nio.charset.StandardCharsets;
 
 /** An actor's type and id, encoded and hashed once for look-ups in many partitions. */
 public final class ActorKey {
   final int typeIndex;
-  final String id;
-  final byte[] idBytes;
+  final byte[] bytes;
+  final int offset;
+  final int length;
   final long hash;
 
   public ActorKey(int typeIndex, String id) {
+    this(typeIndex, id.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private ActorKey(int typeIndex, byte[] id) {
+    this(typeIndex, id, 0, id.length);
+  }
+
+  /** Creates a key whose id is a range of {@code bytes} in UTF-8. The array must not change. */
+  public ActorKey(int typeIndex, byte[] bytes, int offset, int length) {
     this.typeIndex = typeIndex;
-    this.id = id;
-    idBytes = id.getBytes(StandardCharsets.UTF_8);
-    hash = IdHash.computeHash(typeIndex, idBytes, 0, idBytes.length);
+    this.bytes = bytes;
+    this.offset = offset;
+    this.length = length;
+    hash = IdHash.computeHash(typeIndex, bytes, offset, length);
+  }
+
+  public String getId() {
+    return new String(bytes, offset, length, StandardCharsets.UTF_8);
+  }
+
+  /** Writes the id as {@link WireWriter#writeString} does. */
+  public void writeId(WireWriter output) {
+    output.writeVarLong(length).writeRaw(bytes, offset, length);
   }
 }

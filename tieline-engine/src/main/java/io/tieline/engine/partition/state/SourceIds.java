@@ -78,7 +78,7 @@ final class SourceIds {
 
   /** Returns the handle, or -1. */
   int findHandle(ActorKey key) {
-    int bucket = findBucket(key.hash, key.typeIndex, key.idBytes, 0, key.idBytes.length);
+    int bucket = findBucket(key.hash, key.typeIndex, key.bytes, key.offset, key.length);
     return tags[bucket] == 0 ? -1 : buckets[bucket] - 1;
   }
 
