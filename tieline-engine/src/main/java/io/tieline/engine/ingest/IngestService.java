@@ -10,8 +10,9 @@ public final class IngestService {
   private final long[] eventCounts = new long[EventResult.values().length];
 
   public IngestService(EventLoop loop, IngestTargets targets) {
+    BatchPacer pacer = new BatchPacer(loop.getNowNs());
     loop.listen(
-        Service.INGEST, connection -> new IngestSession(loop, targets, connection, eventCounts));
+        Service.INGEST, connection -> new IngestSession(loop, targets, connection, eventCounts, pacer));
   }
 
   /** Returns the number of events to which this node gave {@code result}. */

@@ -37,10 +37,13 @@ final class IngestSession implements ConnectionListener {
   private final WireWriter replies = new WireWriter();
   private final long[] eventCounts;
   private final Int2ObjectHashMap<EditVersions> announcedVersions = new Int2ObjectHashMap<>();
+  private final BatchPacer pacer;
+  private int announcedIntervalMs;
   private int pendingCount;
   private @Nullable BatchReply lastBatch;
 
-  IngestSession(EventLoop loop, IngestTargets targets, Connection connection, long[] eventCounts) {
+  IngestSession(EventLoop loop, IngestTargets targets, Connection connection, long[] eventCounts, BatchPacer pacer) {
+ this.pacer = pacer;
     this.loop = loop;
     this.eventCounts = eventCounts;
     this.targets = targets;
@@ -88,6 +91,11 @@ final class IngestSession implements ConnectionListener {
     ByteBuffer batch = frame.readBuffer(frame.readVarInt());
     int eventCount = EventBatchCodec.validate(batch);
     BatchReply reply = new BatchReply(partitionId, number, eventCount, target, feed);
+    int intervalMs = pacer.recordBatch(loop.getNowNs());
+    if (intervalMs != announcedIntervalMs) {
+      announcedIntervalMs = intervalMs;
+      startReply(IngestMessage.BATCH_INTERVAL, partitionId).writeVarLong(intervalMs);
+    }
     lastBatch = reply;
     pendingCount++;
     if (target == null) {

@@ -37,7 +37,9 @@ public enum IngestMessage {
    * To a client: the partition's edit versions, before its first {@link #OWNER} on the connection
    * and after each change.
    */
-  EDIT_VERSIONS;
+  EDIT_VERSIONS,
+  /** To a client: for how many milliseconds to fill each batch for this node; at first 0. */
+  BATCH_INTERVAL;
 
   private static final IngestMessage[] VALUES = values();
 

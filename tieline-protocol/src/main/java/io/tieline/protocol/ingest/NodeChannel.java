@@ -26,6 +26,10 @@ final class NodeChannel implements ConnectionListener {
   private static final int FRAME_BYTES = 64 << 10;
 
   final NodeInfo node;
+
+  /** The node's last {@link IngestMessage#BATCH_INTERVAL}. */
+  long batchIntervalNs;
+
   private final IngestRouter router;
   private final EventLoop loop;
   private final WireWriter frame = new WireWriter();
@@ -103,6 +107,7 @@ final class NodeChannel implements ConnectionListener {
       connection = null;
       silentSinceNs = 0;
       unansweredCount = 0;
+ batchIntervalNs = 0;
       frame.reset();
       router.onChannelClosed(this);
     }
@@ -124,6 +129,8 @@ final class NodeChannel implements ConnectionListener {
       PartitionQueue queue = router.getRepliedQueue(input.readVarInt());
       if (type == IngestMessage.STOPPED) {
         queue.route.onStopped(input.readString());
+      } else if (type == IngestMessage.BATCH_INTERVAL) {
+ batchIntervalNs = input.readVarInt() * 1_000_000L;
       } else if (type == IngestMessage.EDIT_VERSIONS) {
         router.rollbackDetector.onVersions(
             queue.partitionId, EditVersions.read(input), loop.getNowNs());

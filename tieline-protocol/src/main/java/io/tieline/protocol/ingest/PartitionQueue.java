@@ -67,6 +67,7 @@ final class PartitionQueue {
   private long currentResumeNs;
   private long backfillResumeNs;
   private long activeUntilNs;
+  private long nextSealNs;
 
   /** Whether the router has this queue in its list of queues to flush. */
   boolean listed;
@@ -187,7 +188,7 @@ final class PartitionQueue {
 
   /** Sends what the route and the limits allow. */
   void sendMessages() {
-    String waitingFeed = tokenListeners.isEmpty() ? "" : Collections.min(tokenListeners.keySet());
+    String waitingFeed = tokenListeners.isEmpty() || !route.isSearching() ? "" : Collections.min(tokenListeners.keySet());
     if (!route.searchOwner(waitingFeed) && route.isStalled()) {
       sealBatches();
       while (!waitingBatches.isEmpty()) {
@@ -231,14 +232,15 @@ final class PartitionQueue {
       return;
     }
     long nowNs = router.loop.getNowNs();
-    boolean sealed = false;
     while (window.allowsBatch(false, sentCount - sentBackfillCount)
         && sentBatches.size() < router.loop.varyConstant(MAX_IN_FLIGHT_BATCHES, 4, 16)
         && nowNs >= currentResumeNs
         && channel.prepareSend()) {
-      if (!sealed) {
+      if (nowNs >= nextSealNs) {
         sealBatches();
-        sealed = true;
+        nextSealNs = nowNs + channel.batchIntervalNs;
+      } else if (!openLanes.isEmpty()) {
+        router.scheduleFlush(this);
       }
       Batch batch = waitingBatches.peek();
       if (batch == null
