@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * confirms the leadership.
  */
 final class Follower {
+  private static final long MAX_LAG_NS = 500_000_000L;
 
   private final RaftGroup group;
   private final GroupLog log;
@@ -29,6 +30,13 @@ final class Follower {
   private long acknowledgedIndex;
   private long replicatedIndex;
 
+  /**
+   * A commit index of the leader that this replica has not reached since {@link #announcementNs}.
+   */
+  private long announcedIndex;
+
+  private long announcementNs;
+  private long lastAppendNs;
   private boolean appendUnanswered;
   private boolean answerOverdue;
 
@@ -61,6 +69,12 @@ final class Follower {
     lastCommandTerm = 0;
   }
 
+  boolean isLagging() {
+    return log.getCommitIndex() < announcedIndex
+        && lastAppendNs - announcementNs > MAX_LAG_NS
+        && group.context.loop.getNowNs() - lastAppendNs < MAX_LAG_NS;
+  }
+
   boolean isReceivingSnapshot() {
     return snapshotReceiver.isReceiving() || group.snapshots.isInstalling();
   }
@@ -80,6 +94,11 @@ final class Follower {
     group.latency.onAppend(peer, append.sendTimeNs());
     latestSendTimeNs = Math.max(latestSendTimeNs, append.sendTimeNs());
     latestRound = Math.max(latestRound, header.round());
+    lastAppendNs = group.context.loop.getNowNs();
+    if (log.getCommitIndex() >= announcedIndex) {
+      announcedIndex = append.commitIndex();
+      announcementNs = lastAppendNs;
+    }
     LogPosition previous = append.previous();
     if (group.snapshots.isInstalling() || group.snapshots.isLogFull()) {
       // The log must not change until the snapshot replaces it, or the node restarts.

@@ -337,6 +337,11 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public boolean isLagging() {
+    return follower.isLagging();
+  }
+
+  @Override
   public boolean hasJoined() {
     return applier.getAppliedIndex() >= joinIndex;
   }

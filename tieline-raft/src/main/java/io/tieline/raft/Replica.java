@@ -26,6 +26,12 @@ public interface Replica {
    */
   boolean hasJoined();
 
+  /**
+   * Returns whether this replica hears a leader, but has for a while lacked entries that it
+   * committed.
+   */
+  boolean isLagging();
+
   /** Returns the name of the presumed leader; empty if unknown. */
   String getLeaderName();
 

@@ -41,9 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The data partitions of one node. Every method runs on the node's event loop. */
 public final class PartitionHost implements OwnedTables, IngestTargets {
-  /** No longer than an election timeout, before which no other replica can become the owner. */
-  private static final long MAX_LOOKUP_PROOF_AGE_NS = 240_000_000;
-
   /** The control method for {@link #submitCommand}: a varint partition id, then the command. */
   public static final String SUBMIT_METHOD = "partition.submit";
 
@@ -275,18 +272,12 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return partition == null ? null : partition.getReplica();
   }
 
-  /**
-   * Like {@link #findActorIndex}, but null unless this node owns the partition and has a recent
-   * proof of that. Any other replica may have missed a move, and a feed would confirm readings that
-   * are on their way to the former owner.
-   */
-  public @Nullable ActorIndex findOwnedActorIndex(int partitionId) {
-    Replica replica = findReplica(partitionId);
-    return replica != null
-            && replica.isLeader()
-            && replica.getProofNs() >= loop.getNowNs() - MAX_LOOKUP_PROOF_AGE_NS
-        ? findActorIndex(partitionId)
-        : null;
+  /** Like {@link #findActorIndex}, but null for a lagging replica, whose actors may have moved. */
+  public @Nullable ActorIndex findRecentActorIndex(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null || partition.getReplica().isLagging()
+        ? null
+        : findActorIndex(partitionId);
   }
 
   /** Returns the ids of an activated partition whose replica here has joined; otherwise null. */

@@ -57,7 +57,7 @@ public abstract class AbstractDirectory implements Directory {
     while (offset < ids.size()) {
       LocateBatch batch = openBatch;
       if (batch == null || batch.getTypeIndex() != typeIndex || batch.getFreeCount() == 0) {
-        batch = new LocateBatch(typeIndex);
+        batch = new LocateBatch(loop, typeIndex);
         openBatch = batch;
         addLookup(batch::start);
       }

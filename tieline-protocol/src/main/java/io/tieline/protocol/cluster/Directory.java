@@ -87,7 +87,17 @@ public interface Directory {
       onLocation(idIndex, UNKNOWN);
     }
 
-    /** A site has answered that it lacks the id, whose location is still open. */
+    /** Returns whether a match ends the search for the id. Otherwise it is ignored. */
+    default boolean acceptsLocation(int idIndex, long location) {
+      return true;
+    }
+
+    /** Returns whether {@link #onAbsent} is worth another request to the site. */
+    default boolean needsAbsence(int idIndex, int siteIndex) {
+      return false;
+    }
+
+    /** A site's owners have answered that they lack the id, whose location is still open. */
     default void onAbsent(int idIndex, int siteIndex) {}
   }
 }

@@ -1,5 +1,7 @@
 package io.tieline.protocol.cluster;
 
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
 import io.tieline.protocol.cluster.Directory.LocationListener;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -12,16 +14,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Locates a bounded number of ids of one type, in up to two rounds.
  *
- * <p>In the first round each site answers from its owners, and a match is delivered at once. Ids
+ * <p>In the first round each site answers from any replica, and a match is delivered at once. Ids
  * that no site has go to a second round, in which each site must confirm their absence from state
  * that is current. Only then is an id {@link Directory#UNKNOWN}.
+ *
+ * <p>If a round is slow or incomplete, the owners of the sites that did answer are asked too, so that a feed can be confirmed
+ * there. A follower's denial would not do: it may have missed the source's arrival.
  */
 final class LocateBatch {
   /** Batches up to this size pass a bulk look-up in the queue. */
   private static final int MAX_URGENT_ID_COUNT = 256;
 
+  /** Longer than a round trip between sites, so that an ordinary look-up needs no owner. */
+  private static final long OWNER_CHECK_DELAY_NS = 100_000_000;
+
   /** The ids from {@code offset} on belong to {@code listener}, starting at {@code idIndex}. */
-  private record Segment(int offset, int idIndex, LocationListener listener) {}
+  private record Segment(int offset, int idIndex, LocationListener listener) {
+ int getIdIndex(int position) {
+ return idIndex + position - offset;
+ }
+}
 
   private final int typeIndex;
 
@@ -35,10 +47,15 @@ final class LocateBatch {
   private int[] idOffsets = {0};
   private int idCount;
   private int openRequestCount;
+  private final BitSet uncheckedSiteIndexes = new BitSet();
+  private final Timer ownerCheckTimer;
+  private final long ownerCheckNs;
   private boolean confirming;
   private boolean incomplete;
 
-  LocateBatch(int typeIndex) {
+  LocateBatch(EventLoop loop, int typeIndex) {
+ ownerCheckTimer = loop.createTimer(this::startOwnerChecks);
+ ownerCheckNs = loop.getNowNs() + OWNER_CHECK_DELAY_NS;
     this.typeIndex = typeIndex;
   }
 
@@ -72,15 +89,34 @@ final class LocateBatch {
   }
 
   private void startRound() {
-    openRequestCount = sites.size();
     topologyVersions = new long[sites.size()];
     for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
-      sites.get(siteIndex).send(new SiteRequest(siteIndex), idCount <= MAX_URGENT_ID_COUNT);
+      sendRequest(siteIndex, confirming ? LookupScope.STABLE_OWNERS : LookupScope.ANY_REPLICA);
     }
+  }
+
+  private void sendRequest(int siteIndex, LookupScope scope) {
+    openRequestCount++;
+    sites.get(siteIndex).send(new SiteRequest(siteIndex, scope), idCount <= MAX_URGENT_ID_COUNT);
+  }
+
+  private void startOwnerChecks() {
+    uncheckedSiteIndexes.stream()
+        .filter(siteIndex -> openPositions.stream().anyMatch(position -> needsAbsence(position, siteIndex)))
+        .forEach(siteIndex -> sendRequest(siteIndex, LookupScope.OWNERS));
+    uncheckedSiteIndexes.clear();
+  }
+
+  private boolean needsAbsence(int position, int siteIndex) {
+    Segment segment = findSegment(position);
+    return segment.listener().needsAbsence(segment.getIdIndex(position), siteIndex);
   }
 
   private void finishRequest(boolean complete) {
     incomplete |= !complete;
+    if (incomplete) {
+      startOwnerChecks();
+    }
     if (--openRequestCount > 0 || openPositions.isEmpty()) {
       return;
     }
@@ -88,7 +124,7 @@ final class LocateBatch {
       List<Long> versions = Arrays.stream(topologyVersions).boxed().toList();
       for (int position : openPositions.stream().toArray()) {
         Segment segment = findSegment(position);
-        segment.listener().onUnknown(segment.idIndex() + position - segment.offset(), versions);
+        segment.listener().onUnknown(segment.getIdIndex(position), versions);
       }
       openPositions.clear();
     } else if (incomplete || confirming) {
@@ -109,15 +145,17 @@ final class LocateBatch {
     if (!openPositions.get(position)) {
       return;
     }
-    openPositions.clear(position);
     Segment segment = findSegment(position);
-    segment.listener().onLocation(segment.idIndex() + position - segment.offset(), location);
+    if (location < 0 || segment.listener().acceptsLocation(segment.getIdIndex(position), location)) {
+      openPositions.clear(position);
+      segment.listener().onLocation(segment.getIdIndex(position), location);
+    }
   }
 
-  private void reportAbsence(int siteIndex) {
-    for (int position : openPositions.stream().toArray()) {
+  private void reportAbsence(int[] askedPositions, int siteIndex) {
+ for (int position : Arrays.stream(askedPositions).filter(openPositions::get).toArray()) {
       Segment segment = findSegment(position);
-      segment.listener().onAbsent(segment.idIndex() + position - segment.offset(), siteIndex);
+      segment.listener().onAbsent(segment.getIdIndex(position), siteIndex);
     }
   }
 
@@ -138,9 +176,11 @@ final class LocateBatch {
   /** Asks one site for the ids that are still open when its window has room. */
   private final class SiteRequest implements SiteChannel.Request {
     private final int siteIndex;
+    private final LookupScope scope;
     private int[] positions = {};
 
-    SiteRequest(int siteIndex) {
+    SiteRequest(int siteIndex, LookupScope scope) {
+ this.scope = scope;
       this.siteIndex = siteIndex;
     }
 
@@ -151,13 +191,13 @@ final class LocateBatch {
 
     @Override
     public @Nullable WireWriter createBody() {
-      positions = openPositions.stream().toArray();
+      positions = openPositions.stream().filter(position -> scope != LookupScope.OWNERS || needsAbsence(position, siteIndex)).toArray();
       if (positions.length == 0) {
         return null;
       }
       int expectedLength = (encodedIds.getLength() / idCount + 1) * positions.length;
       return LookupCodec.writeQuery(
-          new WireWriter(expectedLength).writeBoolean(confirming),
+          new WireWriter(expectedLength).writeVarLong(scope.ordinal()),
           typeIndex,
           encodedIds.getArray(),
           idOffsets,
@@ -167,11 +207,18 @@ final class LocateBatch {
     @Override
     public boolean onReply(WireReader reply) {
       boolean complete = reply.readBoolean();
-      topologyVersions[siteIndex] = reply.readVarLong();
+      long topologyVersion = reply.readVarLong();
+ if (scope != LookupScope.OWNERS) {
+ topologyVersions[siteIndex] = topologyVersion;
+ }
       LookupCodec.readMatches(
           reply, positions.length, (index, location) -> resolve(positions[index], location));
-      if (complete) {
-        reportAbsence(siteIndex);
+      if (complete && scope == LookupScope.ANY_REPLICA) {
+        uncheckedSiteIndexes.set(siteIndex);
+        ownerCheckTimer.scheduleBy(ownerCheckNs);
+      } else if (complete) {
+        uncheckedSiteIndexes.clear(siteIndex);
+        reportAbsence(positions, siteIndex);
       }
       finishRequest(complete);
       return complete;
@@ -179,7 +226,7 @@ final class LocateBatch {
 
     @Override
     public boolean isSecondRound() {
-      return confirming;
+      return scope != LookupScope.ANY_REPLICA;
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.util.List;
 /** The look-up requests that any node answers for its whole site. */
 public final class LookupCodec {
   /**
-   * Request: whether to confirm absence, and a {@link #writeQuery query}. Reply: whether the whole
+   * Request: a {@link LookupScope} and a {@link #writeQuery query}. Reply: whether the whole
    * site has answered in that way, its topology version if the catalog has just confirmed that
    * (otherwise 0), and the {@link #writeMatches matches}.
    */

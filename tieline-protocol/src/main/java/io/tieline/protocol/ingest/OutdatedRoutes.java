@@ -5,14 +5,18 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The sources whose cached route predates the latest topology change. Such a source may be in any
- * partition, so its events hold back their feed everywhere: until its partition applies one, it is
- * located again, or a site denies having it.
+ * The sources whose route no owner has confirmed since the latest topology change. Such a source may be in any
+ * partition, even if a replica has just named one, so its events hold back their feed everywhere: until its partition applies one,
+ * a complete search finds no other partition, or a site's owners deny having it.
  */
 final class OutdatedRoutes {
   static final int CACHED_SITE_COUNT = 8;
 
   private final BitSet sources = new BitSet();
+
+  /** The sources that a look-up has located in this epoch. */
+  private final BitSet locatedSources = new BitSet();
+
   private final Map<Integer, BitSet> absentSourcesBySite = new HashMap<>();
 
   /** The number of topology changes. Within an epoch, only a new route becomes outdated. */
@@ -23,6 +27,7 @@ final class OutdatedRoutes {
   /** Marks the routes of all {@code sourceCount} sources as outdated. */
   void onTopologyChanged(int sourceCount, long nowNs) {
     sources.set(0, sourceCount);
+    locatedSources.clear();
     absentSourcesBySite.clear();
     epoch++;
     epochStartNs = nowNs;
@@ -36,17 +41,28 @@ final class OutdatedRoutes {
     return !sources.isEmpty();
   }
 
+  /** Returns whether the source's route predates the epoch, and no owner has confirmed it. */
   boolean containsSource(int source) {
+    return sources.get(source) && !locatedSources.get(source);
+  }
+
+  boolean isUnconfirmed(int source) {
     return sources.get(source);
   }
 
   void onLocated(int source) {
+    markOutdated(source);
+    locatedSources.set(source);
+  }
+
+  void onConfirmed(int source) {
     sources.clear(source);
   }
 
   /** Marks a route that a lagging replica has just returned, before any event takes it. */
   void markOutdated(int source) {
     sources.set(source);
+    locatedSources.clear(source);
     absentSourcesBySite.values().forEach(absentSources -> absentSources.clear(source));
   }
 

@@ -17,8 +17,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Locates again the sources whose cached route leads to a stalled partition and predates a topology
- * change. A former owner that is cut off cannot answer {@link EventResult#MOVED}.
+ * Locates again the sources whose cached route leads to a stalled partition and is in {@link OutdatedRoutes}. A former owner that is cut off cannot answer {@link EventResult#MOVED}.
  *
  * <p>A route stays in use until another partition is found to have its source, so the events of a
  * source that has not moved keep their order and keep holding back their feed.
@@ -34,7 +33,7 @@ final class RouteVerifier {
   private final SourceTable sources;
   private final Timer timer;
 
-  /** The sources that were located at {@link #topologyVersions}, or are being located. */
+  /** The sources whose verification at {@link #topologyVersions} has started. */
   private final BitSet verifiedSources = new BitSet();
 
   /** The sources whose look-up missed a site other than the stalled partition's. */
@@ -68,7 +67,7 @@ final class RouteVerifier {
     detectTopologyChange();
     int queueIndex = router.getQueue(Directory.getPartitionId(location)).queueIndex;
     sources.setRoute(source, (long) queueIndex << 32 | Directory.getHandle(location));
-    verifiedSources.set(source);
+    verifiedSources.clear(source);
     outdatedRoutes.onLocated(source);
   }
 
@@ -88,7 +87,7 @@ final class RouteVerifier {
       int source = eventSources[index];
       if (hasMoved(source, queue)) {
         moved = true;
-      } else if (source != Batch.REDIRECTED && !verifiedSources.get(source)) {
+      } else if (source != Batch.REDIRECTED && outdatedRoutes.isUnconfirmed(source) && !verifiedSources.get(source)) {
         verifiedSources.set(source);
         pendingSources.set(source);
         timer.scheduleBy(nextLookupNs);
@@ -160,10 +159,26 @@ final class RouteVerifier {
     int startEpoch = outdatedRoutes.getEpoch();
     BitSet[] absences = new BitSet[topologyVersions.size()];
     Arrays.setAll(absences, siteIndex -> new BitSet());
+    BitSet unchangedIndexes = new BitSet();
     router.directory.locate(
         typeIndex,
         batch.stream().map(sources::getId).toList(),
         new Directory.LocationListener() {
+          /** A replica that names the stalled partition may have missed a move, so the search goes on. */
+          @Override
+          public boolean acceptsLocation(int idIndex, long location) {
+            if (hasMoved(batch.get(idIndex), router.getQueue(Directory.getPartitionId(location)))) {
+              return true;
+            }
+            unchangedIndexes.set(idIndex);
+            return false;
+          }
+
+          @Override
+          public boolean needsAbsence(int idIndex, int siteIndex) {
+            return outdatedRoutes.isUnconfirmed(batch.get(idIndex));
+          }
+
           @Override
           public void onAbsent(int idIndex, int siteIndex) {
             absences[siteIndex].set(idIndex);
@@ -174,7 +189,12 @@ final class RouteVerifier {
 
           @Override
           public void onLocation(int idIndex, long location) {
-            if (startEpoch == outdatedRoutes.getEpoch()) {
+            if (startEpoch != outdatedRoutes.getEpoch()) {
+              return;
+            }
+            if (location < 0 && unchangedIndexes.get(idIndex)) {
+              outdatedRoutes.onConfirmed(batch.get(idIndex));
+            } else {
               completeLookup(
                   batch.get(idIndex), location, siteIndex -> absences[siteIndex].get(idIndex));
             }
@@ -189,12 +209,8 @@ final class RouteVerifier {
     }
     int partitionId = router.getQueueByIndex((int) (route >>> 32)).partitionId;
     if (location >= 0) {
-      if (Directory.getPartitionId(location) != partitionId) {
-        newLocations.put(source, location);
-        timer.scheduleBy(router.loop.getNowNs());
-      } else {
-        outdatedRoutes.onLocated(source);
-      }
+      newLocations.put(source, location);
+      timer.scheduleBy(router.loop.getNowNs());
       return;
     }
     for (int siteIndex = 0; siteIndex < topologyVersions.size(); siteIndex++) {

@@ -332,6 +332,12 @@ final class SourceLocator {
             }
 
             @Override
+            public boolean needsAbsence(int idIndex, int siteIndex) {
+              Lookup lookup = started.get(idIndex);
+              return !stream.feed.isEmpty() && !stream.isBackfill() && lookup.eventCount > 0 && (lookup.absentSites & getSiteBit(siteIndex)) == 0;
+            }
+
+            @Override
             public void onAbsent(int idIndex, int siteIndex) {
               if (startEpoch == routeEpoch) {
                 excludeSite(started.get(idIndex), siteIndex);

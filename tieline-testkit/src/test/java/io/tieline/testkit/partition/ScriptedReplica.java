@@ -43,6 +43,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public boolean isLagging() {
+    return false;
+  }
+
+  @Override
   public boolean hasJoined() {
     return true;
   }

@@ -41,16 +41,6 @@ final class MovedMeterFeedAgeTest {
     TopologyEditor editor = fixture.createEditor("b");
     var result = editor.applyPlan(fixture.planDraft(editor));
     fixture.checkFeedAge("b", METER, 12_000);
-    CompletableFuture<Long> location = new CompletableFuture<>();
-    fixture
-        .cluster
-        .listNodes("a")
-        .get(nodeIndex)
-        .getNode()
-        .getDirectory()
-        .locate(0, List.of("M0"), (index, found) -> location.complete(found));
-    assertThat(fixture.cluster.waitForResult(location)).isEqualTo(Directory.UNREACHABLE);
-
     fixture.cluster.getNetwork().heal();
     fixture.cluster.waitForResult(result);
     fixture.checkConvergence();

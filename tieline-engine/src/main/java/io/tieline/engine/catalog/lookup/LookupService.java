@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.lookup;
 
+import io.tieline.protocol.cluster.LookupScope;
 import io.tieline.engine.partition.state.ActorKey;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.catalog.ProofWaiter;
@@ -94,7 +95,7 @@ public final class LookupService {
   }
 
   private void handleLocate(WireReader request, ControlCallback reply) {
-    boolean confirming = request.readBoolean();
+    LookupScope scope = request.readEnum(LookupScope.values());
     int typeIndex = readTypeIndex(request);
     int requestBytes = request.getRemaining();
     ActorKey[] keys = ReplicaQueryServer.readKeys(typeIndex, request);
@@ -103,10 +104,10 @@ public final class LookupService {
       return;
     }
     if (keys.length > MAX_IMMEDIATE_ID_COUNT) {
-      queuedSearches.add(() -> startSearch(typeIndex, keys, confirming, resultHandler));
+      queuedSearches.add(() -> startSearch(typeIndex, keys, scope, resultHandler));
       queueTimer.scheduleBy(peers.getLoop().getNowNs());
     } else {
-      startSearch(typeIndex, keys, confirming, resultHandler);
+      startSearch(typeIndex, keys, scope, resultHandler);
     }
   }
 
@@ -168,12 +169,12 @@ public final class LookupService {
   }
 
   private void startSearch(
-      int typeIndex, ActorKey[] keys, boolean confirming, Consumer<WireWriter> resultHandler) {
+      int typeIndex, ActorKey[] keys, LookupScope scope, Consumer<WireWriter> resultHandler) {
     SiteMap site = Objects.requireNonNull(directory.getOwnSite());
     SiteSearch search =
-        new SiteSearch(peers, fanOutQueue, site, typeIndex, keys, confirming, resultHandler);
+        new SiteSearch(peers, fanOutQueue, site, typeIndex, keys, scope, resultHandler);
     // The confirmed version lets a router cache the unknown ids of a bulk look-up.
-    if (confirming && (index.getShardCount() > 0 || keys.length > MAX_IMMEDIATE_ID_COUNT)) {
+    if (scope != LookupScope.ANY_REPLICA && (index.getShardCount() > 0 || (scope == LookupScope.STABLE_OWNERS && keys.length > MAX_IMMEDIATE_ID_COUNT))) {
       searchAfterCatalogCheck(site, search);
     } else {
       searchIndexOrPartitions(search);

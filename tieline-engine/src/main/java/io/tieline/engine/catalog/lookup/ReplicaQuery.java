@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.lookup;
 
+import io.tieline.protocol.cluster.LookupScope;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
@@ -14,15 +15,17 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Gets an answer from the owner of each of several partitions, with one request per node.
+ * Gets an answer from one replica of each of several partitions, with one request per node.
  *
- * <p>An ordinary query asks the presumed owner, and the next replica when that one refuses or is
- * slow. A query for current state asks all replicas at once, since only the proven owner will
- * answer.
+ * <p>An ordinary query asks one replica, and the next when that one refuses or is slow. A query for
+ * current state asks all replicas at once, since only the proven owner will answer.
  */
 final class ReplicaQuery {
-  /** The value of {@code requiredVersion} for which an owner answers without a new proof. */
-  static final long ANY_VERSION = -1;
+  /** The value of {@code requiredVersion} for which any replica that has joined may answer. */
+  static final long ANY_REPLICA = -1;
+
+ /** The value of {@code requiredVersion} for which any proven owner may answer. */
+ static final long ANY_VERSION = -2;
 
   private static final long MIN_TIMEOUT_NS = 600_000_000;
 
@@ -55,7 +58,7 @@ final class ReplicaQuery {
   /**
    * Creates a query.
    *
-   * @param requiredVersion {@link #ANY_VERSION}, or the stable topology version that proven owners
+   * @param requiredVersion {@link #ANY_REPLICA}, {@link #ANY_VERSION}, or the stable topology version that proven owners
    *     must know
    * @param completionHandler receives whether every partition has answered
    */
@@ -82,13 +85,21 @@ final class ReplicaQuery {
   }
 
   void start(List<PartitionInfo> partitions) {
-    partitions.forEach(partition -> candidates.put(partition.id(), peers.rankReplicas(partition)));
+    partitions.forEach(partition ->
+        candidates.put(partition.id(), new ArrayDeque<>(peers.rankNodes(partition.replicas()))));
     askReplicas(List.copyOf(candidates.keySet()));
     scheduleHedge();
   }
 
   private boolean isCurrent() {
-    return requiredVersion != ANY_VERSION;
+    return requiredVersion != ANY_REPLICA;
+  }
+
+  private LookupScope getScope() {
+    if (requiredVersion >= 0) {
+      return LookupScope.STABLE_OWNERS;
+    }
+    return isCurrent() ? LookupScope.OWNERS : LookupScope.ANY_REPLICA;
   }
 
   private void askReplicas(List<Integer> partitionIds) {
@@ -113,7 +124,7 @@ final class ReplicaQuery {
   private void sendRequest(String nodeName, List<Integer> partitionIds) {
     WireWriter body =
         new WireWriter()
-            .writeBoolean(isCurrent())
+            .writeVarLong(getScope().ordinal())
             .writeList(partitionIds, (writer, id) -> writer.writeVarLong(id));
     BiConsumer<List<Integer>, WireReader> resultHandler =
         encoder.writeArguments(partitionIds, body);
@@ -124,7 +135,7 @@ final class ReplicaQuery {
         body,
         ControlCallback.of(
             reply -> {
-              handleReply(nodeName, reply, resultHandler);
+              handleReply(reply, resultHandler);
               finishRequest(nodeName, partitionIds);
             },
             message -> {
@@ -133,12 +144,10 @@ final class ReplicaQuery {
             }));
   }
 
-  private void handleReply(
-      String nodeName, WireReader reply, BiConsumer<List<Integer>, WireReader> resultHandler) {
+  private void handleReply(WireReader reply, BiConsumer<List<Integer>, WireReader> resultHandler) {
     long version = reply.readVarLong();
     List<Integer> covered = reply.readList(WireReader::readVarInt);
-    covered.forEach(partitionId -> peers.recordOwner(partitionId, nodeName));
-    if (!finished && !covered.isEmpty() && (!isCurrent() || version == requiredVersion)) {
+    if (!finished && !covered.isEmpty() && (requiredVersion < 0 || version == requiredVersion)) {
       resultHandler.accept(covered, reply);
       covered.forEach(candidates::remove);
     }

@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.lookup;
 
+import io.tieline.protocol.cluster.LookupScope;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.catalog.ProofWaiter;
 import io.tieline.engine.partition.ActorIndex;
@@ -25,9 +26,9 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Answers {@link ReplicaQuery} from this node's replicas. A request is (current, partition ids,
+ * Answers {@link ReplicaQuery} from this node's replicas. A request is (scope, partition ids,
  * arguments); a reply is (stable topology version or 0, the partitions that it covers, result).
- * With {@code current}, only partitions whose ownership is proven after the arrival are covered.
+ * Unless any replica may answer, only partitions whose ownership is proven after the arrival are covered.
  */
 final class ReplicaQueryServer {
   /** Arguments: a query of ids. Result: the matches. */
@@ -89,9 +90,9 @@ final class ReplicaQueryServer {
   }
 
   private void handleQuery(WireReader request, ControlCallback reply, Evaluator evaluator) {
-    boolean current = request.readBoolean();
+    LookupScope scope = request.readEnum(LookupScope.values());
     List<Integer> partitionIds = request.readList(WireReader::readVarInt);
-    if (!current) {
+    if (scope == LookupScope.ANY_REPLICA) {
       sendReply(partitionIds, request, reply, evaluator);
       return;
     }
@@ -105,7 +106,7 @@ final class ReplicaQueryServer {
         proven -> {
           try {
             sendReply(
-                proven.stream().map(Replica::getGroupId).filter(this::canConfirmAbsence).toList(),
+                proven.stream().map(Replica::getGroupId).filter(id -> scope == LookupScope.OWNERS || canConfirmAbsence(id)).toList(),
                 arguments,
                 reply,
                 evaluator);
@@ -133,7 +134,7 @@ final class ReplicaQueryServer {
     }
     Map<Integer, ActorIndex> indexes = new LinkedHashMap<>();
     for (int partitionId : partitionIds) {
-      ActorIndex index = partitions.findOwnedActorIndex(partitionId);
+      ActorIndex index = partitions.findRecentActorIndex(partitionId);
       if (index != null) {
         indexes.put(partitionId, index);
       }

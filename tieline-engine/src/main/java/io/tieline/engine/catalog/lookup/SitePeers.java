@@ -40,9 +40,6 @@ final class SitePeers {
   /** By node: its latest reply, unless a call has failed since. */
   private final Map<String, Reply> lastReplies = new HashMap<>();
 
-  /** By partition: the node that last answered for it. */
-  private final Map<Integer, String> lastOwners = new HashMap<>();
-
   private final Set<String> downNodes = new HashSet<>();
   private long lastReplyNs;
 
@@ -72,20 +69,6 @@ final class SitePeers {
                 .thenComparing(suspicionEndsNs::containsKey)
                 .thenComparingLong(name -> IndexLayout.hashId(self.hashCode(), name)))
         .toList();
-  }
-
-  /** Returns the partition's replicas in the order in which to ask them for its owner. */
-  ArrayDeque<String> rankReplicas(PartitionInfo partition) {
-    ArrayDeque<String> names = new ArrayDeque<>(rankNodes(partition.replicas()));
-    String owner = lastOwners.getOrDefault(partition.id(), partition.replicas().getFirst());
-    if (!suspicionEndsNs.containsKey(owner) && names.remove(owner)) {
-      names.addFirst(owner);
-    }
-    return names;
-  }
-
-  void recordOwner(int partitionId, String nodeName) {
-    lastOwners.put(partitionId, nodeName);
   }
 
   void suspectNode(String nodeName) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.lookup;
 
+import io.tieline.protocol.cluster.LookupScope;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.state.ActorKey;
@@ -38,7 +39,7 @@ final class SiteSearch {
   private final SiteMap site;
   private final int typeIndex;
   private final ActorKey[] keys;
-  private final boolean confirming;
+  private final LookupScope scope;
   private final Consumer<WireWriter> resultHandler;
   private final long[] locations;
   private final Map<Integer, BitSet> hintedPositions = new HashMap<>();
@@ -56,21 +57,20 @@ final class SiteSearch {
   private boolean stepsComplete = true;
   private long confirmedVersion;
 
-  /** With {@code confirming}, only proven owners at the site's stable topology version answer. */
   SiteSearch(
       SitePeers peers,
       FanOutQueue fanOutQueue,
       SiteMap site,
       int typeIndex,
       ActorKey[] keys,
-      boolean confirming,
+      LookupScope scope,
       Consumer<WireWriter> resultHandler) {
     this.peers = peers;
     this.fanOutQueue = fanOutQueue;
     this.site = site;
     this.typeIndex = typeIndex;
     this.keys = keys;
-    this.confirming = confirming;
+    this.scope = scope;
     this.resultHandler = resultHandler;
     locations = new long[keys.length];
     Arrays.fill(locations, Directory.UNKNOWN);
@@ -84,7 +84,7 @@ final class SiteSearch {
   /** Reads the replicas in {@code host}, and asks every other partition for the remaining ids. */
   void searchPartitions(PartitionHost host) {
     for (PartitionInfo partition : site.partitions()) {
-      ActorIndex index = confirming ? null : host.findOwnedActorIndex(partition.id());
+      ActorIndex index = scope != LookupScope.ANY_REPLICA ? null : host.findRecentActorIndex(partition.id());
       if (index == null) {
         uncoveredPartitions.add(partition.id());
       } else {
@@ -217,7 +217,7 @@ final class SiteSearch {
     new ReplicaQuery(
             peers,
             ReplicaQueryServer.FIND_METHOD,
-            confirming ? site.getStableVersion() : ReplicaQuery.ANY_VERSION,
+            switch (scope) { case ANY_REPLICA -> ReplicaQuery.ANY_REPLICA; case STABLE_OWNERS -> site.getStableVersion(); case OWNERS -> ReplicaQuery.ANY_VERSION; },
             (partitionIds, output) -> {
               BitSet selected = new BitSet();
               partitionIds.forEach(partitionId -> selected.or(step.get(partitionId)));
@@ -244,7 +244,7 @@ for (int position : positions) {
     resultHandler.accept(
         LookupCodec.writeMatches(
             new WireWriter()
-                .writeBoolean(complete && (!confirming || stable))
+                .writeBoolean(complete && (scope != LookupScope.STABLE_OWNERS || stable))
                 .writeVarLong(confirmedVersion),
             locations));
   }
