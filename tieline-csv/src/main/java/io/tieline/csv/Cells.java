@@ -1,8 +1,8 @@
 package io.tieline.csv;
 
-import java.nio.charset.StandardCharsets;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 
@@ -12,7 +12,9 @@ final class Cells {
 
   private static final int MAX_CELL_COUNT = 16_384;
   private static final long NO_VALUE = -1;
-  private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
+  private static final long[] POWERS_OF_TEN = {
+    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+  };
 
   private final char separator;
   private final CsvReader.CsvReaderBuilder strictParser;
@@ -87,7 +89,8 @@ final class Cells {
         addCell(start, end);
       }
     }
-    return !needsParser || parseRecord(new String(line, fromIndex, limit - fromIndex, StandardCharsets.UTF_8));
+    return !needsParser
+        || parseRecord(new String(line, fromIndex, limit - fromIndex, StandardCharsets.UTF_8));
   }
 
   private int skipSpaces(int index, int limit) {
@@ -152,7 +155,10 @@ final class Cells {
     bounds[2 * count++ + 1] = end;
   }
 
-  /** Returns the length of the blank, no-break space or byte order mark at {@code index}; otherwise 0. */
+  /**
+   * Returns the length of the blank, no-break space or byte order mark at {@code index}; otherwise
+   * 0.
+   */
   private int measurePadding(int index, int end) {
     byte first = text[index];
     if (first >= 0) {
@@ -165,7 +171,10 @@ final class Cells {
   }
 
   static boolean hasByteOrderMark(byte[] text, int index, int end) {
-    return index + BYTE_ORDER_MARK_BYTES <= end && text[index] == (byte) 0xEF && text[index + 1] == (byte) 0xBB && text[index + 2] == (byte) 0xBF;
+    return index + BYTE_ORDER_MARK_BYTES <= end
+        && text[index] == (byte) 0xEF
+        && text[index + 1] == (byte) 0xBB
+        && text[index + 2] == (byte) 0xBF;
   }
 
   char getSeparator() {
@@ -190,7 +199,8 @@ final class Cells {
   }
 
   String getText(int index) {
-    return new String(text, bounds[2 * index], bounds[2 * index + 1] - bounds[2 * index], StandardCharsets.UTF_8);
+    return new String(
+        text, bounds[2 * index], bounds[2 * index + 1] - bounds[2 * index], StandardCharsets.UTF_8);
   }
 
   int copyAscii(int index, byte[] destination) {

@@ -48,8 +48,8 @@ final class LineReader {
     }
     lineCount++;
     if (Cells.hasByteOrderMark(text, start, end)) {
- start += Cells.BYTE_ORDER_MARK_BYTES;
- }
+      start += Cells.BYTE_ORDER_MARK_BYTES;
+    }
     return true;
   }
 

@@ -12,7 +12,8 @@ final class Words {
 
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
-  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Words() {}
 
@@ -38,7 +39,10 @@ final class Words {
     return limit;
   }
 
-  /** Returns the first index of the ASCII {@code character} from {@code fromIndex} on, or {@code limit}. */
+  /**
+   * Returns the first index of the ASCII {@code character} from {@code fromIndex} on, or {@code
+   * limit}.
+   */
   static int findCharacter(byte[] text, char character, int fromIndex, int limit) {
     for (int index = fromIndex; index < limit; index += Long.BYTES) {
       long matches = matchByte(readWord(text, index), character);
@@ -54,7 +58,9 @@ final class Words {
     return countBytesBefore(((word + (0x7F - '9') * ONES) | (word - '0' * ONES)) & HIGH_BITS);
   }
 
-  /** Returns the value of the first {@code count} bytes of {@code word}, which are 1 to 8 digits. */
+  /**
+   * Returns the value of the first {@code count} bytes of {@code word}, which are 1 to 8 digits.
+   */
   static long parseDigits(long word, int count) {
     long digits = (word & 0x0F * ONES) << (Long.SIZE - Byte.SIZE * count);
     long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;

@@ -1,7 +1,5 @@
 package io.tieline.formats;
 
-import tools.jackson.core.sym.PropertyNameMatcher;
-import tools.jackson.core.util.Named;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
 import io.tieline.csv.ColumnNames;
@@ -10,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import tools.jackson.core.sym.PropertyNameMatcher;
+import tools.jackson.core.util.Named;
 
 /**
  * What readers derive from a schema. That costs more than parsing one event, so the readers of many
@@ -38,13 +38,17 @@ public final class EventLayout {
             .toList();
     valueNames.forEach(name -> keyIndexes.put(name, keyIndexes.size()));
     keyIndexes.put(schema.idField(), valueNames.size());
-    keyMatcher = JsonEventReader.FACTORY.constructNameMatcher(
-        Stream.concat(valueNames.stream(), Stream.of(schema.idField())).map(Named::fromString).toList(), false);
+    keyMatcher =
+        JsonEventReader.FACTORY.constructNameMatcher(
+            Stream.concat(valueNames.stream(), Stream.of(schema.idField()))
+                .map(Named::fromString)
+                .toList(),
+            false);
     Map.copyOf(keyIndexes)
         .forEach((name, index) -> keyIndexes.putIfAbsent(ColumnNames.normalizeName(name), index));
   }
 
   public int getFieldCount() {
- return schema.fields().size();
- }
+    return schema.fields().size();
+  }
 }

@@ -1,6 +1,5 @@
 package io.tieline.formats;
 
-import tools.jackson.core.sym.PropertyNameMatcher;
 import io.tieline.csv.ColumnNames;
 import io.tieline.csv.CsvException;
 import io.tieline.runtime.ControlCharacters;
@@ -12,6 +11,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.sym.PropertyNameMatcher;
 
 /** Reads an event from a JSON object. Unknown keys are ignored, and null means absent. */
 abstract class JsonEventReader extends EventReader {
@@ -39,7 +39,9 @@ abstract class JsonEventReader extends EventReader {
       return;
     }
     long seenKeys = 0;
-    for (int match; (match = parser.nextNameMatch(keyMatcher)) != PropertyNameMatcher.MATCH_END_OBJECT; parser.skipChildren()) {
+    for (int match;
+        (match = parser.nextNameMatch(keyMatcher)) != PropertyNameMatcher.MATCH_END_OBJECT;
+        parser.skipChildren()) {
       String key = parser.currentName();
       JsonToken token = parser.nextToken();
       int index = match >= 0 ? match : findKeyIndex(key);

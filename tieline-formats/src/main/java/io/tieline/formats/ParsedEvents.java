@@ -1,6 +1,5 @@
 package io.tieline.formats;
 
-import io.tieline.api.EventSchema;
 import io.tieline.protocol.ingest.EventBuffer;
 import java.io.IOException;
 import java.io.InputStream;

@@ -139,7 +139,8 @@ public final class BenchCommand implements Callable<Integer> {
                 warmUpSeconds != null
                     ? warmUpSeconds
                     : Math.clamp(2L * seconds, MIN_WARM_UP_SECONDS, MAX_DEFAULT_WARM_UP_SECONDS)),
-            traffic.getGatewaysPerSite(), traffic.getFeedsPerGateway(),
+            traffic.getGatewaysPerSite(),
+            traffic.getFeedsPerGateway(),
             subscriberCount,
             traffic.getSequenceMode(),
             createTarget(scenario),

@@ -90,7 +90,8 @@ public final class LoadCommand implements Callable<Integer> {
             shape.seed(),
             traffic.getShard(),
             false,
-            traffic.getGatewaysPerSite(), traffic.getFeedsPerGateway(),
+            traffic.getGatewaysPerSite(),
+            traffic.getFeedsPerGateway(),
             traffic.getSequenceMode(),
             null);
     ClusterAccess cluster = new ClusterAccess(connection.getUrls(), connection.getCredentials());

@@ -20,8 +20,12 @@ final class TrafficOptions {
       description = "Gateways per site and shard, each with its own client (default: by rate).")
   private int gatewaysPerSite;
 
-  @Option(names = "--feeds-per-gateway", paramLabel = "N", converter = PositiveIntegerConverter.class,
-      description = "Feeds in each gateway's Java client; neighbouring meters use different ones (default: 1).")
+  @Option(
+      names = "--feeds-per-gateway",
+      paramLabel = "N",
+      converter = PositiveIntegerConverter.class,
+      description =
+          "Feeds in each gateway's Java client; neighbouring meters use different ones (default: 1).")
   private int feedsPerGateway = 1;
 
   @Option(
@@ -54,8 +58,8 @@ final class TrafficOptions {
   }
 
   int getFeedsPerGateway() {
- return feedsPerGateway;
- }
+    return feedsPerGateway;
+  }
 
   Shard getShard() {
     return Shard.parse(shard);

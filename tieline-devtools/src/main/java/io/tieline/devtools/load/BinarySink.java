@@ -23,7 +23,8 @@ final class BinarySink implements ReadingSink {
   BinarySink(
       ClusterAccess cluster,
       String site,
-      String feed, int feedCount, 
+      String feed,
+      int feedCount,
       List<String> meterIds,
       ResultCounters counters)
       throws IOException, InterruptedException {
@@ -32,7 +33,9 @@ final class BinarySink implements ReadingSink {
       WriterOptions options = WriterOptions.forType(GridTypes.METER).withFeed(feed);
       writers = new EventWriter[feedCount];
       for (int index = 0; index < feedCount; index++) {
-        writers[index] = client.openWriter(options.withFeed(index == 0 ? feed : feed + "-" + index).withListener(counters));
+        writers[index] =
+            client.openWriter(
+                options.withFeed(index == 0 ? feed : feed + "-" + index).withListener(counters));
       }
       backfillWriter =
           client.openWriter(

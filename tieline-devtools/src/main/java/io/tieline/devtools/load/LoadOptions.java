@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param readingsPerSecond the rate of current readings over the whole grid; late ones and
  *     duplicates are extra
  * @param burst whether all meters report within {@link #BURST_SPREAD_NS} of the same instant
- * @param gatewaysPerSite each gateway has its own thread and client; 0 for as many
- *     as the rate needs
+ * @param gatewaysPerSite each gateway has its own thread and client; 0 for as many as the rate
+ *     needs
  * @param feedsPerGateway the feeds over which a Java gateway interleaves its meters
  * @param httpFormat the format in which gateways post over HTTP; null for the Java client
  */
@@ -23,7 +23,7 @@ public record LoadOptions(
     Shard shard,
     boolean burst,
     int gatewaysPerSite,
- int feedsPerGateway,
+    int feedsPerGateway,
     SequenceMode sequenceMode,
     @Nullable EventFormat httpFormat) {
   public static final long BURST_SPREAD_NS = 200_000_000;
@@ -76,13 +76,22 @@ public record LoadOptions(
         Shard.WHOLE_GRID,
         false,
         0,
-        1, SequenceMode.COUNTER,
+        1,
+        SequenceMode.COUNTER,
         null);
   }
 
   public LoadOptions withRate(double rate) {
     return new LoadOptions(
-        topology, rate, seed, shard, burst, gatewaysPerSite, feedsPerGateway, sequenceMode, httpFormat);
+        topology,
+        rate,
+        seed,
+        shard,
+        burst,
+        gatewaysPerSite,
+        feedsPerGateway,
+        sequenceMode,
+        httpFormat);
   }
 
   /** Returns the mean time between two readings of a meter. */

@@ -1,8 +1,9 @@
 package io.tieline.engine.ingest;
 
 /**
- * Chooses how long clients fill a batch for this node. A batch costs as much as dozens of events, so thousands of
- * small gateways that each send every few milliseconds would saturate it. Below {@link #TARGET_BATCHES_PER_SECOND} nothing waits.
+ * Chooses how long clients fill a batch for this node. A batch costs as much as dozens of events,
+ * so thousands of small gateways that each send every few milliseconds would saturate it. Below
+ * {@link #TARGET_BATCHES_PER_SECOND} nothing waits.
  */
 final class BatchPacer {
   static final int TARGET_BATCHES_PER_SECOND = 20_000;

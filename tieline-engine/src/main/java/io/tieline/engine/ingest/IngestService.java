@@ -12,7 +12,8 @@ public final class IngestService {
   public IngestService(EventLoop loop, IngestTargets targets) {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
     loop.listen(
-        Service.INGEST, connection -> new IngestSession(loop, targets, connection, eventCounts, pacer));
+        Service.INGEST,
+        connection -> new IngestSession(loop, targets, connection, eventCounts, pacer));
   }
 
   /** Returns the number of events to which this node gave {@code result}. */

@@ -42,8 +42,13 @@ final class IngestSession implements ConnectionListener {
   private int pendingCount;
   private @Nullable BatchReply lastBatch;
 
-  IngestSession(EventLoop loop, IngestTargets targets, Connection connection, long[] eventCounts, BatchPacer pacer) {
- this.pacer = pacer;
+  IngestSession(
+      EventLoop loop,
+      IngestTargets targets,
+      Connection connection,
+      long[] eventCounts,
+      BatchPacer pacer) {
+    this.pacer = pacer;
     this.loop = loop;
     this.eventCounts = eventCounts;
     this.targets = targets;

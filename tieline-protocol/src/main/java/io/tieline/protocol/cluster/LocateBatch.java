@@ -1,8 +1,8 @@
 package io.tieline.protocol.cluster;
 
+import io.tieline.protocol.cluster.Directory.LocationListener;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
-import io.tieline.protocol.cluster.Directory.LocationListener;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * that no site has go to a second round, in which each site must confirm their absence from state
  * that is current. Only then is an id {@link Directory#UNKNOWN}.
  *
- * <p>If a round is slow or incomplete, the owners of the sites that did answer are asked too, so that a feed can be confirmed
- * there. A follower's denial would not do: it may have missed the source's arrival.
+ * <p>If a round is slow or incomplete, the owners of the sites that did answer are asked too, so
+ * that a feed can be confirmed there. A follower's denial would not do: it may have missed the
+ * source's arrival.
  */
 final class LocateBatch {
   /** Batches up to this size pass a bulk look-up in the queue. */
@@ -30,10 +31,10 @@ final class LocateBatch {
 
   /** The ids from {@code offset} on belong to {@code listener}, starting at {@code idIndex}. */
   private record Segment(int offset, int idIndex, LocationListener listener) {
- int getIdIndex(int position) {
- return idIndex + position - offset;
- }
-}
+    int getIdIndex(int position) {
+      return idIndex + position - offset;
+    }
+  }
 
   private final int typeIndex;
 
@@ -54,8 +55,8 @@ final class LocateBatch {
   private boolean incomplete;
 
   LocateBatch(EventLoop loop, int typeIndex) {
- ownerCheckTimer = loop.createTimer(this::startOwnerChecks);
- ownerCheckNs = loop.getNowNs() + OWNER_CHECK_DELAY_NS;
+    ownerCheckTimer = loop.createTimer(this::startOwnerChecks);
+    ownerCheckNs = loop.getNowNs() + OWNER_CHECK_DELAY_NS;
     this.typeIndex = typeIndex;
   }
 
@@ -102,7 +103,8 @@ final class LocateBatch {
 
   private void startOwnerChecks() {
     uncheckedSiteIndexes.stream()
-        .filter(siteIndex -> openPositions.stream().anyMatch(position -> needsAbsence(position, siteIndex)))
+        .filter(siteIndex ->
+            openPositions.stream().anyMatch(position -> needsAbsence(position, siteIndex)))
         .forEach(siteIndex -> sendRequest(siteIndex, LookupScope.OWNERS));
     uncheckedSiteIndexes.clear();
   }
@@ -146,14 +148,15 @@ final class LocateBatch {
       return;
     }
     Segment segment = findSegment(position);
-    if (location < 0 || segment.listener().acceptsLocation(segment.getIdIndex(position), location)) {
+    if (location < 0
+        || segment.listener().acceptsLocation(segment.getIdIndex(position), location)) {
       openPositions.clear(position);
       segment.listener().onLocation(segment.getIdIndex(position), location);
     }
   }
 
   private void reportAbsence(int[] askedPositions, int siteIndex) {
- for (int position : Arrays.stream(askedPositions).filter(openPositions::get).toArray()) {
+    for (int position : Arrays.stream(askedPositions).filter(openPositions::get).toArray()) {
       Segment segment = findSegment(position);
       segment.listener().onAbsent(segment.getIdIndex(position), siteIndex);
     }
@@ -180,7 +183,7 @@ final class LocateBatch {
     private int[] positions = {};
 
     SiteRequest(int siteIndex, LookupScope scope) {
- this.scope = scope;
+      this.scope = scope;
       this.siteIndex = siteIndex;
     }
 
@@ -191,7 +194,10 @@ final class LocateBatch {
 
     @Override
     public @Nullable WireWriter createBody() {
-      positions = openPositions.stream().filter(position -> scope != LookupScope.OWNERS || needsAbsence(position, siteIndex)).toArray();
+      positions =
+          openPositions.stream()
+              .filter(position -> scope != LookupScope.OWNERS || needsAbsence(position, siteIndex))
+              .toArray();
       if (positions.length == 0) {
         return null;
       }
@@ -208,9 +214,9 @@ final class LocateBatch {
     public boolean onReply(WireReader reply) {
       boolean complete = reply.readBoolean();
       long topologyVersion = reply.readVarLong();
- if (scope != LookupScope.OWNERS) {
- topologyVersions[siteIndex] = topologyVersion;
- }
+      if (scope != LookupScope.OWNERS) {
+        topologyVersions[siteIndex] = topologyVersion;
+      }
       LookupCodec.readMatches(
           reply, positions.length, (index, location) -> resolve(positions[index], location));
       if (complete && scope == LookupScope.ANY_REPLICA) {

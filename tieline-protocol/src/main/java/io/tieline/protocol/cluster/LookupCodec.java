@@ -10,8 +10,8 @@ import java.util.List;
 /** The look-up requests that any node answers for its whole site. */
 public final class LookupCodec {
   /**
-   * Request: a {@link LookupScope} and a {@link #writeQuery query}. Reply: whether the whole
-   * site has answered in that way, its topology version if the catalog has just confirmed that
+   * Request: a {@link LookupScope} and a {@link #writeQuery query}. Reply: whether the whole site
+   * has answered in that way, its topology version if the catalog has just confirmed that
    * (otherwise 0), and the {@link #writeMatches matches}.
    */
   public static final String LOCATE_METHOD = "site.locate";
@@ -74,7 +74,8 @@ public final class LookupCodec {
   }
 
   /**
-   * Writes a query: the type index, and the list of the ids at {@code positions} of a sequence of encoded strings.
+   * Writes a query: the type index, and the list of the ids at {@code positions} of a sequence of
+   * encoded strings.
    *
    * @param idOffsets where each id starts in {@code encodedIds}, and where the last one ends
    */

@@ -106,11 +106,15 @@ public final class IngestStream {
     for (int index = fromIndex; index < toIndex; index++) {
       int stagedIndex = (index - fromIndex) % SourceTable.STAGE_COUNT;
       if (stagedIndex == 0) {
-        sources.findSources(events, index, Math.min(toIndex - index, SourceTable.STAGE_COUNT), stagedSources);
+        sources.findSources(
+            events, index, Math.min(toIndex - index, SourceTable.STAGE_COUNT), stagedSources);
       }
       int offset = index * (EventBuffer.FIRST_FIELD + fieldCount);
       long tag = tagWithIndex ? index : rows[offset + EventBuffer.TAG];
-      Admission admission = closed ? Admission.BUSY : offerEvent(stagedSources[stagedIndex], events, offset, tag, nowNs);
+      Admission admission =
+          closed
+              ? Admission.BUSY
+              : offerEvent(stagedSources[stagedIndex], events, offset, tag, nowNs);
       if (admission == Admission.BUSY) {
         return index;
       }

@@ -107,7 +107,7 @@ final class NodeChannel implements ConnectionListener {
       connection = null;
       silentSinceNs = 0;
       unansweredCount = 0;
- batchIntervalNs = 0;
+      batchIntervalNs = 0;
       frame.reset();
       router.onChannelClosed(this);
     }
@@ -130,7 +130,7 @@ final class NodeChannel implements ConnectionListener {
       if (type == IngestMessage.STOPPED) {
         queue.route.onStopped(input.readString());
       } else if (type == IngestMessage.BATCH_INTERVAL) {
- batchIntervalNs = input.readVarInt() * 1_000_000L;
+        batchIntervalNs = input.readVarInt() * 1_000_000L;
       } else if (type == IngestMessage.EDIT_VERSIONS) {
         router.rollbackDetector.onVersions(
             queue.partitionId, EditVersions.read(input), loop.getNowNs());

@@ -5,9 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The sources whose route no owner has confirmed since the latest topology change. Such a source may be in any
- * partition, even if a replica has just named one, so its events hold back their feed everywhere: until its partition applies one,
- * a complete search finds no other partition, or a site's owners deny having it.
+ * The sources whose route no owner has confirmed since the latest topology change. Such a source
+ * may be in any partition, even if a replica has just named one, so its events hold back their feed
+ * everywhere: until its partition applies one, a complete search finds no other partition, or a
+ * site's owners deny having it.
  */
 final class OutdatedRoutes {
   static final int CACHED_SITE_COUNT = 8;

@@ -69,6 +69,9 @@ final class PartitionQueue {
   private long activeUntilNs;
   private long nextSealNs;
 
+  /** The feed that the queries of a search name. */
+  private String searchFeed = "";
+
   /** Whether the router has this queue in its list of queues to flush. */
   boolean listed;
 
@@ -188,8 +191,10 @@ final class PartitionQueue {
 
   /** Sends what the route and the limits allow. */
   void sendMessages() {
-    String waitingFeed = tokenListeners.isEmpty() || !route.isSearching() ? "" : Collections.min(tokenListeners.keySet());
-    if (!route.searchOwner(waitingFeed) && route.isStalled()) {
+    if (route.isSearching()) {
+      searchFeed = tokenListeners.isEmpty() ? "" : Collections.min(tokenListeners.keySet());
+    }
+    if (!route.searchOwner(searchFeed) && route.isStalled()) {
       sealBatches();
       while (!waitingBatches.isEmpty()) {
         Batch batch = waitingBatches.remove();
@@ -364,7 +369,10 @@ final class PartitionQueue {
   }
 
   private void onOwner(NodeChannel source, String feed, boolean hasFeed, long token) {
-    boolean wasSearching = route.isSearching();
+    boolean repeatsQueries =
+        feed.isEmpty()
+            || route.findOpenChannel() != source
+            || (route.isSearching() && feed.equals(searchFeed));
     if (route.onOwner(source)) {
       resendToNewOwner();
     }
@@ -376,7 +384,7 @@ final class PartitionQueue {
       route.recordProgress(false);
     }
     Set<TokenListener> listeners = tokenListeners.remove(feed);
-    if (feed.isEmpty() || wasSearching) {
+    if (repeatsQueries) {
       unsentQueries.addAll(tokenListeners.keySet().stream().sorted().toList());
       router.scheduleFlush(this);
     }

@@ -17,7 +17,8 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Locates again the sources whose cached route leads to a stalled partition and is in {@link OutdatedRoutes}. A former owner that is cut off cannot answer {@link EventResult#MOVED}.
+ * Locates again the sources whose cached route leads to a stalled partition and is in {@link
+ * OutdatedRoutes}. A former owner that is cut off cannot answer {@link EventResult#MOVED}.
  *
  * <p>A route stays in use until another partition is found to have its source, so the events of a
  * source that has not moved keep their order and keep holding back their feed.
@@ -87,7 +88,9 @@ final class RouteVerifier {
       int source = eventSources[index];
       if (hasMoved(source, queue)) {
         moved = true;
-      } else if (source != Batch.REDIRECTED && outdatedRoutes.isUnconfirmed(source) && !verifiedSources.get(source)) {
+      } else if (source != Batch.REDIRECTED
+          && outdatedRoutes.isUnconfirmed(source)
+          && !verifiedSources.get(source)) {
         verifiedSources.set(source);
         pendingSources.set(source);
         timer.scheduleBy(nextLookupNs);
@@ -164,7 +167,10 @@ final class RouteVerifier {
         typeIndex,
         batch.stream().map(sources::getId).toList(),
         new Directory.LocationListener() {
-          /** A replica that names the stalled partition may have missed a move, so the search goes on. */
+          /**
+           * A replica that names the stalled partition may have missed a move, so the search goes
+           * on.
+           */
           @Override
           public boolean acceptsLocation(int idIndex, long location) {
             if (hasMoved(batch.get(idIndex), router.getQueue(Directory.getPartitionId(location)))) {

@@ -334,7 +334,10 @@ final class SourceLocator {
             @Override
             public boolean needsAbsence(int idIndex, int siteIndex) {
               Lookup lookup = started.get(idIndex);
-              return !stream.feed.isEmpty() && !stream.isBackfill() && lookup.eventCount > 0 && (lookup.absentSites & getSiteBit(siteIndex)) == 0;
+              return !stream.feed.isEmpty()
+                  && !stream.isBackfill()
+                  && lookup.eventCount > 0
+                  && (lookup.absentSites & getSiteBit(siteIndex)) == 0;
             }
 
             @Override

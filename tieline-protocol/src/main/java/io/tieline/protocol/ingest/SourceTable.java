@@ -27,8 +27,8 @@ final class SourceTable {
 
   private final long hashSeed;
   private final int[] staged = new int[STAGE_COUNT];
- private final int[] stagedIndexes = new int[STAGE_COUNT];
- private final int[] stagedHashes = new int[STAGE_COUNT];
+  private final int[] stagedIndexes = new int[STAGE_COUNT];
+  private final int[] stagedHashes = new int[STAGE_COUNT];
 
   /** Keeps the compiler from removing the loads of {@link #findSources}. */
   @SuppressWarnings("UnusedVariable")
@@ -119,8 +119,9 @@ final class SourceTable {
   }
 
   /**
-   * Fills {@code sources} for up to {@link #STAGE_COUNT} events, each with a number,
-   * {@link #ABSENT} or {@link #UNREGISTERED}. One look-up is a chain of four cache misses; in stages, the misses of different events overlap.
+   * Fills {@code sources} for up to {@link #STAGE_COUNT} events, each with a number, {@link
+   * #ABSENT} or {@link #UNREGISTERED}. One look-up is a chain of four cache misses; in stages, the
+   * misses of different events overlap.
    */
   void findSources(EventBuffer events, int fromIndex, int eventCount, int[] sources) {
     long[] rows = events.getRows();
@@ -156,7 +157,8 @@ final class SourceTable {
     }
     for (int index = 0; index < idCount; index++) {
       long idRange = ~rows[(fromIndex + stagedIndexes[index]) * rowLength + EventBuffer.SOURCE];
-      sources[stagedIndexes[index]] = findSource(stagedHashes[index], ids, (int) (idRange >>> 32), (int) idRange);
+      sources[stagedIndexes[index]] =
+          findSource(stagedHashes[index], ids, (int) (idRange >>> 32), (int) idRange);
     }
     prefetchChecksum += checksum;
   }

@@ -1,11 +1,11 @@
 package io.tieline.server.http;
 
-import io.tieline.formats.EventLayout;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
 import io.tieline.api.LinkPriority;
 import io.tieline.formats.EventFormat;
+import io.tieline.formats.EventLayout;
 import io.tieline.formats.ParsedEvents;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.vertx.core.Future;
@@ -102,7 +102,11 @@ final class HttpWarmUp {
                     .executeBlocking(
                         () ->
                             ParsedEvents.parse(
-                                format, body, new EventLayout(EVENTS), new EventBuffer(1), EVENT_COUNT),
+                                format,
+                                body,
+                                new EventLayout(EVENTS),
+                                new EventBuffer(1),
+                                EVENT_COUNT),
                         false)
                     .compose(events ->
                         new IngestResponse(

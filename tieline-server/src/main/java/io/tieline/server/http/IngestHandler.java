@@ -1,12 +1,10 @@
 package io.tieline.server.http;
 
-import java.util.Map;
-import java.util.HashMap;
-import io.tieline.formats.EventLayout;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.csv.CsvException;
 import io.tieline.formats.EventFormat;
+import io.tieline.formats.EventLayout;
 import io.tieline.formats.MalformedInputException;
 import io.tieline.formats.ParsedEvents;
 import io.tieline.protocol.ingest.EventBuffer;
@@ -25,7 +23,9 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +141,7 @@ final class IngestHandler {
         return new Submission(
             typeIndex,
             schemas.get(typeIndex),
-layouts.computeIfAbsent(schema, EventLayout::new),
+            layouts.computeIfAbsent(schema, EventLayout::new),
             getFormat(request),
             feed,
             Parameters.getBoolean(request, "backfill"),

@@ -68,7 +68,8 @@ public final class Harness implements AutoCloseable {
             options.shape().seed(),
             options.getShard(),
             burst,
-            options.gatewaysPerSite(), options.feedsPerGateway(),
+            options.gatewaysPerSite(),
+            options.feedsPerGateway(),
             options.sequenceMode(),
             httpFormat);
     List<String> sites = load.shard().selectSites(topology);

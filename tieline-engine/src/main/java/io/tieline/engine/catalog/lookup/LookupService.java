@@ -1,13 +1,13 @@
 package io.tieline.engine.catalog.lookup;
 
-import io.tieline.protocol.cluster.LookupScope;
-import io.tieline.engine.partition.state.ActorKey;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.catalog.ProofWaiter;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.state.ActorKey;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.protocol.cluster.LookupScope;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.EventLoop;
@@ -174,7 +174,9 @@ public final class LookupService {
     SiteSearch search =
         new SiteSearch(peers, fanOutQueue, site, typeIndex, keys, scope, resultHandler);
     // The confirmed version lets a router cache the unknown ids of a bulk look-up.
-    if (scope != LookupScope.ANY_REPLICA && (index.getShardCount() > 0 || (scope == LookupScope.STABLE_OWNERS && keys.length > MAX_IMMEDIATE_ID_COUNT))) {
+    if (scope != LookupScope.ANY_REPLICA
+        && (index.getShardCount() > 0
+            || (scope == LookupScope.STABLE_OWNERS && keys.length > MAX_IMMEDIATE_ID_COUNT))) {
       searchAfterCatalogCheck(site, search);
     } else {
       searchIndexOrPartitions(search);

@@ -24,8 +24,8 @@ final class ReplicaQuery {
   /** The value of {@code requiredVersion} for which any replica that has joined may answer. */
   static final long ANY_REPLICA = -1;
 
- /** The value of {@code requiredVersion} for which any proven owner may answer. */
- static final long ANY_VERSION = -2;
+  /** The value of {@code requiredVersion} for which any proven owner may answer. */
+  static final long ANY_VERSION = -2;
 
   private static final long MIN_TIMEOUT_NS = 600_000_000;
 
@@ -58,8 +58,8 @@ final class ReplicaQuery {
   /**
    * Creates a query.
    *
-   * @param requiredVersion {@link #ANY_REPLICA}, {@link #ANY_VERSION}, or the stable topology version that proven owners
-   *     must know
+   * @param requiredVersion {@link #ANY_REPLICA}, {@link #ANY_VERSION}, or the stable topology
+   *     version that proven owners must know
    * @param completionHandler receives whether every partition has answered
    */
   ReplicaQuery(

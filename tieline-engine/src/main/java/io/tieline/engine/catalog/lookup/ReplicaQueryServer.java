@@ -1,6 +1,5 @@
 package io.tieline.engine.catalog.lookup;
 
-import io.tieline.protocol.cluster.LookupScope;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.catalog.ProofWaiter;
 import io.tieline.engine.partition.ActorIndex;
@@ -9,6 +8,7 @@ import io.tieline.engine.partition.state.ActorKey;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.protocol.cluster.LookupScope;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
@@ -28,7 +28,8 @@ import java.util.Objects;
 /**
  * Answers {@link ReplicaQuery} from this node's replicas. A request is (scope, partition ids,
  * arguments); a reply is (stable topology version or 0, the partitions that it covers, result).
- * Unless any replica may answer, only partitions whose ownership is proven after the arrival are covered.
+ * Unless any replica may answer, only partitions whose ownership is proven after the arrival are
+ * covered.
  */
 final class ReplicaQueryServer {
   /** Arguments: a query of ids. Result: the matches. */
@@ -106,7 +107,10 @@ final class ReplicaQueryServer {
         proven -> {
           try {
             sendReply(
-                proven.stream().map(Replica::getGroupId).filter(id -> scope == LookupScope.OWNERS || canConfirmAbsence(id)).toList(),
+                proven.stream()
+                    .map(Replica::getGroupId)
+                    .filter(id -> scope == LookupScope.OWNERS || canConfirmAbsence(id))
+                    .toList(),
                 arguments,
                 reply,
                 evaluator);

@@ -1,14 +1,12 @@
 package io.tieline.engine.catalog.lookup;
 
 import io.tieline.engine.catalog.NodeDirectory;
-import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,11 +1,11 @@
 package io.tieline.engine.catalog.lookup;
 
-import io.tieline.protocol.cluster.LookupScope;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.state.ActorKey;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.protocol.cluster.LookupScope;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireReader;
@@ -84,7 +84,8 @@ final class SiteSearch {
   /** Reads the replicas in {@code host}, and asks every other partition for the remaining ids. */
   void searchPartitions(PartitionHost host) {
     for (PartitionInfo partition : site.partitions()) {
-      ActorIndex index = scope != LookupScope.ANY_REPLICA ? null : host.findRecentActorIndex(partition.id());
+      ActorIndex index =
+          scope != LookupScope.ANY_REPLICA ? null : host.findRecentActorIndex(partition.id());
       if (index == null) {
         uncoveredPartitions.add(partition.id());
       } else {
@@ -217,15 +218,19 @@ final class SiteSearch {
     new ReplicaQuery(
             peers,
             ReplicaQueryServer.FIND_METHOD,
-            switch (scope) { case ANY_REPLICA -> ReplicaQuery.ANY_REPLICA; case STABLE_OWNERS -> site.getStableVersion(); case OWNERS -> ReplicaQuery.ANY_VERSION; },
+            switch (scope) {
+              case ANY_REPLICA -> ReplicaQuery.ANY_REPLICA;
+              case STABLE_OWNERS -> site.getStableVersion();
+              case OWNERS -> ReplicaQuery.ANY_VERSION;
+            },
             (partitionIds, output) -> {
               BitSet selected = new BitSet();
               partitionIds.forEach(partitionId -> selected.or(step.get(partitionId)));
               int[] positions = selected.stream().toArray();
-output.writeVarLong(typeIndex).writeVarLong(positions.length);
-for (int position : positions) {
- keys[position].writeId(output);
-}
+              output.writeVarLong(typeIndex).writeVarLong(positions.length);
+              for (int position : positions) {
+                keys[position].writeId(output);
+              }
               return (covered, result) ->
                   LookupCodec.readMatches(
                       result,

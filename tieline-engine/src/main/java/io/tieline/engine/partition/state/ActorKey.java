@@ -1,7 +1,7 @@
 package io.tieline.engine.partition.state;
 
-import io.tieline.runtime.wire.WireWriter;
 import io.tieline.runtime.wire.IdHash;
+import io.tieline.runtime.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 
 /** An actor's type and id, encoded and hashed once for look-ups in many partitions. */
