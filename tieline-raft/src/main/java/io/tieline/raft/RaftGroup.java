@@ -327,6 +327,11 @@ final class RaftGroup implements Replica {
   }
 
   @Override
+  public long getEpoch() {
+    return GroupEpoch.getEpoch(getTerm());
+  }
+
+  @Override
   public int getGroupId() {
     return groupId;
   }

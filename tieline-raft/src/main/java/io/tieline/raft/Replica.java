@@ -14,6 +14,11 @@ public interface Replica {
 
   int getGroupId();
 
+  /** Returns the {@link GroupEpoch} of the current term. */
+  default long getEpoch() {
+    return 0;
+  }
+
   /**
    * Returns whether this replica leads, has passed the join barrier and has applied every entry of
    * earlier terms.

@@ -85,6 +85,11 @@ public final class ReplicationHost {
    * creation fails and this node waits for the group's leader instead.
    */
   public void createGroup(int groupId, List<String> voters) {
+    createGroup(groupId, voters, 0);
+  }
+
+  /** Like {@link #createGroup(int, List)}, in a {@link GroupEpoch}. */
+  public void createGroup(int groupId, List<String> voters, long epoch) {
     Configuration initial =
         Configuration.ofVoters(LogPosition.START, Configuration.requireValidVoters(voters));
     RaftGroup existing = groupsById.get(groupId);
@@ -93,6 +98,9 @@ public final class ReplicationHost {
       return;
     }
     if (existing == null) {
+      if (GroupEpoch.getEpoch(metadata.term()) < epoch) {
+        metadata = metadata.withVote(GroupEpoch.getFirstTerm(epoch), Configuration.NO_INCARNATION);
+      }
       context.store.saveMetadata(groupId, metadata.withInitial(initial).encode());
       context.store.sync(() -> {});
       startGroup(new RaftGroup(context, groupId, metadata.withInitial(initial), null));
@@ -107,6 +115,55 @@ public final class ReplicationHost {
   /** Returns whether {@code nodeName} was late or silent when it recently lost leadership. */
   public boolean hasFailedAsLeader(String nodeName) {
     return context.health.hasFailedAsLeader(nodeName, context.clock.getTimeNs());
+  }
+
+  /**
+   * Starts this node's replica of a new {@link GroupEpoch} from {@code checkpoint}, the bytes of
+   * {@link StateMachine#writeSnapshot}, and discards any earlier one. Each of {@code voters} must
+   * call this with equal arguments. {@code index} must be positive. Does nothing if the node
+   * already takes part in the epoch. {@code callback} runs once the checkpoint is not needed.
+   */
+  public void seedGroup(
+      int groupId,
+      List<String> voters,
+      long epoch,
+      long index,
+      byte[] checkpoint,
+      Runnable callback) {
+    if (GroupEpoch.getEpoch(findMetadata(groupId, groupsById.get(groupId)).term()) >= epoch
+        && !isUnseeded(groupId, epoch)) {
+      callback.run();
+      return;
+    }
+    discardReplica(groupId);
+    LogPosition position = new LogPosition(GroupEpoch.getFirstTerm(epoch), index);
+    RaftGroup group = startGroup(new RaftGroup(context, groupId, GroupMetadata.EMPTY, null));
+    group.beginForcedRecovery(position.term());
+    group.snapshots.installSeed(
+        position,
+        Configuration.ofVoters(position, Configuration.requireValidVoters(voters)),
+        checkpoint,
+        () -> {
+          group.finishForcedRecovery(List.of());
+          callback.run();
+        });
+  }
+
+  /**
+   * Returns whether a crash has interrupted {@link #seedGroup}. No election uses an epoch's first
+   * term.
+   */
+  private boolean isUnseeded(int groupId, long epoch) {
+    return !groupsById.containsKey(groupId)
+        && findMetadata(groupId, null).term() == GroupEpoch.getFirstTerm(epoch);
+  }
+
+  /** Deletes this node's replica of a group that continues in a later {@link GroupEpoch}. */
+  public void discardReplica(int groupId) {
+    RaftGroup group = groupsById.get(groupId);
+    if (group != null) {
+      removeGroup(group, group.getMetadata());
+    }
   }
 
   public @Nullable Replica findReplica(int groupId) {
@@ -217,6 +274,13 @@ public final class ReplicationHost {
     @Override
     public void onMessage(PeerChannel peer, Header header, Message message) {
       RaftGroup group = groupsById.get(header.groupId());
+      if (group != null && group.getEpoch() != GroupEpoch.getEpoch(header.term())) {
+        if (header.term() < group.getTerm() || !(message instanceof Message.Append)) {
+          return;
+        }
+        discardReplica(header.groupId());
+        group = null;
+      }
       if (message instanceof Message.Response response) {
         if (group != null && response.requesterIncarnation() == group.incarnation) {
           handleResponse(group, peer, header, response);

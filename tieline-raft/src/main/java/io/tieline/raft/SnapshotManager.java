@@ -129,6 +129,26 @@ final class SnapshotManager {
     return new Snapshot(position.index(), position.term(), output.getArray(), output.getLength());
   }
 
+  /**
+   * Replaces the log and the state with {@code seed}, a state; an empty one stands for the initial
+   * state.
+   */
+  void installSeed(
+      LogPosition position, Configuration configuration, byte[] seed, Runnable callback) {
+    WireWriter output = new WireWriter(seed.length + 1024);
+    configuration.write(output.writeByte(FORMAT_VERSION));
+    output.writeRaw(seed, 0, seed.length);
+    replaceLog(
+        seed.length == 0
+            ? createSnapshot(position, configuration)
+            : new Snapshot(
+                position.index(), position.term(), output.getArray(), output.getLength()),
+        state -> {
+          applier.getStateMachine().restoreSnapshot(position.index(), state);
+          callback.run();
+        });
+  }
+
   /** Makes {@code snapshot} durable, then replaces the log and the state with it. */
   void installSnapshot(Snapshot snapshot) {
     replaceLog(

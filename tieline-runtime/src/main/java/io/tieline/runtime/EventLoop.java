@@ -58,4 +58,7 @@ public interface EventLoop {
 
   /** Accepts the connections of {@code service} on this node's endpoint. */
   void listen(Service service, ConnectionAcceptor acceptor);
+
+  /** Sets what every later handshake checks. A loop that only wraps another ignores it. */
+  default void setEpochCheck(EpochCheck check) {}
 }

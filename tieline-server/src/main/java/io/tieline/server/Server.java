@@ -52,7 +52,7 @@ public final class Server implements AutoCloseable {
                     failureHandler,
                     security == null ? Credentials.NONE : security.credentials())));
     try {
-      server.startParts(configuration);
+      server.startParts(configuration, failureHandler);
       return server;
     } catch (IOException | InterruptedException | RuntimeException exception) {
       server.close();
@@ -60,7 +60,7 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  private void startParts(ServerConfiguration configuration)
+  private void startParts(ServerConfiguration configuration, Consumer<Throwable> failureHandler)
       throws IOException, InterruptedException {
     FileDisk openedDisk = openDisk(configuration);
     disk = openedDisk;
@@ -73,6 +73,7 @@ public final class Server implements AutoCloseable {
           Node created =
               new Node(loop, openedDisk, configuration.self(), configuration.application());
           created.getPartitionHost().setWebhookSender(new HttpWebhookSender(loop));
+          created.getDirectory().setStopHandler(failureHandler::accept);
           created.getDirectory().addMapListener(() -> adoptClusterId(created));
           adoptClusterId(created);
           return created;

@@ -13,7 +13,13 @@ import io.tieline.runtime.wire.WireWriter;
  * @param token a client's token; otherwise empty
  */
 record Handshake(
-    String refusal, Service service, long clusterId, String nodeName, String site, String token) {
+    String refusal,
+    Service service,
+    long clusterId,
+    String nodeName,
+    String site,
+    long siteEpoch,
+    String token) {
   static final int MAX_BYTES = 4096;
   // The range of wire versions that this release reads. Release 0.1.0 has version 1.
   static final int MIN_WIRE_VERSION = 2;
@@ -31,6 +37,7 @@ record Handshake(
         .writeLong(clusterId)
         .writeString(nodeName)
         .writeString(site)
+        .writeVarLong(siteEpoch)
         .writeString(token);
   }
 
@@ -51,6 +58,7 @@ record Handshake(
         frame.readLong(),
         frame.readString(),
         frame.readString(),
+        frame.readVarLong(),
         frame.readString());
   }
 }

@@ -1,6 +1,7 @@
 package io.tieline.transport;
 
 import io.netty.channel.Channel;
+import io.tieline.runtime.EpochCheck;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.wire.WireWriter;
@@ -16,9 +17,13 @@ final class HandshakePolicy {
   /** Starts a refusal that no new attempt with the same token can change. */
   private static final String TOKEN_REFUSAL_CODE = "unauthenticated: ";
 
+  /** Starts the refusal of a node whose site has been taken over. */
+  private static final String EPOCH_REFUSAL_CODE = "obsolete epoch: ";
+
   private final TransportOptions options;
   private final ClientConnections clients;
   private long clusterId;
+  private EpochCheck epochCheck = EpochCheck.NONE;
   private BiConsumer<String, String> tokenRefusalListener = (nodeName, cause) -> {};
 
   HandshakePolicy(TransportOptions options, ClientConnections clients) {
@@ -34,7 +39,17 @@ final class HandshakePolicy {
     tokenRefusalListener = listener;
   }
 
-  void reportRefusal(Handshake reply) {
+  void setEpochCheck(EpochCheck check) {
+    epochCheck = check;
+  }
+
+  void reportRefusal(Handshake reply, boolean fromAcceptor) {
+    // Only an acceptor has shown the certificate of a node by now.
+    if (fromAcceptor
+        && reply.refusal().startsWith(EPOCH_REFUSAL_CODE)
+        && reply.clusterId() == clusterId) {
+      epochCheck.onOwnEpochRefused();
+    }
     if (reply.refusal().startsWith(TOKEN_REFUSAL_CODE)) {
       tokenRefusalListener.accept(
           reply.nodeName(), reply.refusal().substring(TOKEN_REFUSAL_CODE.length()));
@@ -51,7 +66,14 @@ final class HandshakePolicy {
 
   private WireWriter encodeHandshake(String refusal, Service service) {
     String token = options.credentials().getToken();
-    return new Handshake(refusal, service, clusterId, options.nodeName(), options.site(), token)
+    return new Handshake(
+            refusal,
+            service,
+            clusterId,
+            options.nodeName(),
+            options.site(),
+            epochCheck.getOwnEpoch(),
+            token)
         .encode();
   }
 
@@ -88,6 +110,9 @@ final class HandshakePolicy {
     }
     if (clusterId != 0 && handshake.clusterId() != 0 && clusterId != handshake.clusterId()) {
       return "the two ends belong to different clusters";
+    }
+    if (epochCheck.isObsolete(handshake.site(), handshake.siteEpoch())) {
+      return EPOCH_REFUSAL_CODE + "site " + handshake.site() + " has been taken over";
     }
     return "";
   }

@@ -7,6 +7,7 @@ import io.tieline.runtime.Connection;
 import io.tieline.runtime.ConnectionAcceptor;
 import io.tieline.runtime.ConnectionListener;
 import io.tieline.runtime.ControlCharacters;
+import io.tieline.runtime.EpochCheck;
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Service;
@@ -95,6 +96,11 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     clientConnections.setAdmission(clientAdmission);
     ownEndpoint = advertised;
     socketFactory.bindAddress(address);
+  }
+
+  @Override
+  public void setEpochCheck(EpochCheck check) {
+    handshakePolicy.setEpochCheck(check);
   }
 
   /** From now on, refuses handshakes that name another cluster. */

@@ -221,7 +221,7 @@ final class SocketConnection extends AbstractConnection {
       return;
     }
     if (!handshake.refusal().isEmpty()) {
-      loop.getHandshakePolicy().reportRefusal(handshake);
+      loop.getHandshakePolicy().reportRefusal(handshake, target != null);
       fail("refused: " + handshake.refusal());
       return;
     }

@@ -9,7 +9,8 @@ import io.tieline.runtime.wire.WireReader;
 import org.junit.jupiter.api.Test;
 
 final class HandshakeTest {
-  private static final Handshake HANDSHAKE = new Handshake("", Service.LINK, 7, "node", "site", "");
+  private static final Handshake HANDSHAKE =
+      new Handshake("", Service.LINK, 7, "node", "site", 2, "");
 
   @Test
   void acceptsALaterReleaseWhoseRangeOverlaps() {

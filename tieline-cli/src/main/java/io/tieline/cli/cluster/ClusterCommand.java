@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 /** Administers a deployment. Every subcommand prints the resulting status. */
 @Command(
     name = "cluster",
-    description = "Create, inspect and resize a cluster.",
+    description = "Create, inspect, resize, back up and recover a cluster.",
     subcommands = {
       InitCommand.class,
       ClusterCommand.Status.class,
@@ -30,7 +30,11 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.SetValues.class,
       ClusterCommand.AcknowledgeLoss.class,
       SplitCommand.class,
-      ForceRecoverCommand.class
+      ForceRecoverCommand.class,
+      TakeOverSiteCommand.class,
+      MoveSiteCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class
     })
 public final class ClusterCommand {
   @Command(
@@ -85,7 +89,7 @@ public final class ClusterCommand {
         arity = "1..*",
         paramLabel = "KEY=VALUE",
         description =
-            "stale_after_ms, silent_after_ms, replace_after_ms, or an application setting.")
+            "stale_after_ms, silent_after_ms, replace_after_ms, standby_interval_ms, or an application setting.")
     Map<String, String> values;
 
     @Override

@@ -1,36 +1,20 @@
 package io.tieline.cli.cluster;
 
 import io.tieline.admin.AdminSession;
-import io.tieline.cli.ConnectionOptions;
-import io.tieline.cli.OutputOptions;
-import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Runs one operation in a session, then prints the cluster's status. */
-abstract class ClusterSubcommand implements Callable<Integer> {
-  @Mixin ConnectionOptions connection;
-  @Mixin OutputOptions output;
+abstract class ClusterSubcommand extends SessionSubcommand {
   @Spec CommandSpec command;
-
-  @Option(
-      names = "--timeout-seconds",
-      converter = PositiveIntegerConverter.class,
-      paramLabel = "N",
-      description = "How long to retry each step. Default: ${DEFAULT-VALUE}.")
-  int timeoutSeconds = 120;
 
   /** Runs the operation, and returns the map after it. */
   abstract ClusterMap execute(AdminSession session) throws IOException, InterruptedException;
@@ -40,15 +24,11 @@ abstract class ClusterSubcommand implements Callable<Integer> {
   }
 
   @Override
-  public final Integer call() throws IOException, InterruptedException {
-
-    try (AdminSession session =
-        new AdminSession(connection.getCredentials(), Duration.ofSeconds(timeoutSeconds))) {
-      ClusterMap map = execute(session);
-      ClusterStatus status = session.runOperation(admin -> ClusterStatus.collect(admin, map));
-      output.printResult(status, formatStatus(status));
-      return getExitCode(status);
-    }
+  final int runCommand(AdminSession session) throws IOException, InterruptedException {
+    ClusterMap map = execute(session);
+    ClusterStatus status = session.runOperation(admin -> ClusterStatus.collect(admin, map));
+    output.printResult(status, formatStatus(status));
+    return getExitCode(status);
   }
 
   final void printProgress(String message) {
@@ -92,6 +72,17 @@ abstract class ClusterSubcommand implements Callable<Integer> {
               + ", topology version "
               + site.topologyVersion()
               + ")");
+      if (!site.hostSite().equals(site.name())) {
+        lines.add("  hosted by site " + site.hostSite() + ", in epoch " + site.epoch());
+      }
+      ClusterStatus.Standby standby = site.standby();
+      if (standby != null) {
+        lines.add(
+            "  standby in site "
+                + standby.site()
+                + ": "
+                + (standby.lagMs() == null ? "no copy" : "lag " + standby.lagMs() + " ms"));
+      }
       for (ClusterStatus.Node node : site.nodes()) {
         lines.add(
             String.format(

@@ -1,6 +1,7 @@
 package io.tieline.engine.catalog;
 
 import io.tieline.engine.partition.change.ArchiveKey;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteMapDelta;
@@ -11,6 +12,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +32,15 @@ final class CatalogStateMachine implements StateMachine {
   /** Starts a command that adds a record to the archive, in place of a delta's format version. */
   private static final byte ARCHIVE_COMMAND = 0;
 
+  /** The same for a command that takes another site over. */
+  private static final byte TAKEOVER_COMMAND = 127;
+
   private final Replica replica;
   private final NodeDirectory directory;
   private final EventLoop loop;
   private final Timer publishTimer;
   private final Map<Long, ControlCallback> pendingUpdates = new TreeMap<>();
+  private final Map<String, SiteMap> takenOverSites = new TreeMap<>();
   private @Nullable SiteMap site;
   private ChangeArchive archive = new ChangeArchive();
 
@@ -54,7 +60,29 @@ final class CatalogStateMachine implements StateMachine {
 
   /** Returns the applied map if this replica leads and has one, otherwise null. */
   @Nullable SiteMap findLeaderSite() {
-    return replica.isLeader() ? site : null;
+    return replica.isLeader() && site != null && hasOwnEpoch(site) && findCachedSite() != null
+        ? site
+        : null;
+  }
+
+  /** Returns this node's copy of the map, unless that is of another epoch than this replica. */
+  private @Nullable SiteMap findCachedSite() {
+    ClusterMap map = directory.getMap();
+    SiteMap cached = map == null ? null : map.getHomeSite(replica.getGroupId());
+    return cached != null && hasOwnEpoch(cached) ? cached : null;
+  }
+
+  private boolean hasOwnEpoch(SiteMap map) {
+    return map.epoch().number() == replica.getEpoch();
+  }
+
+  /**
+   * Proposes the first map of another site's epoch. The reply says whether it has won that epoch.
+   */
+  void proposeTakeover(SiteMap successor, ControlCallback reply) {
+    proposeCommand(
+        MapCodec.writeSite(new WireWriter().writeByte(TAKEOVER_COMMAND), successor).toByteArray(),
+        reply);
   }
 
   /** Proposes {@code delta}. The reply is a success only once it has taken effect. */
@@ -91,16 +119,36 @@ final class CatalogStateMachine implements StateMachine {
 
   @Override
   public void apply(long index, WireReader command) {
-    if (command.createDuplicate().readByte() == ARCHIVE_COMMAND) {
-      command.skipBytes(1);
-      WireReader input = command;
-      archive.addRecord(ArchiveKey.read(input), input.readBytes());
-      ControlCallback reply = pendingUpdates.remove(index);
-      if (reply != null) {
-        reply.onSuccess(new WireWriter(0));
-      }
+    WireReader input = command.createDuplicate();
+    int kind = input.readByte();
+    if (kind != ARCHIVE_COMMAND && kind != TAKEOVER_COMMAND) {
+      applyDelta(index, command);
       return;
     }
+
+    WireWriter result = new WireWriter();
+    if (kind == ARCHIVE_COMMAND) {
+      archive.addRecord(ArchiveKey.read(input), input.readBytes());
+    } else {
+      result.writeBoolean(applyTakeover(MapCodec.readSite(input)));
+    }
+    ControlCallback reply = pendingUpdates.remove(index);
+    if (reply != null) {
+      reply.onSuccess(result);
+    }
+  }
+
+  private boolean applyTakeover(SiteMap successor) {
+    publishTimer.scheduleBy(loop.getNowNs());
+    return successor.equals(
+        takenOverSites.merge(
+            successor.name(),
+            successor,
+            (known, proposed) ->
+                proposed.epoch().number() > known.epoch().number() ? proposed : known));
+  }
+
+  private void applyDelta(long index, WireReader command) {
     SiteMapDelta delta = SiteMapDelta.read(checkFormat(command));
     SiteMap updated = delta.applyTo(site);
     if (updated != null) {
@@ -123,19 +171,24 @@ final class CatalogStateMachine implements StateMachine {
       MapCodec.writeSite(output, site);
     }
     archive.writeSnapshot(output);
+    output.writeList(takenOverSites.values(), MapCodec::writeSite);
   }
 
   @Override
   public void restoreSnapshot(long index, WireReader input) {
     site = checkFormat(input).readBoolean() ? MapCodec.readSite(input) : null;
     archive = ChangeArchive.restoreSnapshot(input);
+    takenOverSites.clear();
+    if (input.hasRemaining()) {
+      input.readList(MapCodec::readSite).forEach(this::applyTakeover);
+    }
     recoveredSite = null;
     publishTimer.scheduleBy(loop.getNowNs());
   }
 
   @Override
   public void onHistoryReset(long index) {
-    SiteMap cached = directory.getOwnSite();
+    SiteMap cached = findCachedSite();
     if (cached != null
         && cached.version() < index
         && (site == null || site.version() < cached.version())) {
@@ -162,7 +215,7 @@ final class CatalogStateMachine implements StateMachine {
 
   @Override
   public void onProgress() {
-    SiteMap cached = recoveredSite != null ? recoveredSite : directory.getOwnSite();
+    SiteMap cached = recoveredSite != null ? recoveredSite : findCachedSite();
     if (cached != null
         && pendingUpdates.isEmpty()
         && (site == null || site.version() < cached.version())) {
@@ -178,6 +231,8 @@ final class CatalogStateMachine implements StateMachine {
 
   /** Runs from a timer, because map listeners call into replication. */
   private void publishSite() {
+    List.copyOf(takenOverSites.values())
+        .forEach(other -> directory.acceptCommittedSite(other, false));
     if (site != null && recoveredSite == null) {
       directory.acceptCommittedSite(site, replica.isLeader());
     }

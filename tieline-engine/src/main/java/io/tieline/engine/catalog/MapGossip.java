@@ -80,8 +80,8 @@ final class MapGossip {
   private void exchangeInSite() {
     SiteMap site = directory.getOwnSite();
     if (site != null) {
-      int index = site.findNodeIndex(directory.getSelf().name());
-      List<NodeInfo> nodes = site.nodes();
+      List<NodeInfo> nodes = site.listAllNodes();
+      int index = nodes.stream().map(NodeInfo::name).toList().indexOf(directory.getSelf().name());
       for (int peerIndex : new int[] {index + 1, 2 * index, 2 * index + 1}) {
         exchangeWith(
             nodes.get(Math.floorMod(peerIndex, nodes.size())), () -> siteExchangeFailed = true);

@@ -19,11 +19,13 @@ import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.disk.StorageException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,7 @@ public final class NodeDirectory extends AbstractDirectory {
   private final AtomicFile file;
   private final MapCopy copy = new MapCopy();
   private final MapGossip gossip;
+  private final EpochFence fence;
 
   /** The version of {@link #copy} that was published last. */
   private @Nullable ClusterMap publishedCopy;
@@ -63,6 +66,8 @@ public final class NodeDirectory extends AbstractDirectory {
     this.self = self;
     this.application = application;
     file = new AtomicFile(loop, disk, FILE_NAME, FILE_VERSION);
+    fence = new EpochFence(loop, disk, self.site(), copy);
+    loop.setEpochCheck(fence);
     gossip = new MapGossip(loop, control, this, copy);
     server.register(MapCopy.PULL_METHOD, this::handlePull);
     server.register(MapCopy.PUSH_METHOD, Role.ADMIN, this::handlePush);
@@ -71,6 +76,11 @@ public final class NodeDirectory extends AbstractDirectory {
       restoreMap(saved);
       loop.createTimer(this::publishCopy).scheduleBy(loop.getNowNs());
     }
+  }
+
+  /** Sets what ends the process once this node learns that its site has been taken over. */
+  public void setStopHandler(Consumer<StorageException> handler) {
+    fence.setStopHandler(handler);
   }
 
   public NodeInfo getSelf() {
@@ -83,8 +93,12 @@ public final class NodeDirectory extends AbstractDirectory {
 
   /** Returns the map of this node's site, or null before the first map. */
   public @Nullable SiteMap getOwnSite() {
+    return findSite(self.site());
+  }
+
+  public @Nullable SiteMap findSite(String siteName) {
     ClusterMap map = getMap();
-    return map == null ? null : map.findSite(self.site());
+    return map == null ? null : map.findSite(siteName);
   }
 
   /** Returns a node's binary endpoint, or null if the map lacks the node. */
@@ -118,6 +132,9 @@ public final class NodeDirectory extends AbstractDirectory {
 
   /** Takes a map that is newer than the copy. */
   void acceptMap(ClusterMap map) {
+    if (!fence.admitMap(map)) {
+      return;
+    }
     copy.setMap(map);
     WireWriter content =
         MapCodec.writeMap(new WireWriter().writeString(self.name()).writeString(self.site()), map);
@@ -207,7 +224,8 @@ public final class NodeDirectory extends AbstractDirectory {
 
   private String findJoinProblem(ClusterMap map) {
     SiteMap site = map.findSite(self.site());
-    if (site == null || site.findNodeIndex(self.name()) < 0) {
+    if (site == null
+        || site.listAllNodes().stream().noneMatch(node -> node.name().equals(self.name()))) {
       return "the offered map does not list " + describeNode(self.name(), self.site());
     }
     return map.getSettings().application().equals(getApplication())

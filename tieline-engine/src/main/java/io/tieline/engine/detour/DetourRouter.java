@@ -70,7 +70,9 @@ public final class DetourRouter {
       if (site.getIndex() == routes.size()) {
         routes.add(new SiteRoute(loop, site.name()));
       }
-      if (site.getIndex() != ownSite.getIndex()) {
+      if (site.isHosted()) {
+        routes.get(site.getIndex()).getMonitor().setCandidates(List.of());
+      } else if (site.getIndex() != ownSite.getIndex()) {
         SiteRoute route = routes.get(site.getIndex());
         route
             .getMonitor()

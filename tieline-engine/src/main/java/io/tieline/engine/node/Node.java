@@ -14,6 +14,7 @@ import io.tieline.engine.query.QueryService;
 import io.tieline.engine.relay.FallbackService;
 import io.tieline.engine.relay.LinkService;
 import io.tieline.engine.rule.ScanService;
+import io.tieline.engine.standby.StandbyService;
 import io.tieline.engine.topology.PartitionClient;
 import io.tieline.engine.topology.TopologyService;
 import io.tieline.protocol.admin.AdminClient;
@@ -53,6 +54,7 @@ public final class Node {
   private final LogStore logStore;
   private final IngestService ingestService;
   private final QueryService queryService;
+  private final StandbyService standbyService;
   private final ParentService parentService;
   private boolean replicating;
 
@@ -113,6 +115,9 @@ public final class Node {
     linkService.setFailedLeaderCheck(replicationHost::hasFailedAsLeader);
     linkService.start();
 
+    standbyService =
+        new StandbyService(
+            detourLoop, disk, directory, controlServer, partitionHost, replicationHost);
     ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
   }
@@ -177,6 +182,10 @@ public final class Node {
 
   public LinkService getLinkService() {
     return linkService;
+  }
+
+  public StandbyService getStandbyService() {
+    return standbyService;
   }
 
   public QueryService getQueryService() {

@@ -36,6 +36,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
   private final OwnerTimeEstimator ownerTime;
   private final WriteFence fence;
+  private final EpochGate epochGate;
   private boolean leading;
   private @Nullable PartitionOwner owner;
   private @Nullable RuleEvaluator rules;
@@ -64,6 +65,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     this.state = state;
     ownerTime = new OwnerTimeEstimator(loop, replica);
     fence = new WriteFence(loop, replica.getGroupId(), state.getChange(), host::getMap);
+    epochGate = new EpochGate(loop, replica, state, host, command -> proposeCommand(command) >= 0);
     runner = new ApplicationRunner(host, loop, replica, state, this);
   }
 
@@ -118,14 +120,31 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     // Successors take any command of a term as evidence that its owner time was logged.
     boolean timeLogged = owner == null || owner.proposeFirstTick();
     long index =
-        leading && timeLogged && !runner.isBlocked()
-            ? replica.propose(runner.versioned.stampCommand(command))
+        leading && timeLogged && !runner.isBlocked() && epochGate.isOpen()
+            ? proposeCommand(command)
             : -1;
     if (index < 0) {
       callback.onFailure("this node does not own partition " + replica.getGroupId());
     } else {
       pendingCommands.put(index, callback);
     }
+  }
+
+  private long proposeCommand(byte[] command) {
+    return replica.propose(runner.versioned.stampCommand(command));
+  }
+
+  /** Implements {@link PartitionHost#writeCheckpoint}. */
+  @Nullable PartitionState writeCheckpoint(long pendingSeedId, WireWriter output) {
+    boolean current =
+        pendingSeedId == 0
+            ? serving && owner != null && owner.hasCurrentProof()
+            : leading && state.getChange().getEpoch().pendingSeedId() == pendingSeedId;
+    if (!current || !prepareSnapshot()) {
+      return null;
+    }
+    writeSnapshot(output);
+    return state;
   }
 
   boolean isChanging() {
@@ -346,6 +365,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     if (!leading || activationIndex != 0) {
       return;
     }
+    if (!epochGate.prepareServing()) {
+      resuming |= owner != null;
+      closeOwner();
+      return;
+    }
     if (!runner.prepareServing() || graph == null) {
       return;
     }
@@ -405,6 +429,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   public void onLeadershipLost() {
     leading = false;
     runner.closeActivator();
+    epochGate.onLeadershipLost();
     endOwnership("this node no longer owns partition " + replica.getGroupId());
   }
 

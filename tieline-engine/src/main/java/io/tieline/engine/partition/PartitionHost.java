@@ -177,6 +177,18 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return partition == null ? null : partition.findOwnedState();
   }
 
+  /**
+   * Writes the committed state of a partition, and returns that state; null if this node is not its
+   * proven owner.
+   *
+   * @param pendingSeedId 0, or the planned move for which the partition must be suspended instead
+   */
+  public @Nullable PartitionState writeCheckpoint(
+      int partitionId, long pendingSeedId, WireWriter output) {
+    Partition partition = partitions.get(partitionId);
+    return partition == null ? null : partition.writeCheckpoint(pendingSeedId, output);
+  }
+
   /** Proposes to activate the sealed edit of a partition, if this node owns it. */
   public void activateChange(int partitionId) {
     Partition partition = partitions.get(partitionId);

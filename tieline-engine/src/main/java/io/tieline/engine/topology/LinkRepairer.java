@@ -11,7 +11,9 @@ import io.tieline.runtime.Timer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Relinks the views of sites that were unreachable during a change of this site. It runs on the
@@ -48,12 +50,17 @@ final class LinkRepairer {
   }
 
   private List<Integer> listSkippedSites() {
-    SiteMap site = directory.getOwnSite();
-    return site == null
-            || site.partitions().isEmpty()
-            || host.findOwnedState(site.partitions().getFirst().id()) == null
-        ? List.of()
-        : site.summary().skippedSites();
+    return findRepairedSite().map(site -> site.summary().skippedSites()).orElse(List.of());
+  }
+
+  /** Returns a site that has skipped others, and whose first partition this node owns. */
+  private Optional<SiteMap> findRepairedSite() {
+    return Stream.ofNullable(directory.getMap())
+        .flatMap(map -> map.getSites().stream())
+        .filter(site ->
+            !site.summary().skippedSites().isEmpty()
+                && host.findOwnedState(site.partitions().getFirst().id()) != null)
+        .findFirst();
   }
 
   private void probeSites() {
@@ -71,7 +78,9 @@ final class LinkRepairer {
     repairing = true;
     TopologyEditor editor =
         new TopologyEditor(
-            admin, Objects.requireNonNull(directory.getMap()), directory.getSelf().site());
+            admin,
+            Objects.requireNonNull(directory.getMap()),
+            findRepairedSite().orElseThrow().name());
     editor
         .readTopologyOnce(partitionId -> false)
         .thenCompose(current ->

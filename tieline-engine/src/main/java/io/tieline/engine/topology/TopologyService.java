@@ -265,14 +265,15 @@ public final class TopologyService {
     repairer.requestProbe();
     reconciler.checkPartitions();
     phaseWaiter.checkRequests();
-    SiteMap site = directory.getOwnSite();
+
     for (int partitionId : host.listPartitionIds()) {
       PartitionState state = host.findOwnedState(partitionId);
-      if (site == null || state == null || !state.getChange().getStatus().isInProgress()) {
+      if (state == null || !state.getChange().getStatus().isInProgress()) {
         continue;
       }
       checkTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS);
       ChangeStatus status = state.getChange().getStatus();
+      SiteMap site = getMap().getHomeSite(partitionId);
       ChangeSchedule schedule = state.getChange().getSchedule();
       if (status.coordinatorId() == partitionId) {
         startCoordinator(
@@ -310,13 +311,17 @@ public final class TopologyService {
       ChangeStatus status,
       Set<Long> runningIds,
       Function<ChangeSteps, CompletableFuture<?>> coordinator) {
-    if (!runningIds.add(status.changeId())) {
+    // A coordinator from before a takeover may be waiting for nodes that are lost.
+    long runId =
+        status.changeId()
+            + getMap().getSites().stream().mapToLong(site -> site.epoch().number()).sum();
+    if (!runningIds.add(runId)) {
       return;
     }
     coordinator
         .apply(new ChangeSteps(admin, this::getMap, partitions, status))
         .whenComplete((result, failure) -> {
-          runningIds.remove(status.changeId());
+          runningIds.remove(runId);
           if (failure != null) {
             loop.getLog()
                 .logWarning(

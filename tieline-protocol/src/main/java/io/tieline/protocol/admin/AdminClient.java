@@ -16,13 +16,18 @@ import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -98,16 +103,55 @@ public final class AdminClient {
     return result;
   }
 
+  /** Like {@link #runForEach}, but omits the items whose step fails. */
+  public static <T, R> CompletableFuture<List<R>> collectResults(
+      List<T> items, Function<T, CompletableFuture<R>> step) {
+    return runForEach(
+            items,
+            item -> step.apply(item).handle((result, failure) -> Optional.ofNullable(result)))
+        .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
+  }
+
+  /**
+   * Runs {@code step} for the remaining {@code items}, at most {@code laneCount} at once. Starts
+   * none after a failure.
+   */
+  public static <T> CompletableFuture<Boolean> runInLanes(
+      Iterator<T> items, int laneCount, Function<T, CompletableFuture<?>> step) {
+    AtomicBoolean failed = new AtomicBoolean();
+    return runForEach(Collections.nCopies(laneCount, items), lane -> runLane(lane, failed, step))
+        .whenComplete((result, failure) -> failed.set(failure != null))
+        .thenApply(ignored -> true);
+  }
+
+  private static <T> CompletableFuture<Boolean> runLane(
+      Iterator<T> items, AtomicBoolean failed, Function<T, CompletableFuture<?>> step) {
+    return failed.get() || !items.hasNext()
+        ? CompletableFuture.completedFuture(true)
+        : step.apply(items.next()).thenCompose(ignored -> runLane(items, failed, step));
+  }
+
   /** Sends one request. */
   public <T> CompletableFuture<T> call(
       Endpoint target, String method, WireWriter body, Function<WireReader, T> decoder) {
+    return call(target, method, body, 0, decoder);
+  }
+
+  /** Sends one request, and allows the time for a reply of {@code replyBytes}. */
+  public <T> CompletableFuture<T> call(
+      Endpoint target,
+      String method,
+      WireWriter body,
+      int replyBytes,
+      Function<WireReader, T> decoder) {
     CompletableFuture<T> result = new CompletableFuture<>();
     control.call(
         target,
         method,
         body,
         Math.min(
-            MAX_CALL_TIMEOUT_NS, CALL_TIMEOUT_NS + CALL_TIMEOUT_NS_PER_BYTE * body.getLength()),
+            MAX_CALL_TIMEOUT_NS,
+            CALL_TIMEOUT_NS + CALL_TIMEOUT_NS_PER_BYTE * (body.getLength() + replyBytes)),
         ControlCallback.of(
             reply -> {
               try {
@@ -250,17 +294,18 @@ public final class AdminClient {
    * result. A change whose reply was lost is applied again, so it must be idempotent.
    */
   public CompletableFuture<SiteMap> updateSite(SiteMap known, UnaryOperator<SiteMap> change) {
-    return retryAtCatalog(known, node -> updateSiteOnce(node, change));
+    return retryAtCatalog(known, (site, node) -> updateSiteOnce(site, node, change));
   }
 
   /** Sends an idempotent request to the leader of the catalog of {@code known}, with retries. */
   public <T> CompletableFuture<T> callCatalog(
       SiteMap known, String method, WireWriter body, Function<WireReader, T> decoder) {
-    return retryAtCatalog(known, node -> call(node.endpoint(), method, body, decoder));
+    return retryAtCatalog(
+        known, (site, node) -> call(node.endpoint(), site.qualifyMethod(method), body, decoder));
   }
 
   private <T> CompletableFuture<T> retryAtCatalog(
-      SiteMap known, Function<NodeInfo, CompletableFuture<T>> request) {
+      SiteMap known, BiFunction<SiteMap, NodeInfo, CompletableFuture<T>> request) {
     NodeInfo lastLeader = catalogLeaders.get(known.name());
     AtomicReference<SiteMap> newest = new AtomicReference<>(known);
     return retryStep(
@@ -284,11 +329,9 @@ public final class AdminClient {
                     newest.accumulateAndGet(
                         map.findSite(known.name()),
                         (held, fetched) ->
-                            fetched != null && fetched.version() > held.version()
-                                ? fetched
-                                : held));
+                            fetched != null && fetched.isNewerThan(held) ? fetched : held));
           }
-          return request.apply(node);
+          return request.apply(site, node);
         });
   }
 
@@ -333,8 +376,12 @@ public final class AdminClient {
   }
 
   private CompletableFuture<SiteMap> updateSiteOnce(
-      NodeInfo leader, UnaryOperator<SiteMap> change) {
-    return call(leader.endpoint(), AdminMethods.READ_CATALOG, new WireWriter(0), MapCodec::readSite)
+      SiteMap known, NodeInfo leader, UnaryOperator<SiteMap> change) {
+    return call(
+            leader.endpoint(),
+            known.qualifyMethod(AdminMethods.READ_CATALOG),
+            new WireWriter(0),
+            MapCodec::readSite)
         .thenCompose(site -> {
           catalogLeaders.put(site.name(), leader);
           SiteMap changed = change.apply(site);
@@ -347,7 +394,8 @@ public final class AdminClient {
   private CompletableFuture<SiteMap> sendUpdate(NodeInfo leader, SiteMap base, SiteMap changed) {
     SiteMap target = changed.withVersion(base.version() + 1);
     WireWriter body = SiteMapDelta.create(base, target).write(new WireWriter());
-    return call(leader.endpoint(), AdminMethods.UPDATE_CATALOG, body, reply -> target);
+    return call(
+        leader.endpoint(), base.qualifyMethod(AdminMethods.UPDATE_CATALOG), body, reply -> target);
   }
 
   private <T> void runAttempt(

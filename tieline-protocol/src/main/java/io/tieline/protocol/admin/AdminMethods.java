@@ -32,5 +32,11 @@ public final class AdminMethods {
   /** Returns one record of the archive. */
   public static final String READ_ARCHIVE = "catalog.archive-read";
 
+  /**
+   * Request: the first map of another site's next epoch. Reply: whether no other takeover has that
+   * epoch.
+   */
+  public static final String TAKE_OVER_SITE = "catalog.take-over";
+
   private AdminMethods() {}
 }

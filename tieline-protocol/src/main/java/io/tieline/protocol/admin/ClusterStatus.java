@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,33 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
     String clusterId, String application, long featureLevel, boolean healthy, List<Site> sites) {
-  /** One site; its first group is the catalog. */
+  /**
+   * A site's copy in another site.
+   *
+   * @param lagMs null if no node of {@code site} reports a copy
+   */
+  public record Standby(String site, @Nullable Long lagMs) {}
+
+  /**
+   * One site; its first group is the catalog.
+   *
+   * @param hostSite the site whose nodes run its groups
+   * @param standby null if no other site can keep a copy
+   */
   public record Site(
-      String name, long mapVersion, long topologyVersion, List<Node> nodes, List<Group> groups) {
+      String name,
+      long mapVersion,
+      long topologyVersion,
+      long epoch,
+      String hostSite,
+      @Nullable Standby standby,
+      List<Node> nodes,
+      List<Group> groups) {
+    Site withStandby(Optional<Standby> found) {
+      return new Site(
+          name, mapVersion, topologyVersion, epoch, hostSite, found.orElse(null), nodes, groups);
+    }
+
     boolean isHealthy() {
       return nodes.stream().allMatch(node -> node.problem().isEmpty())
           && groups.stream().allMatch(group -> group.problems().isEmpty());
@@ -75,7 +100,11 @@ public record ClusterStatus(
 
   /** Asks every node. {@code map} may be outdated, as a node's copy is across a partition. */
   public static CompletableFuture<ClusterStatus> collect(AdminClient admin, ClusterMap map) {
-    return AdminClient.runForEach(map.getSites(), site -> collectCurrentSite(admin, site))
+    return AdminClient.runForEach(
+            map.getSites(),
+            site ->
+                collectCurrentSite(admin, site)
+                    .thenCombine(collectStandby(admin, map, site), Site::withStandby))
         .thenApply(sites ->
             new ClusterStatus(
                 HexFormat.of().toHexDigits(map.getSettings().clusterId()),
@@ -83,6 +112,17 @@ public record ClusterStatus(
                 map.getFeatureLevel(),
                 sites.stream().allMatch(Site::isHealthy),
                 sites));
+  }
+
+  private static CompletableFuture<Optional<Standby>> collectStandby(
+      AdminClient admin, ClusterMap map, SiteMap site) {
+    return StandbyReport.collectReports(admin, StandbyLayout.listCandidates(map, site), site)
+        .thenApply(reports ->
+            StandbyLayout.findStandbySite(map, site)
+                .map(standby ->
+                    new Standby(
+                        standby.name(),
+                        StandbyReport.findNewest(reports).map(StandbyReport::lagMs).orElse(null))));
   }
 
   /** Asks a site's nodes, and once more with their own map if that is newer than {@code known}. */
@@ -118,7 +158,7 @@ public record ClusterStatus(
   private static CompletableFuture<Site> collectSite(
       AdminClient admin, SiteMap site, Map<String, NodeStatus> statuses) {
     return AdminClient.runForEach(
-            site.nodes(),
+            site.listAllNodes(),
             node ->
                 admin
                     .getStatus(node.endpoint())
@@ -133,7 +173,10 @@ public record ClusterStatus(
                             null,
                             "the node " + status.node().name() + " answers at its address");
                       }
-                      statuses.put(node.name(), status);
+                      // An idle node's replicas are of an earlier epoch.
+                      if (site.nodes().contains(node)) {
+                        statuses.put(node.name(), status);
+                      }
                       return createNode(site, node, status, status.readinessProblem());
                     }))
         .thenApply(nodes ->
@@ -141,6 +184,9 @@ public record ClusterStatus(
                 site.name(),
                 site.version(),
                 site.topologyVersion(),
+                site.epoch().number(),
+                site.getHostName(),
+                null,
                 nodes,
                 site.listGroups().stream().map(group -> createGroup(group, statuses)).toList()));
   }
@@ -149,7 +195,11 @@ public record ClusterStatus(
       SiteMap site, NodeInfo node, @Nullable NodeStatus status, String problem) {
     List<ReplicaStatus> replicas = status == null ? List.of() : status.replicas();
     List<ReplicaStatus> partitions =
-        replicas.stream().filter(replica -> !PartitionInfo.isCatalog(replica.groupId())).toList();
+        replicas.stream()
+            .filter(replica ->
+                !PartitionInfo.isCatalog(replica.groupId())
+                    && PartitionInfo.getSiteIndex(replica.groupId()) == site.getIndex())
+            .toList();
     return new Node(
         node.name(),
         node.endpoint().toString(),

@@ -1,6 +1,7 @@
 package io.tieline.protocol.cluster;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.protocol.cluster.Directory.LocationListener;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
@@ -92,7 +93,8 @@ public abstract class AbstractDirectory implements Directory {
       return;
     }
     List<String> replicas = partition.replicas();
-    if (!ownerHint.isEmpty() && !replicas.contains(ownerHint)) {
+    // A node without a hint, or one that leads and does not serve, may have handed its site over.
+    if (!replicas.contains(ownerHint) || ownerHint.equals(nodeName)) {
       onMapOutdated();
     }
     if (ownerGuesses.getOrDefault(partitionId, replicas.get(0)).equals(nodeName)) {
@@ -154,7 +156,7 @@ public abstract class AbstractDirectory implements Directory {
             new SiteChannel(
                 loop,
                 control,
-                () -> Objects.requireNonNull(map).getSites().get(siteIndex).nodes(),
+                () -> Objects.requireNonNull(map).getSites().get(siteIndex),
                 site.name().equals(homeSite),
                 contactIndex));
       }

@@ -12,6 +12,7 @@ public final class ClusterMap {
   private final ClusterSettings settings;
   private final List<SiteMap> sites;
   private final long settingsRevision;
+  private final long standbyIntervalMs;
   private final Map<String, NodeInfo> nodes = new HashMap<>();
   private final Map<Integer, PartitionInfo> partitions = new HashMap<>();
   private final Map<ActorAddress, PinnedView> pinnedViews = new HashMap<>();
@@ -29,10 +30,16 @@ public final class ClusterMap {
     Map<String, String> values = new HashMap<>();
     changes.forEach(change -> values.put(change.key(), change.value()));
     this.settings = settings.withValues(values);
+    standbyIntervalMs = ClusterSettings.parseStandbyIntervalMs(values);
     settingsRevision = changes.stream().mapToLong(SiteSettings.Change::revision).sum();
     this.sites = List.copyOf(sites);
     for (SiteMap site : sites) {
-      site.nodes().forEach(node -> nodes.put(node.name(), node));
+      site.listAllNodes()
+          .forEach(node ->
+              nodes.merge(
+                  node.name(),
+                  node,
+                  (known, listed) -> listed.site().equals(site.name()) ? listed : known));
       partitions.put(site.catalog().id(), site.catalog());
       site.partitions().forEach(partition -> partitions.put(partition.id(), partition));
       site.pinnedViews().forEach(view -> pinnedViews.put(view.address(), view));
@@ -51,6 +58,11 @@ public final class ClusterMap {
   /** Returns a number that increases with each change of a setting in any site. */
   public long getSettingsRevision() {
     return settingsRevision;
+  }
+
+  /** Returns the time between two copies of a site for its standby. */
+  public long getStandbyIntervalMs() {
+    return standbyIntervalMs;
   }
 
   /** Returns the revision that a new change of a setting must exceed. */
@@ -82,9 +94,21 @@ public final class ClusterMap {
         sites.stream().map(other -> other.getIndex() == site.getIndex() ? site : other).toList());
   }
 
+  /** Returns the newer version of each site. {@code other} must be of the same cluster. */
+  public ClusterMap mergeWith(ClusterMap other) {
+    return new ClusterMap(
+        settings,
+        other.sites.stream()
+            .map(site ->
+                site.isNewerThan(sites.get(site.getIndex())) ? site : sites.get(site.getIndex()))
+            .toList());
+  }
+
   /** Returns every node, site by site. */
   public List<NodeInfo> listNodes() {
-    return sites.stream().flatMap(site -> site.nodes().stream()).toList();
+    return sites.stream()
+        .flatMap(site -> (site.isHosted() ? site.epoch().idleNodes() : site.nodes()).stream())
+        .toList();
   }
 
   public @Nullable SiteMap findSite(String name) {

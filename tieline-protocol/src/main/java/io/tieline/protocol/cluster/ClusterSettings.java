@@ -34,8 +34,9 @@ public record ClusterSettings(
 
   /** The keys of {@link #withValues} that are not application settings. */
   public static final List<String> THRESHOLD_KEYS =
-      List.of("stale_after_ms", "silent_after_ms", "replace_after_ms");
+      List.of("stale_after_ms", "silent_after_ms", "replace_after_ms", "standby_interval_ms");
 
+  private static final long DEFAULT_STANDBY_INTERVAL_MS = 8_000;
   private static final long MIN_THRESHOLD_MS = 100;
   private static final long MAX_THRESHOLD_MS = 30L * 24 * 3600 * 1000;
 
@@ -77,6 +78,8 @@ public record ClusterSettings(
    * @throws IllegalArgumentException if the value of a threshold is invalid
    */
   public ClusterSettings withValues(Map<String, String> values) {
+    // Only the map holds this value, but it is validated with the others.
+    parseStandbyIntervalMs(values);
     Map<String, String> merged = new TreeMap<>(applicationSettings);
     merged.putAll(values);
     merged.keySet().removeAll(THRESHOLD_KEYS);
@@ -89,6 +92,10 @@ public record ClusterSettings(
         parseThreshold(values, "silent_after_ms", silentAfterMs),
         parseThreshold(values, "replace_after_ms", replaceAfterMs),
         inputChecksum);
+  }
+
+  static long parseStandbyIntervalMs(Map<String, String> values) {
+    return parseThreshold(values, "standby_interval_ms", DEFAULT_STANDBY_INTERVAL_MS);
   }
 
   static long parseThreshold(Map<String, String> values, String key, long defaultMs) {

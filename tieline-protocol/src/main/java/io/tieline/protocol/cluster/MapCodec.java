@@ -25,6 +25,7 @@ public final class MapCodec {
   private static final int TOPOLOGY_STABLE = 1;
   private static final int HAS_SETTINGS = 2;
   private static final int HAS_RACKS = 4;
+  private static final int HAS_EPOCH = 8;
 
   private MapCodec() {}
 
@@ -45,6 +46,7 @@ public final class MapCodec {
   }
 
   public static WireWriter writeSite(WireWriter output, SiteMap site) {
+    boolean hasEpoch = !site.epoch().equals(SiteEpoch.INITIAL);
     output
         .writeString(site.name())
         .writeVarLong(site.version())
@@ -54,10 +56,15 @@ public final class MapCodec {
         .writeList(site.pinnedViews(), MapCodec::writePinnedView)
         .writeList(site.drainingNodes(), WireWriter::writeString)
         .writeVarLong(site.topologyVersion())
-        .writeByte((site.topologyStable() ? TOPOLOGY_STABLE : 0) | HAS_SETTINGS | HAS_RACKS)
+        .writeByte(
+            (site.topologyStable() ? TOPOLOGY_STABLE : 0)
+                | HAS_SETTINGS
+                | HAS_RACKS
+                | (hasEpoch ? HAS_EPOCH : 0))
         .writeList(site.nodes(), (writer, node) -> writer.writeString(node.rack()))
         .writeList(site.reservedPartitions(), MapCodec::writePartition);
-    return site.settings().write(site.summary().write(output));
+    site.settings().write(site.summary().write(output));
+    return hasEpoch ? site.epoch().write(output) : output;
   }
 
   public static SiteMap readSite(WireReader input) {
@@ -82,7 +89,8 @@ public final class MapCodec {
         (flags & TOPOLOGY_STABLE) != 0,
         input.readList(MapCodec::readPartition),
         SiteSummary.read(input),
-        (flags & HAS_SETTINGS) != 0 ? SiteSettings.read(input) : new SiteSettings(0, List.of()));
+        (flags & HAS_SETTINGS) != 0 ? SiteSettings.read(input) : new SiteSettings(0, List.of()),
+        (flags & HAS_EPOCH) != 0 ? SiteEpoch.read(input) : SiteEpoch.INITIAL);
   }
 
   private static List<NodeInfo> readRacks(WireReader input, List<NodeInfo> nodes) {

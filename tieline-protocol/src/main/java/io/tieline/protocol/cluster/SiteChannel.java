@@ -75,7 +75,7 @@ final class SiteChannel {
 
   private final EventLoop loop;
   private final ControlClient control;
-  private final Supplier<List<NodeInfo>> nodes;
+  private final Supplier<SiteMap> site;
   private final boolean home;
   private final Timer timer;
   private final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
@@ -97,19 +97,19 @@ final class SiteChannel {
   SiteChannel(
       EventLoop loop,
       ControlClient control,
-      Supplier<List<NodeInfo>> nodes,
+      Supplier<SiteMap> site,
       boolean home,
       int contactIndex) {
     this.loop = loop;
     this.control = control;
-    this.nodes = nodes;
+    this.site = site;
     this.home = home;
     this.contactIndex = contactIndex;
     timer = loop.createTimer(this::processCalls);
   }
 
   NodeInfo getContact() {
-    return nodes.get().get(Math.floorMod(contactIndex, nodes.get().size()));
+    return site.get().nodes().get(Math.floorMod(contactIndex, site.get().nodes().size()));
   }
 
   /** Makes the next node the contact, if {@code node} is the present one. */
@@ -175,7 +175,7 @@ final class SiteChannel {
     nextProbesNs.put(node.name(), Long.MAX_VALUE);
     control.call(
         node.endpoint(),
-        LookupCodec.PROBE_METHOD,
+        site.get().qualifyMethod(LookupCodec.PROBE_METHOD),
         new WireWriter(0),
         PROBE_TIMEOUT_NS,
         ControlCallback.of(
@@ -256,7 +256,7 @@ final class SiteChannel {
     void retry() {
       reportFailure(getLastNode());
       int index = contactIndex;
-      List<NodeInfo> candidates = nodes.get();
+      List<NodeInfo> candidates = site.get().nodes();
       while (askedNodes.contains(candidates.get(Math.floorMod(index, candidates.size())))) {
         index++;
       }
@@ -269,7 +269,7 @@ final class SiteChannel {
     }
 
     private boolean canRetry() {
-      return askedNodes.size() < Math.min(MAX_ATTEMPT_COUNT, nodes.get().size());
+      return askedNodes.size() < Math.min(MAX_ATTEMPT_COUNT, site.get().nodes().size());
     }
 
     private void sendTo(NodeInfo node) {
@@ -277,7 +277,7 @@ final class SiteChannel {
       sendTimeNs = loop.getNowNs();
       control.call(
           node.endpoint(),
-          request.getMethod(),
+          site.get().qualifyMethod(request.getMethod()),
           body,
           CALL_TIMEOUT_NS,
           ControlCallback.of(reply -> handleReply(node, reply), message -> handleFailure(node)));
@@ -289,7 +289,7 @@ final class SiteChannel {
         // If the reply is malformed, the call stays open and times out.
         boolean complete = request.onReply(reply);
         openCalls.remove(this);
-        int nodeIndex = nodes.get().indexOf(node);
+        int nodeIndex = site.get().nodes().indexOf(node);
         contactIndex = askedNodes.size() > 1 && nodeIndex >= 0 ? nodeIndex : contactIndex;
         if (complete) {
           bulkWindow = Math.min(MAX_OPEN_REQUEST_COUNT, bulkWindow + 1);

@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * A copy of one site's catalog. The higher {@code version} wins. The lists are sorted, so every
- * copy of a version is equal, whichever deltas produced it.
+ * A copy of one site's catalog. The later epoch wins, and then the higher {@code version}. The
+ * lists are sorted, so every copy of a version is equal, whichever deltas produced it.
  *
  * @param partitions the data partitions, without the catalog
  * @param drainingNodes the nodes that must give up their replicas and get no new ones
@@ -30,7 +30,8 @@ public record SiteMap(
     boolean topologyStable,
     List<PartitionInfo> reservedPartitions,
     SiteSummary summary,
-    SiteSettings settings) {
+    SiteSettings settings,
+    SiteEpoch epoch) {
   private static final Comparator<PinnedView> VIEW_ORDER =
       Comparator.comparing((PinnedView view) -> view.address().type())
           .thenComparing(view -> view.address().id());
@@ -63,7 +64,8 @@ public record SiteMap(
         true,
         List.of(),
         SiteSummary.EMPTY,
-        SiteSettings.INITIAL);
+        SiteSettings.INITIAL,
+        SiteEpoch.INITIAL);
   }
 
   public int getIndex() {
@@ -139,6 +141,43 @@ public record SiteMap(
     return copyMap(draft -> draft.settings = newSettings);
   }
 
+  public SiteMap withEpoch(SiteEpoch newEpoch) {
+    return copyMap(draft -> draft.epoch = newEpoch);
+  }
+
+  /** Returns whether {@link #nodes} belong to another site. */
+  public boolean isHosted() {
+    return !epoch.hostSite().isEmpty();
+  }
+
+  /** Returns the name of the site to which {@link #nodes} belong. */
+  public String getHostName() {
+    return isHosted() ? epoch.hostSite() : name;
+  }
+
+  /** Returns {@link #nodes} and the idle ones. */
+  public List<NodeInfo> listAllNodes() {
+    return isHosted() ? Stream.concat(nodes.stream(), epoch.idleNodes().stream()).toList() : nodes;
+  }
+
+  /** Returns the name under which {@link #nodes} serve a control method for this site. */
+  public String qualifyMethod(String method) {
+    return isHosted() ? method + getMethodSuffix(name) : method;
+  }
+
+  /** Returns what distinguishes the methods for a hosted site from those for its host. */
+  public static String getMethodSuffix(String siteName) {
+    return "@" + siteName;
+  }
+
+  public boolean isNewerThan(SiteMap other) {
+    return isNewerThan(other.epoch.number(), other.version);
+  }
+
+  boolean isNewerThan(long epochNumber, long otherVersion) {
+    return epoch.number() == epochNumber ? version > otherVersion : epoch.number() > epochNumber;
+  }
+
   private SiteMap copyMap(Consumer<Draft> editor) {
     Draft draft = new Draft();
     editor.accept(draft);
@@ -154,7 +193,8 @@ public record SiteMap(
         draft.topologyStable,
         draft.reservedPartitions,
         draft.summary,
-        draft.settings);
+        draft.settings,
+        draft.epoch);
   }
 
   /** The components of a copy, which start as those of this map. */
@@ -170,5 +210,6 @@ public record SiteMap(
     List<PartitionInfo> reservedPartitions = reservedPartitions();
     SiteSummary summary = summary();
     SiteSettings settings = settings();
+    SiteEpoch epoch = epoch();
   }
 }

@@ -76,7 +76,7 @@ public record SiteMapDelta(
 
   /** Returns the new map, or null if this delta is not newer than {@code base} or needs another. */
   public @Nullable SiteMap applyTo(@Nullable SiteMap base) {
-    if (base != null && changes.version() <= base.version()) {
+    if (base != null && !changes.isNewerThan(base)) {
       return null;
     }
     if (baseVersion == 0) {

@@ -131,7 +131,9 @@ final class MapCopyTest {
             random.nextLong(),
             SiteVersions.create(2, index -> random.nextInt(9)),
             List.of(random.nextInt(2))),
-        SiteSettings.INITIAL.withValues(Map.of("stale_after_ms", "1000"), version));
+        SiteSettings.INITIAL.withValues(Map.of("stale_after_ms", "1000"), version),
+        SiteEpoch.INITIAL.withPendingMove(
+            random.nextBoolean() ? null : new SiteEpoch.Move(version, "b", 5_000)));
   }
 
   private List<Integer> selectNumbers(int size) {

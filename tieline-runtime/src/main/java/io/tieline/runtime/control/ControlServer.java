@@ -33,20 +33,34 @@ public final class ControlServer implements ConnectionListener {
 
   private record Method(@Nullable Role role, Handler handler) {}
 
-  private final Map<String, Method> methods = new HashMap<>();
+  private final Map<String, Method> methods;
+  private final String suffix;
 
   public ControlServer(EventLoop loop) {
+    this(new HashMap<>(), "");
     loop.listen(Service.CONTROL, connection -> this);
+  }
+
+  private ControlServer(Map<String, Method> methods, String suffix) {
+    this.methods = methods;
+    this.suffix = suffix;
+  }
+
+  /**
+   * Returns a view of this server that appends {@code methodSuffix} to the names that it registers.
+   */
+  public ControlServer withSuffix(String methodSuffix) {
+    return new ControlServer(methods, methodSuffix);
   }
 
   /** Registers {@code handler} for peers whose role includes {@code role}. */
   public void register(String method, Role role, Handler handler) {
-    methods.put(method, new Method(role, handler));
+    methods.put(method + suffix, new Method(role, handler));
   }
 
   /** Registers {@code handler} for every authenticated peer. */
   public void register(String method, Handler handler) {
-    methods.put(method, new Method(null, handler));
+    methods.put(method + suffix, new Method(null, handler));
   }
 
   @Override

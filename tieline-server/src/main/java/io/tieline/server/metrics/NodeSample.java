@@ -29,6 +29,7 @@ record NodeSample(
     long sentRowCount,
     int clientConnectionCount,
     Map<String, ViewCounts> pinnedViews,
+    Map<String, Long> standbyLagsMs,
     OwnerSample owners) {
 
   /** {@code maxAgeNs} covers only the copies that have a proof. */
@@ -67,6 +68,7 @@ record NodeSample(
         node.getLinkService().getServer().getSentRowCount(),
         loop.getClientConnectionCount(),
         pinnedViews,
+        node.getStandbyService().listLagsMs(),
         new OwnerSample(loop, node.getPartitionHost()));
   }
 }

@@ -203,6 +203,13 @@ public final class ServerMetrics {
         "tieline.pinned.view.max.age.seconds",
         "The highest proven age among those copies",
         counts -> counts.maxAgeNs() / 1e9);
+    addLabelledGauge(
+        "tieline.standby.lag.seconds",
+        "The age of this node's copy of another site; without one, how long it has been missing",
+        "owner_site",
+        state ->
+            state.standbyLagsMs().entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue() / 1e3)));
     NodeSecurity security = configuration.security();
     if (security != null) {
       addGauge(

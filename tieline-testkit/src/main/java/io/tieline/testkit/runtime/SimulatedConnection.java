@@ -79,7 +79,15 @@ final class SimulatedConnection implements Connection {
     if (closed) {
       return;
     }
-    if (acceptor == null) {
+    if (remote.epochCheck.isObsolete(local.getPeer().site(), local.epochCheck.getOwnEpoch())) {
+      local.world.schedule(
+          local.world.getConditions(remote, local).delayNs(),
+          () -> local.execute(local.epochCheck::onOwnEpochRefused));
+      resetFromPeer("obsolete epoch");
+      return;
+    }
+    if (acceptor == null
+        || local.epochCheck.isObsolete(remote.getPeer().site(), remote.epochCheck.getOwnEpoch())) {
       resetFromPeer("connection refused");
       return;
     }

@@ -5,6 +5,7 @@ import io.tieline.runtime.Clocks;
 import io.tieline.runtime.Connection;
 import io.tieline.runtime.ConnectionAcceptor;
 import io.tieline.runtime.ConnectionListener;
+import io.tieline.runtime.EpochCheck;
 import io.tieline.runtime.EventLog;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Peer;
@@ -35,6 +36,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
 
   long sentFrameCount;
   boolean poweredOff;
+  EpochCheck epochCheck = EpochCheck.NONE;
 
   private final String host;
   private final Peer identity;
@@ -307,6 +309,11 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   @Override
   public Connection connect(Endpoint target, Service service, ConnectionListener listener) {
     return SimulatedConnection.dial(this, world.resolveHost(target), service, listener);
+  }
+
+  @Override
+  public void setEpochCheck(EpochCheck check) {
+    epochCheck = check;
   }
 
   @Override

@@ -101,6 +101,35 @@ final class MeterGateway {
     return rejectionTimesNs[meter] > 0;
   }
 
+  /**
+   * Sends every reading again that was not acknowledged before {@code startUnixMs}, as backfill.
+   */
+  void replayReadings(long startUnixMs) {
+    SimulatedClient client = cluster.addClient("c");
+    cluster.waitUntil(
+        "the client has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
+    IngestStream replay =
+        client
+            .getIngestRouter()
+            .openStream(
+                0,
+                feed,
+                true,
+                (tag, result) -> assertThat(result).isIn(EventResult.SAVED, EventResult.DUPLICATE));
+    EventBuffer events = new EventBuffer(3);
+    for (int meter = 0; meter < sentCounts.length; meter++) {
+      for (int count =
+              countAcknowledged(meter, SimulatedWorld.convertToTrueTimeNs(startUnixMs)) + 1;
+          count <= sentCounts[meter];
+          count++) {
+        addReading(events, meter, count * 8 / 7, 0);
+      }
+    }
+    assertThat(replay.offer(events, 0)).isEqualTo(events.getCount());
+    cluster.waitUntil(
+        "the replay is acknowledged", 10_000 * MS, () -> replay.getPendingCount() == 0);
+  }
+
   void stop() {
     stopped = true;
   }
@@ -144,7 +173,10 @@ final class MeterGateway {
     if (result == EventResult.UNKNOWN_SOURCE) {
       rejectionTimesNs[meter] = world.getTimeNs();
     } else if ((tag & REPEAT_FLAG) != 0) {
-      assertThat(result).as("a repeated reading of M%d", meter).isEqualTo(EventResult.DUPLICATE);
+      // A repetition that was in flight when the test began to lose readings can be the only copy.
+      assertThat(result)
+          .as("a repeated reading of M%d", meter)
+          .isIn(EventResult.DUPLICATE, repeatsReadings ? EventResult.DUPLICATE : EventResult.SAVED);
     } else {
       assertThat(result)
           .as("a reading of M%d", meter)

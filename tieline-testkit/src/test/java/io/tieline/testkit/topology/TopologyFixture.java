@@ -49,6 +49,9 @@ final class TopologyFixture {
   /** False in a test that adds a removed meter again, whose readings the checks cannot count. */
   boolean checksUpdates = true;
 
+  /** False while lost readings have not been sent again. Versions are still checked. */
+  boolean checksCounts = true;
+
   /** The number of updates that were stale because their inputs disagreed. */
   int mixedUpdateCount;
 
@@ -312,7 +315,7 @@ final class TopologyFixture {
         .isEqualTo(rowsByVersion.computeIfAbsent(snapshot.toString(), key -> snapshot.copyRow()));
     Freshness freshness = getFreshness(site, address.toString());
     mixedUpdateCount += freshness.reason() == StaleReason.TOPOLOGY_CHANGING ? 1 : 0;
-    if (freshness.status() != ViewStatus.STALE) {
+    if (checksCounts && freshness.status() != ViewStatus.STALE) {
       long provenNs = world.getTimeNs() - freshness.ageMs() * MS;
       assertThat(
               history.reversed().stream()

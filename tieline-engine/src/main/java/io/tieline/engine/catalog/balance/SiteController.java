@@ -251,7 +251,8 @@ public final class SiteController {
     Replica replica = replication.findReplica(group.id());
     if (replica == null
         || !replica.isLeader()
-        || Objects.requireNonNull(directory.getOwnSite()).version() > siteVersion) {
+        || Objects.requireNonNull(directory.getMap()).getHomeSite(group.id()).version()
+            > siteVersion) {
       reply.onFailure(
           "node "
               + directory.getSelf().name()

@@ -38,7 +38,7 @@ final class IdIndex {
   }
 
   private void updateShards() {
-    SiteMap site = directory.getOwnSite();
+    SiteMap site = peers.getSite();
     if (site == null || site == layoutSite) {
       return;
     }
@@ -60,8 +60,7 @@ final class IdIndex {
       }
     });
     shards.keySet().retainAll(keys);
-    keys.forEach(
-        key -> shards.computeIfAbsent(key, ignored -> new IndexShard(key, site, peers, directory)));
+    keys.forEach(key -> shards.computeIfAbsent(key, ignored -> new IndexShard(key, site, peers)));
   }
 
   private void handleHints(WireReader request, ControlCallback reply) {

@@ -1,6 +1,5 @@
 package io.tieline.engine.catalog.lookup;
 
-import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.Timer;
@@ -39,16 +38,16 @@ final class IndexShard {
 
   private final Key key;
   private final SitePeers peers;
-  private final NodeDirectory directory;
+
   private final Timer loadTimer;
   private final Long2LongHashMap partitionsByHash = new Long2LongHashMap(ABSENT);
   private final Set<Integer> missingPartitions = new LinkedHashSet<>();
   private boolean closed;
 
-  IndexShard(Key key, SiteMap site, SitePeers peers, NodeDirectory directory) {
+  IndexShard(Key key, SiteMap site, SitePeers peers) {
     this.key = key;
     this.peers = peers;
-    this.directory = directory;
+
     // Each shard starts elsewhere in the list, so that no owner gets all requests at once.
     int count = site.partitions().size();
     for (int offset = 0; offset < count; offset++) {
@@ -73,7 +72,7 @@ final class IndexShard {
   }
 
   private void loadPartitions() {
-    SiteMap site = directory.getOwnSite();
+    SiteMap site = peers.getSite();
     if (closed || site == null || missingPartitions.isEmpty()) {
       return;
     }

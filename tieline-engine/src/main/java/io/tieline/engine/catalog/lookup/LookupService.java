@@ -64,6 +64,7 @@ public final class LookupService {
   public LookupService(
       EventLoop loop,
       NodeDirectory directory,
+      String siteName,
       ControlServer server,
       ControlClient control,
       ReplicationHost replication,
@@ -72,9 +73,9 @@ public final class LookupService {
     this.directory = directory;
     this.partitions = partitions;
     queueTimer = loop.createTimer(this::startQueuedSearch);
-    peers = new SitePeers(loop, control, directory);
+    peers = new SitePeers(loop, control, directory, siteName);
     index = new IdIndex(directory, server, peers);
-    new ReplicaQueryServer(directory, server, replication, partitions, proofWaiter);
+    new ReplicaQueryServer(directory, peers, server, replication, partitions, proofWaiter);
     server.register(LookupCodec.LOCATE_METHOD, requireMap(this::handleLocate));
     server.register(
         LookupCodec.LOCATE_IN_CLUSTER_METHOD, Role.VIEWER, requireMap(this::handleLocateInCluster));
@@ -156,7 +157,7 @@ public final class LookupService {
 
   /** A node that hears none of its peers is not busy, so that its clients try another. */
   private boolean isBusy() {
-    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    SiteMap site = Objects.requireNonNull(peers.getSite());
     return !queuedSearches.isEmpty()
         || (openSearchCount > 0 && IndexLayout.countShards(site) > 0 && peers.hasRecentReply());
   }
@@ -170,7 +171,7 @@ public final class LookupService {
 
   private void startSearch(
       int typeIndex, ActorKey[] keys, LookupScope scope, Consumer<WireWriter> resultHandler) {
-    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    SiteMap site = Objects.requireNonNull(peers.getSite());
     SiteSearch search =
         new SiteSearch(peers, fanOutQueue, site, typeIndex, keys, scope, resultHandler);
     // The confirmed version lets a router cache the unknown ids of a bulk look-up.
@@ -224,7 +225,7 @@ public final class LookupService {
     int typeIndex = readTypeIndex(request);
     String afterId = LookupCodec.readId(request);
     int limit = request.readIndex(LookupCodec.MAX_ID_COUNT + 1);
-    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    SiteMap site = Objects.requireNonNull(peers.getSite());
     long version = site.getStableVersion();
     if (version == 0) {
       reply.onFailure("the topology of site " + site.name() + " is changing");

@@ -46,17 +46,20 @@ final class ReplicaQueryServer {
   }
 
   private final NodeDirectory directory;
+  private final SitePeers peers;
   private final ReplicationHost replication;
   private final PartitionHost partitions;
   private final ProofWaiter proofWaiter;
 
   ReplicaQueryServer(
       NodeDirectory directory,
+      SitePeers peers,
       ControlServer server,
       ReplicationHost replication,
       PartitionHost partitions,
       ProofWaiter proofWaiter) {
     this.directory = directory;
+    this.peers = peers;
     this.replication = replication;
     this.partitions = partitions;
     this.proofWaiter = proofWaiter;
@@ -131,7 +134,7 @@ final class ReplicaQueryServer {
       WireReader arguments,
       ControlCallback reply,
       Evaluator evaluator) {
-    SiteMap site = directory.getOwnSite();
+    SiteMap site = peers.getSite();
     if (site == null) {
       reply.onFailure("node " + directory.getSelf().name() + " has no cluster map");
       return;

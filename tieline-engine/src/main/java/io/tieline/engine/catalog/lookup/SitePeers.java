@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the nodes of this site by name, and tells slow ones from dead ones: a slow node's replies
@@ -33,6 +34,7 @@ final class SitePeers {
   private final EventLoop loop;
   private final ControlClient control;
   private final NodeDirectory directory;
+  private final String siteName;
   private final Map<String, Long> suspicionEndsNs = new HashMap<>();
 
   /** By node: its latest reply, unless a call has failed since. */
@@ -43,10 +45,16 @@ final class SitePeers {
 
   private record Reply(long timeNs, long latencyNs) {}
 
-  SitePeers(EventLoop loop, ControlClient control, NodeDirectory directory) {
+  SitePeers(EventLoop loop, ControlClient control, NodeDirectory directory, String siteName) {
+    this.siteName = siteName;
     this.loop = loop;
     this.control = control;
     this.directory = directory;
+  }
+
+  /** Returns the map of the site, which is this node's own or one that it hosts. */
+  @Nullable SiteMap getSite() {
+    return directory.findSite(siteName);
   }
 
   EventLoop getLoop() {
@@ -102,10 +110,10 @@ final class SitePeers {
           .scheduleBy(loop.getNowNs());
     } else {
       long sendNs = loop.getNowNs();
-      SiteMap site = directory.getOwnSite();
+      SiteMap site = getSite();
       control.call(
           endpoint,
-          method,
+          site == null ? method : site.qualifyMethod(method),
           body,
           site == null || IndexLayout.countShards(site) == 0
               ? CALL_TIMEOUT_NS

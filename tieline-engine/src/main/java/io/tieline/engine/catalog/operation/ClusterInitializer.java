@@ -189,7 +189,7 @@ public final class ClusterInitializer {
       return CompletableFuture.completedFuture(true);
     }
     ArrayDeque<PartitionInfo> queue = new ArrayDeque<>(site.partitions());
-    GroupLoader loader = new GroupLoader(admin, map);
+    GroupLoader loader = new GroupLoader(admin, map, site);
     NodeInfo firstNode = site.nodes().getFirst();
     return admin
         .retryStep(
@@ -228,7 +228,7 @@ public final class ClusterInitializer {
     if (partition == null) {
       return CompletableFuture.completedFuture(true);
     }
-    return new GroupLoader(admin, map)
+    return new GroupLoader(admin, map, map.getHomeSite(partition.id()))
         .loadPartition(partition, encodeDefinition(map.getSettings(), partition.id()))
         .thenCompose(ignored -> {
           progressListener.accept(

@@ -6,6 +6,7 @@ import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.Objects;
@@ -18,8 +19,10 @@ final class GroupLoader {
 
   private final AdminClient admin;
   private final ClusterMap map;
+  private final SiteMap site;
 
-  GroupLoader(AdminClient admin, ClusterMap map) {
+  GroupLoader(AdminClient admin, ClusterMap map, SiteMap site) {
+    this.site = site;
     this.admin = admin;
     this.map = map;
   }
@@ -27,12 +30,13 @@ final class GroupLoader {
   /** Has a node create its replicas, once its own map is at least as new as this one. */
   CompletableFuture<Boolean> createGroups(String nodeName) {
     NodeInfo node = Objects.requireNonNull(map.findNode(nodeName));
-    long siteVersion = Objects.requireNonNull(map.findSite(node.site())).version();
+
     WireWriter body =
-        new WireWriter().writeLong(map.getSettings().clusterId()).writeVarLong(siteVersion);
+        new WireWriter().writeLong(map.getSettings().clusterId()).writeVarLong(site.version());
     return admin.retryStep(
         "create the replicas of node " + nodeName,
-        attempt -> admin.call(node.endpoint(), AdminMethods.CREATE_GROUPS, body));
+        attempt ->
+            admin.call(node.endpoint(), site.qualifyMethod(AdminMethods.CREATE_GROUPS), body));
   }
 
   /** Submits idempotent commands in order, to whichever replica leads. */

@@ -11,6 +11,7 @@ import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -53,14 +54,17 @@ public final class MembershipEditor {
             admin.updateSite(
                 site,
                 current ->
-                    checkLoaded(current)
-                        .withNodes(
-                            Stream.concat(
-                                    listOtherNodes(current, node.name()).stream(), Stream.of(node))
-                                .toList(),
-                            current.drainingNodes().stream()
-                                .filter(name -> !name.equals(node.name()))
-                                .toList())))
+                    current.isHosted()
+                        ? replaceIdleNode(current, node.name(), Stream.of(node))
+                        : checkLoaded(current)
+                            .withNodes(
+                                Stream.concat(
+                                        listOtherNodes(current, node.name()).stream(),
+                                        Stream.of(node))
+                                    .toList(),
+                                current.drainingNodes().stream()
+                                    .filter(name -> !name.equals(node.name()))
+                                    .toList())))
         .thenCompose(updated ->
             admin
                 .retryStep(
@@ -77,10 +81,21 @@ public final class MembershipEditor {
     if (site == null) {
       throw new IllegalArgumentException("the cluster has no node named '" + nodeName + "'");
     }
+    if (site.isHosted()) {
+      return admin.readSite(site);
+    }
+    Function<SiteMap, CompletableFuture<SiteMap>> waiter =
+        known ->
+            admin.retryStep("drain node " + nodeName, attempt -> checkDrained(known, nodeName));
+    List<SiteMap> hostedSites =
+        map.getSites().stream()
+            .filter(other -> other.epoch().hostSite().equals(site.name()))
+            .toList();
     return admin
         .updateSite(site, markDraining(nodeName))
         .thenCompose(marked ->
-            admin.retryStep("drain node " + nodeName, attempt -> checkDrained(marked, nodeName)));
+            AdminClient.runForEach(hostedSites, waiter)
+                .thenCompose(ignored -> waiter.apply(marked)));
   }
 
   /** Drains the node and takes it out of the map. */
@@ -90,6 +105,9 @@ public final class MembershipEditor {
             admin.updateSite(
                 drained,
                 current -> {
+                  if (current.isHosted()) {
+                    return replaceIdleNode(current, nodeName, Stream.empty());
+                  }
                   if (current.listGroups().stream()
                       .anyMatch(group -> group.replicas().contains(nodeName))) {
                     throw new IllegalStateException(
@@ -178,7 +196,8 @@ public final class MembershipEditor {
         .thenCompose(site ->
             ClusterStatus.collectSite(admin, site)
                 .thenApply(status -> {
-                  if (site.findNodeIndex(nodeName) >= 0
+                  if (!site.isHosted()
+                      && site.findNodeIndex(nodeName) >= 0
                       && !site.drainingNodes().contains(nodeName)) {
                     throw new IllegalStateException(
                         "node " + nodeName + " was added again during its drain");
@@ -208,6 +227,18 @@ public final class MembershipEditor {
                   throw new AdminException(
                       progress + " " + groupIds + "; the drain continues, see 'cluster status'");
                 }));
+  }
+
+  private static SiteMap replaceIdleNode(
+      SiteMap site, String nodeName, Stream<NodeInfo> replacement) {
+    return site.withEpoch(
+        site.epoch()
+            .withIdleNodes(
+                Stream.concat(
+                        site.epoch().idleNodes().stream()
+                            .filter(node -> !node.name().equals(nodeName)),
+                        replacement)
+                    .toList()));
   }
 
   private static SiteMap checkLoaded(SiteMap site) {

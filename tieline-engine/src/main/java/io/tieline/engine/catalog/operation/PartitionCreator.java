@@ -60,7 +60,7 @@ public final class PartitionCreator {
 
   private CompletableFuture<Result> activatePartitions(
       SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
-    GroupLoader loader = new GroupLoader(admin, map.withSite(site));
+    GroupLoader loader = new GroupLoader(admin, map.withSite(site), site);
     List<byte[]> commands =
         TopologyCommands.encodeDefinition(
             map.getSettings(), topologyVersion, List.of(), input -> 0);

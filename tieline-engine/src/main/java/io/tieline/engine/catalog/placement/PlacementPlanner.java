@@ -7,6 +7,7 @@ import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
+import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteSettings;
 import io.tieline.protocol.cluster.SiteSummary;
@@ -101,7 +102,8 @@ public final class PlacementPlanner {
         false,
         List.of(),
         SiteSummary.EMPTY,
-        SiteSettings.INITIAL);
+        SiteSettings.INITIAL,
+        SiteEpoch.INITIAL);
   }
 
   /** Returns, for each node that is not a spare, its replica set with that node first. */

@@ -98,7 +98,7 @@ public final class ReplicaPolicy {
    * Divides the nodes into replica sets. The sets are disjoint unless the racks are too uneven, and
    * the remaining nodes are spares.
    */
-  List<List<String>> createReplicaSets() {
+  public List<List<String>> createReplicaSets() {
     List<List<String>> sets = new ArrayList<>();
     Map<String, Integer> useCounts = new HashMap<>();
     Map<String, Integer> unusedCountsByRack = new HashMap<>();

@@ -2,9 +2,11 @@ package io.tieline.engine.partition.change;
 
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.state.EntryType;
+import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the commands of a topology change. Each is idempotent, and consists of the entry type, an
@@ -32,7 +34,9 @@ public final class ChangeCommands {
     IMPORT_RULES,
     ADVANCE,
     /** Like {@link #LOCK}, and also takes the lock from a committed change that cannot finish. */
-    ABANDON
+    ABANDON,
+    /** Replaces the {@link EpochState}. It belongs to no change. */
+    SET_EPOCH
   }
 
   private ChangeCommands() {}
@@ -52,6 +56,16 @@ public final class ChangeCommands {
         .write(startCommand(Operation.ABANDON, change))
         .writeVarLong(abandonedVersion)
         .toByteArray();
+  }
+
+  /**
+   * {@code loss} is null unless the partition may have lost entries, and {@code topologyVersion} is
+   * then the newest one.
+   */
+  public static byte[] encodeEpoch(
+      EpochState epoch, @Nullable Discontinuity loss, long topologyVersion) {
+    WireWriter output = epoch.write(startCommand(Operation.SET_EPOCH, ChangeStatus.INITIAL));
+    return (loss == null ? output : loss.write(output).writeVarLong(topologyVersion)).toByteArray();
   }
 
   /** Returns the commands that stage {@code edit} in a locked partition and then validate it. */

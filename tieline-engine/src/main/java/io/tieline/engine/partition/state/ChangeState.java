@@ -7,11 +7,13 @@ import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.partition.change.EditRecovery;
+import io.tieline.engine.partition.change.EpochState;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.partition.change.SiteLink;
 import io.tieline.engine.rule.RuleBook;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.raft.Discontinuity;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeState {
   private final StagedImports imports = new StagedImports();
   private EditVersions versions = EditVersions.INITIAL;
+  private EpochState epoch = EpochState.INITIAL;
   private ChangeStatus status = ChangeStatus.INITIAL;
   private byte[] editBytes = new byte[0];
 
@@ -53,6 +56,10 @@ public final class ChangeState {
 
   public ChangeStatus getStatus() {
     return status;
+  }
+
+  public EpochState getEpoch() {
+    return epoch;
   }
 
   public EditVersions getVersions() {
@@ -134,7 +141,15 @@ public final class ChangeState {
     ChangeCommands.Operation operation = input.readEnum(ChangeCommands.Operation.values());
     ChangeStatus change = ChangeStatus.read(input);
     graph.appliedIndex = index;
-    if (!status.isSameChange(change)) {
+    if (operation == ChangeCommands.Operation.SET_EPOCH) {
+      EpochState next = EpochState.read(input);
+      if (input.hasRemaining()) {
+        Discontinuity loss = Discontinuity.read(input);
+        new HistoryEntries(graph, this).applyForcedRecovery(index, loss, input.readVarLong());
+        rules.forgetActions(index, graph.getHistory().getId(), loss.wallClockMs());
+      }
+      epoch = next;
+    } else if (!status.isSameChange(change)) {
       // A later change can have locked the partition only after a committed one finished here.
       boolean finished =
           status.version() > change.version() && !change.phase().isBefore(Phase.FROZEN);
@@ -398,7 +413,7 @@ public final class ChangeState {
   void writeSnapshot(WireWriter output) {
     status.write(output).writeBytes(editBytes).writeBoolean(edit != null);
     imports.writeSnapshot(output);
-    versions.write(output.writeList(siteLinks, SiteLink::write));
+    epoch.write(versions.write(output.writeList(siteLinks, SiteLink::write)));
   }
 
   void restoreSnapshot(WireReader input, int formatVersion) {
@@ -409,5 +424,6 @@ public final class ChangeState {
     imports.restoreSnapshot(input, formatVersion);
     readSiteLinks(input);
     versions = formatVersion > 1 ? EditVersions.read(input) : EditVersions.INITIAL;
+    epoch = formatVersion > 1 ? EpochState.read(input) : EpochState.INITIAL;
   }
 }

@@ -83,6 +83,7 @@ public final class SimulatedNode extends SimulatedHost {
   void createComponents(SimulatedLoop process) {
     try {
       node = new Node(process, disk.attach(process), info, application, limits);
+      node.getDirectory().setStopHandler(process::stopAfterFailure);
       if (application instanceof GridApplication) {
         // The grid's types never throw, so a stopped replica is a defect that must end the
         // simulation.

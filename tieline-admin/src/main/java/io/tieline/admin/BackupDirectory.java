@@ -1,0 +1,112 @@
+package io.tieline.admin;
+
+import io.tieline.admin.security.PrivateFiles;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.BackupWriter;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.cluster.ClusterMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The files of a backup in a local directory, which only their owner can read. */
+public final class BackupDirectory implements Backup.Storage {
+  private final Path directory;
+  private final Set<String> writtenNames = new HashSet<>();
+
+  private BackupDirectory(Path directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Writes a backup of the running cluster into {@code directory}, which must be empty or missing.
+   */
+  public static Backup writeBackup(AdminSession session, ClusterMap map, Path directory)
+      throws IOException, InterruptedException {
+    if (Files.exists(directory) && !isEmptyDirectory(directory)) {
+      throw new IllegalArgumentException(
+          directory + " is not an empty directory; a backup replaces nothing");
+    }
+    PrivateFiles.restrictDirectory(Files.createDirectories(directory));
+    BackupDirectory storage = new BackupDirectory(directory);
+    try {
+      Backup backup =
+          session.runOperation(admin -> new BackupWriter(admin, map, storage).writeBackup());
+      storage.keepFiles(backup);
+      return backup;
+    } finally {
+      storage.deleteOtherFiles();
+    }
+  }
+
+  /** Reads a backup and verifies all of its files. */
+  public static Backup openBackup(Path directory) throws IOException {
+    if (!Files.isRegularFile(directory.resolve(Backup.MANIFEST_NAME))) {
+      throw new IllegalArgumentException(
+          directory + " is not a complete backup: it lacks the file " + Backup.MANIFEST_NAME);
+    }
+    try {
+      return Backup.open(new BackupDirectory(directory));
+    } catch (UncheckedIOException exception) {
+      throw new IOException(exception.getMessage(), exception);
+    }
+  }
+
+  @Override
+  public synchronized void writeFile(String name, byte[] bytes) {
+    writtenNames.add(name);
+    try (FileChannel file = PrivateFiles.openForWriting(directory.resolve(name));
+        FileChannel parent = FileChannel.open(directory)) {
+      for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+        file.write(buffer);
+      }
+      file.force(false);
+      parent.force(true);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot write " + directory.resolve(name) + ": " + exception, exception);
+    }
+  }
+
+  @Override
+  public byte[] readFile(String name) {
+    try {
+      return Files.readAllBytes(directory.resolve(name));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot read " + directory.resolve(name) + ": " + exception, exception);
+    }
+  }
+
+  private static boolean isEmptyDirectory(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return false;
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries.findAny().isEmpty();
+    }
+  }
+
+  private synchronized void keepFiles(Backup backup) {
+    writtenNames.remove(Backup.MANIFEST_NAME);
+    for (SiteCopy copy : backup.copies()) {
+      copy.checkpoints()
+          .forEach(checkpoint ->
+              writtenNames.remove(CheckpointInfo.getFileName(copy.id(), checkpoint.groupId())));
+    }
+  }
+
+  /** Deletes what failed attempts have written. */
+  private synchronized void deleteOtherFiles() throws IOException {
+    for (String name : writtenNames) {
+      Files.deleteIfExists(directory.resolve(name));
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.tieline.cli.cluster;
+
+import io.tieline.admin.AdminSession;
+import io.tieline.engine.standby.operation.SiteMove;
+import io.tieline.protocol.cluster.ClusterMap;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "move-site",
+    description =
+        "Move a running site to the nodes of another site, or back to its own. Nothing is lost.")
+final class MoveSiteCommand extends ClusterSubcommand {
+  @Parameters(paramLabel = "SITE", description = "The site to move.")
+  String siteName;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "HOST_SITE",
+      description = "The site whose nodes will run it; SITE itself moves it back.")
+  String destinationName;
+
+  @Override
+  ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
+    ClusterMap map = session.fetchMap(connection.getUrls());
+    return session.runOperation(
+        admin -> new SiteMove(admin, map, siteName, destinationName).moveSite());
+  }
+}

@@ -1,0 +1,93 @@
+package io.tieline.cli.cluster;
+
+import io.tieline.admin.AdminSession;
+import io.tieline.admin.BackupDirectory;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.protocol.cluster.ClusterMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "take-over-site",
+    description = {
+      "Continue a lost site on the nodes of its standby site.",
+      "This loses the site's latest writes. Without --confirm it only says what would be lost."
+    })
+final class TakeOverSiteCommand extends SessionSubcommand {
+  record Result(
+      String site,
+      String hostSite,
+      boolean confirmed,
+      long completeUnixMs,
+      List<String> unreachableSites) {}
+
+  @Parameters(paramLabel = "SITE", description = "The lost site.")
+  String siteName;
+
+  @Option(
+      names = "--confirm",
+      description = "Take the site over. You attest that its nodes are stopped and cannot restart.")
+  boolean confirmed;
+
+  @Option(
+      names = "--backup",
+      paramLabel = "DIRECTORY",
+      description = "Start from this backup, if the standby's copy is lost too.")
+  @Nullable Path backupDirectory;
+
+  @Override
+  int runCommand(AdminSession session) throws IOException, InterruptedException {
+    Backup backup = backupDirectory == null ? null : BackupDirectory.openBackup(backupDirectory);
+    ClusterMap map = session.fetchMap(connection.getUrls());
+    SiteTakeover.Result outcome =
+        session.runOperation(admin -> {
+          SiteTakeover takeover = new SiteTakeover(admin, map, siteName, backup);
+          return confirmed ? takeover.takeOverSite() : takeover.describeTakeover();
+        });
+    Result result =
+        new Result(
+            siteName,
+            outcome.hostSite(),
+            confirmed,
+            outcome.completeUnixMs(),
+            outcome.unreachableSites());
+    output.printResult(result, formatResult(result));
+    return 0;
+  }
+
+  private String formatResult(Result result) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Site "
+            + siteName
+            + (confirmed ? " now runs" : " would run")
+            + " on the nodes of site "
+            + result.hostSite()
+            + ".");
+    lines.add(
+        "Its copy is complete through "
+            + Instant.ofEpochMilli(result.completeUnixMs())
+            + ". Later events and rule changes "
+            + (confirmed ? "are" : "would be")
+            + " lost: send the events from before that time again, as backfill, and apply the rules again.");
+    if (!result.unreachableSites().isEmpty()) {
+      lines.add(
+          "The sites "
+              + result.unreachableSites()
+              + " could not be asked whether they still hear it.");
+    }
+    if (!confirmed) {
+      lines.add(
+          "Nothing was changed. Make sure that its nodes are stopped and cannot restart, then add --confirm.");
+    }
+    return String.join("\n", lines);
+  }
+}

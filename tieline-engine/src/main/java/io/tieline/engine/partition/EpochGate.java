@@ -1,0 +1,110 @@
+package io.tieline.engine.partition;
+
+import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.EpochState;
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteEpoch;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.raft.Discontinuity;
+import io.tieline.raft.Replica;
+import io.tieline.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a leader's {@link EpochState} equal to its site's map, and decides whether it may serve.
+ *
+ * <p>A partition does not serve before it has adopted the epoch of its seed, after a later epoch
+ * has started elsewhere, or while a planned move is pending. The suspension is logged, so that no
+ * later leader adds to the state that has been copied.
+ */
+final class EpochGate {
+  private final EventLoop loop;
+  private final Replica replica;
+  private final PartitionState state;
+  private final PartitionHost host;
+  private final Predicate<byte[]> proposer;
+
+  /** The state that this leader has proposed last. */
+  private @Nullable EpochState proposed;
+
+  private boolean defining;
+  private boolean open = true;
+
+  /** {@code proposer} logs an administrative command, and returns whether it did. */
+  EpochGate(
+      EventLoop loop,
+      Replica replica,
+      PartitionState state,
+      PartitionHost host,
+      Predicate<byte[]> proposer) {
+    this.loop = loop;
+    this.replica = replica;
+    this.state = state;
+    this.host = host;
+    this.proposer = proposer;
+  }
+
+  /** Returns the last result of {@link #prepareServing}. */
+  boolean isOpen() {
+    return open;
+  }
+
+  void onLeadershipLost() {
+    proposed = null;
+    defining = false;
+  }
+
+  /**
+   * Call this on a leader's progress. Returns whether it may serve, and otherwise logs what is due.
+   */
+  boolean prepareServing() {
+    ClusterMap map = host.getMap();
+    open = map == null || followMap(map, map.getHomeSite(replica.getGroupId()));
+    return open;
+  }
+
+  private boolean followMap(ClusterMap map, SiteMap site) {
+    SiteEpoch epoch = site.epoch();
+    EpochState logged = state.getChange().getEpoch();
+    if (epoch.number() != replica.getEpoch() || (proposed != null && !proposed.equals(logged))) {
+      return false;
+    }
+    if (state.getGraph() == null) {
+      defineIfSeededEmpty(map, site);
+      return true;
+    }
+    boolean adopting = logged.number() < epoch.number();
+    if (!adopting
+        && (logged.pendingSeedId() == epoch.getPendingSeedId()
+            || site.version() <= logged.mapVersion())) {
+      return logged.pendingSeedId() == 0;
+    }
+    EpochState next = new EpochState(epoch.number(), epoch.getPendingSeedId(), site.version());
+    Discontinuity loss =
+        adopting && logged.pendingSeedId() != epoch.seedId()
+            ? Discontinuity.create(loop.getRandom(), replica)
+            : null;
+    if (proposer.test(
+        ChangeCommands.encodeEpoch(next, loss, host.topologyVersionSupplier.getAsLong()))) {
+      proposed = next;
+    }
+    return false;
+  }
+
+  /**
+   * A partition that was created after its site was copied starts without actors, and is then
+   * reconciled.
+   */
+  private void defineIfSeededEmpty(ClusterMap map, SiteMap site) {
+    if (!defining && site.epoch().number() > 0 && map.findPartition(replica.getGroupId()) != null) {
+      defining =
+          TopologyCommands.encodeDefinition(
+                  map.getSettings(), site.topologyVersion(), List.of(), input -> 0)
+              .stream()
+              .allMatch(proposer);
+    }
+  }
+}

@@ -1,0 +1,243 @@
+package io.tieline.engine.standby;
+
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.admin.StandbyReport;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Creates checkpoints at their owners, and transfers checkpoints from and to nodes. */
+public final class CheckpointClient {
+  /** A copy, and the node that has each of its checkpoints, by group id. */
+  public record LocatedCopy(SiteCopy copy, Map<Integer, Endpoint> endpoints) {
+    /** Returns the copy that {@code report} has. */
+    public static LocatedCopy create(StandbyReport report) {
+      SiteCopy copy = Objects.requireNonNull(report.copy());
+      return new LocatedCopy(
+          copy,
+          copy.checkpoints().stream()
+              .collect(
+                  Collectors.toMap(
+                      CheckpointInfo::groupId, checkpoint -> report.node().endpoint())));
+    }
+
+    public Endpoint getEndpoint(CheckpointInfo checkpoint) {
+      return Objects.requireNonNull(endpoints.get(checkpoint.groupId()));
+    }
+  }
+
+  private static final int CHUNK_BYTES = 512 << 10;
+  private static final int PARALLEL_CHUNK_COUNT = 8;
+  private static final int MAX_CAPTURE_COUNT = 4;
+
+  private final AdminClient admin;
+  private final EventLoop loop;
+  private final Supplier<ClusterMap> maps;
+
+  /** A failed call removes its entry. */
+  private final Map<Integer, NodeInfo> ownersByPartition = new HashMap<>();
+
+  /** Only the creation of a checkpoint is retried, for the timeout of {@code admin}. */
+  public CheckpointClient(AdminClient admin, Supplier<ClusterMap> maps) {
+    this.admin = admin;
+    this.maps = maps;
+    loop = admin.getLoop();
+  }
+
+  /**
+   * Has each owner in the site create a checkpoint, {@code laneCount} at a time.
+   *
+   * @param pendingSeedId 0, or the planned move for which the partitions must be suspended
+   */
+  public CompletableFuture<LocatedCopy> captureSite(
+      int siteIndex, long pendingSeedId, int laneCount) {
+    return captureSite(
+        siteIndex, loop.getRandom().nextLong() | 1, pendingSeedId, laneCount, MAX_CAPTURE_COUNT);
+  }
+
+  /**
+   * A partition drops the actors that it has exported only after all imports in its site are
+   * committed. The checkpoints are therefore consistent if each edit that one has was published
+   * before the first was created.
+   */
+  private CompletableFuture<LocatedCopy> captureSite(
+      int siteIndex, long copyId, long pendingSeedId, int laneCount, int remainingCount) {
+    ClusterMap map = maps.get();
+    SiteMap site = map.getSites().get(siteIndex);
+    // An owner's proof is at most this old.
+    long completeUnixMs = loop.getWallClockMs() - map.getSettings().staleAfterMs();
+    Map<Integer, CheckpointInfo> checkpoints = new TreeMap<>();
+    Map<Integer, Endpoint> endpoints = new HashMap<>();
+    return AdminClient.runInLanes(
+            site.partitions().iterator(),
+            laneCount,
+            partition ->
+                admin
+                    .retryStep(
+                        "create a checkpoint of partition " + partition.id(),
+                        attempt ->
+                            createCheckpoint(partition.id(), copyId, pendingSeedId, endpoints))
+                    .thenAccept(checkpoint -> checkpoints.put(partition.id(), checkpoint)))
+        .thenCompose(ignored -> {
+          long editVersion =
+              checkpoints.values().stream().mapToLong(CheckpointInfo::editVersion).max().orElse(0);
+          if (pendingSeedId != 0 || editVersion <= site.topologyVersion()) {
+            return CompletableFuture.completedFuture(
+                new LocatedCopy(
+                    new SiteCopy(
+                        copyId,
+                        site.epoch().number(),
+                        completeUnixMs,
+                        List.copyOf(checkpoints.values())),
+                    endpoints));
+          }
+          if (remainingCount == 1) {
+            throw new AdminException(
+                "the topology of site "
+                    + site.name()
+                    + " changed during each of "
+                    + MAX_CAPTURE_COUNT
+                    + " attempts to copy it");
+          }
+          return captureSite(siteIndex, copyId, 0, site.partitions().size(), remainingCount - 1);
+        });
+  }
+
+  private CompletableFuture<CheckpointInfo> createCheckpoint(
+      int partitionId, long copyId, long pendingSeedId, Map<Integer, Endpoint> endpoints) {
+    NodeInfo known = ownersByPartition.remove(partitionId);
+    ClusterMap map = maps.get();
+    return (known == null
+            ? admin.findOwner(map, Objects.requireNonNull(map.findPartition(partitionId)))
+            : CompletableFuture.completedFuture(known))
+        .thenCompose(owner ->
+            admin.call(
+                owner.endpoint(),
+                CheckpointStore.CREATE_METHOD,
+                new WireWriter()
+                    .writeVarLong(partitionId)
+                    .writeLong(copyId)
+                    .writeLong(pendingSeedId),
+                reply -> {
+                  ownersByPartition.put(partitionId, owner);
+                  endpoints.put(partitionId, owner.endpoint());
+                  return CheckpointInfo.read(reply);
+                }));
+  }
+
+  /** Reads a checkpoint as fast as the network allows. */
+  public CompletableFuture<byte[]> downloadCheckpoint(
+      Endpoint source, long copyId, CheckpointInfo checkpoint) {
+    byte[] bytes = new byte[checkpoint.length()];
+    return AdminClient.runInLanes(
+            listOffsets(bytes),
+            PARALLEL_CHUNK_COUNT,
+            offset ->
+                readChunk(
+                    source,
+                    copyId,
+                    checkpoint.groupId(),
+                    bytes,
+                    offset,
+                    Math.min(CHUNK_BYTES, bytes.length - offset)))
+        .thenApply(ignored -> verifyBytes(source, checkpoint, bytes));
+  }
+
+  /** Reads a checkpoint one chunk at a time, with sizes from {@code pacer}. */
+  CompletableFuture<byte[]> downloadCheckpoint(
+      Endpoint source, long copyId, CheckpointInfo checkpoint, ChunkPacer pacer) {
+    return readPacedChunks(source, copyId, checkpoint, new byte[checkpoint.length()], 0, pacer);
+  }
+
+  /** Returns how long {@code source} takes to send an empty chunk. */
+  CompletableFuture<Long> measureRoundTripNs(Endpoint source, long copyId, int groupId) {
+    return readChunk(source, copyId, groupId, new byte[0], 0, 0);
+  }
+
+  private CompletableFuture<byte[]> readPacedChunks(
+      Endpoint source,
+      long copyId,
+      CheckpointInfo checkpoint,
+      byte[] bytes,
+      int offset,
+      ChunkPacer pacer) {
+    int length = Math.min(pacer.getChunkBytes(), bytes.length - offset);
+    return readChunk(source, copyId, checkpoint.groupId(), bytes, offset, length)
+        .thenCompose(roundTripNs -> {
+          pacer.recordChunk(length, roundTripNs);
+          return offset + length == bytes.length
+              ? CompletableFuture.completedFuture(verifyBytes(source, checkpoint, bytes))
+              : readPacedChunks(source, copyId, checkpoint, bytes, offset + length, pacer);
+        });
+  }
+
+  /** Returns the round trip in nanoseconds. */
+  private CompletableFuture<Long> readChunk(
+      Endpoint source, long copyId, int groupId, byte[] bytes, int offset, int length) {
+    long startNs = loop.getNowNs();
+    return admin.call(
+        source,
+        CheckpointStore.READ_METHOD,
+        startChunk(copyId, groupId, offset).writeVarLong(length),
+        length,
+        reply -> {
+          System.arraycopy(reply.getArray(), reply.skipBytes(length), bytes, offset, length);
+          return loop.getNowNs() - startNs;
+        });
+  }
+
+  private static byte[] verifyBytes(Endpoint source, CheckpointInfo checkpoint, byte[] bytes) {
+    if (!checkpoint.matchesBytes(bytes)) {
+      throw new AdminException(
+          "the checkpoint of partition "
+              + checkpoint.groupId()
+              + " at "
+              + source
+              + " does not match its checksum");
+    }
+    return bytes;
+  }
+
+  /** Puts a checkpoint into the memory of {@code target}, from which it can then be staged. */
+  public CompletableFuture<Boolean> uploadCheckpoint(
+      Endpoint target, long copyId, int groupId, byte[] bytes) {
+    return AdminClient.runInLanes(
+        listOffsets(bytes),
+        1,
+        offset ->
+            admin.call(
+                target,
+                CheckpointStore.UPLOAD_METHOD,
+                startChunk(copyId, groupId, offset)
+                    .writeBytes(
+                        Arrays.copyOfRange(
+                            bytes, offset, Math.min(bytes.length, offset + CHUNK_BYTES)))));
+  }
+
+  private static Iterator<Integer> listOffsets(byte[] bytes) {
+    return IntStream.range(0, Math.ceilDiv(bytes.length, CHUNK_BYTES))
+        .map(index -> index * CHUNK_BYTES)
+        .iterator();
+  }
+
+  private static WireWriter startChunk(long copyId, int groupId, int offset) {
+    return new WireWriter().writeLong(copyId).writeVarLong(groupId).writeVarLong(offset);
+  }
+}

@@ -1,0 +1,244 @@
+package io.tieline.engine.standby;
+
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.state.PartitionState;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The checkpoints that other processes can read from this node: in memory for a short time after an
+ * owner has created or an operator has uploaded one, and in files while a standby or a seed needs
+ * them.
+ */
+final class CheckpointStore {
+  /**
+   * Request: a partition id, a copy id, the pending move's seed id or 0. Reply: a {@link
+   * CheckpointInfo}.
+   */
+  static final String CREATE_METHOD = "checkpoint.create";
+
+  /** Request: a copy id, a group id, an offset, a length. Reply: those bytes. */
+  static final String READ_METHOD = "checkpoint.read";
+
+  /** Request: a copy id, a group id, an offset, bytes. Reply: empty. */
+  static final String UPLOAD_METHOD = "checkpoint.upload";
+
+  private static final Pattern FILE_NAME = Pattern.compile("checkpoint-([0-9a-f]{16})-[0-9]+");
+  private static final long UNREAD_TIMEOUT_NS = 120_000_000_000L;
+
+  /** Other chunks may still be requested after the last one. */
+  private static final long READ_TIMEOUT_NS = 2_000_000_000L;
+
+  /** The checkpoints in memory, except the newest, take at most the heap divided by this. */
+  private static final int HEAP_DIVISOR = 6;
+
+  private record Entry(WireWriter bytes, long expiryNs) {}
+
+  private final EventLoop loop;
+  private final Disk disk;
+  private final PartitionHost partitions;
+  private final ReplicationHost replication;
+  private final Timer expiryTimer;
+  private final SequencedMap<String, Entry> entriesByName = new LinkedHashMap<>();
+  private final Map<String, CompletableFuture<byte[]>> pendingReads = new HashMap<>();
+  private final Map<String, Long> copyIdsByFile = new TreeMap<>();
+  private final Map<Integer, Integer> lastLengths = new HashMap<>();
+  private final List<LongPredicate> retainers = new ArrayList<>();
+
+  CheckpointStore(
+      EventLoop loop,
+      Disk disk,
+      ControlServer server,
+      PartitionHost partitions,
+      ReplicationHost replication) {
+    this.loop = loop;
+    this.disk = disk;
+    this.partitions = partitions;
+    this.replication = replication;
+    expiryTimer = loop.createTimer(this::removeExpiredEntries);
+    for (String name : disk.getBlockingOperations().listFiles()) {
+      Matcher matcher = FILE_NAME.matcher(name);
+      if (matcher.matches()) {
+        copyIdsByFile.put(name, HexFormat.fromHexDigitsToLong(matcher.group(1)));
+      }
+    }
+    server.register(CREATE_METHOD, Role.ADMIN, this::handleCreate);
+    server.register(READ_METHOD, Role.ADMIN, this::handleRead);
+    server.register(UPLOAD_METHOD, Role.ADMIN, this::handleUpload);
+  }
+
+  /** Keeps the files of the copy ids that {@code retainer} accepts. */
+  void addRetainer(LongPredicate retainer) {
+    retainers.add(retainer);
+  }
+
+  /** Completes once the file is durable. */
+  CompletableFuture<Boolean> writeFile(long copyId, int groupId, byte[] bytes) {
+    String name = CheckpointInfo.getFileName(copyId, groupId);
+    copyIdsByFile.put(name, copyId);
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    disk.submit(
+        Disk.JobQueue.BACKGROUND,
+        files -> {
+          files.writeFile(name, 0, bytes, 0, bytes.length);
+          files.syncFile(name);
+          files.syncDirectory();
+        },
+        () -> result.complete(true));
+    return result;
+  }
+
+  /** The result is empty if the file is missing. */
+  CompletableFuture<byte[]> readFile(String name) {
+    return pendingReads.computeIfAbsent(
+        name,
+        _ -> {
+          CompletableFuture<byte[]> result = new CompletableFuture<>();
+          byte[][] content = new byte[1][];
+          disk.submit(
+              Disk.JobQueue.BACKGROUND,
+              files -> content[0] = Objects.requireNonNullElse(files.readFile(name), new byte[0]),
+              () -> {
+                pendingReads.remove(name);
+                result.complete(content[0]);
+              });
+          return result;
+        });
+  }
+
+  void deleteUnusedFiles() {
+    List<String> names =
+        copyIdsByFile.entrySet().stream()
+            .filter(
+                entry -> retainers.stream().noneMatch(retainer -> retainer.test(entry.getValue())))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!names.isEmpty()) {
+      names.forEach(copyIdsByFile::remove);
+      disk.submit(Disk.JobQueue.BACKGROUND, files -> names.forEach(files::deleteFile), () -> {});
+    }
+  }
+
+  private void handleCreate(WireReader request, ControlCallback reply) {
+    int partitionId = request.readVarInt();
+    String name = CheckpointInfo.getFileName(request.readLong(), partitionId);
+    int lastLength = lastLengths.getOrDefault(partitionId, 0);
+    WireWriter bytes = new WireWriter(lastLength + lastLength / 8);
+    PartitionState state = partitions.writeCheckpoint(partitionId, request.readLong(), bytes);
+    if (state == null) {
+      reply.onFailure("this node cannot create a checkpoint of partition " + partitionId + " now");
+      return;
+    }
+    lastLengths.put(partitionId, bytes.getLength());
+    putEntry(name, bytes, UNREAD_TIMEOUT_NS);
+    reply.onSuccess(
+        new CheckpointInfo(
+                partitionId,
+                Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex(),
+                bytes.getLength(),
+                CheckpointInfo.computeChecksum(bytes.getArray(), bytes.getLength()),
+                state.getChange().getVersions().editVersion(),
+                partitions.isChanging(partitionId))
+            .write(new WireWriter()));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void handleRead(WireReader request, ControlCallback reply) {
+    String name = CheckpointInfo.getFileName(request.readLong(), request.readVarInt());
+    int offset = request.readVarInt();
+    int length = request.readIndex(ControlClient.MAX_BODY_BYTES);
+    if (entriesByName.containsKey(name) || !copyIdsByFile.containsKey(name)) {
+      sendChunk(name, offset, length, reply);
+      return;
+    }
+    readFile(name)
+        .thenAccept(bytes -> {
+          if (!entriesByName.containsKey(name)) {
+            putEntry(
+                name,
+                new WireWriter(bytes.length).writeRaw(bytes, 0, bytes.length),
+                UNREAD_TIMEOUT_NS);
+          }
+          sendChunk(name, offset, length, reply);
+        });
+  }
+
+  private void sendChunk(String name, int offset, int length, ControlCallback reply) {
+    Entry entry = entriesByName.get(name);
+    if (entry == null || length > entry.bytes().getLength() - offset) {
+      reply.onFailure("this node lacks " + length + " bytes at offset " + offset + " of " + name);
+      return;
+    }
+    putEntry(
+        name,
+        entry.bytes(),
+        offset + length == entry.bytes().getLength() ? READ_TIMEOUT_NS : UNREAD_TIMEOUT_NS);
+    reply.onSuccess(new WireReader(entry.bytes().getArray(), offset, length));
+  }
+
+  private void handleUpload(WireReader request, ControlCallback reply) {
+    String name = CheckpointInfo.getFileName(request.readLong(), request.readVarInt());
+    int offset = request.readVarInt();
+    byte[] chunk = request.readBytes();
+    Entry entry = entriesByName.get(name);
+    WireWriter bytes = entry == null ? new WireWriter() : entry.bytes();
+    if (offset > bytes.getLength() || (long) offset + chunk.length > getMaxBytes()) {
+      reply.onFailure(
+          "this node has "
+              + bytes.getLength()
+              + " bytes of "
+              + name
+              + " and a limit of "
+              + getMaxBytes()
+              + ", but got "
+              + chunk.length
+              + " at offset "
+              + offset);
+      return;
+    }
+    bytes.truncate(offset);
+    putEntry(name, bytes.writeRaw(chunk, 0, chunk.length), UNREAD_TIMEOUT_NS);
+    reply.onSuccess(new WireWriter(0));
+  }
+
+  private long getMaxBytes() {
+    return Math.min(1 << 30, loop.getMaxHeapBytes() / HEAP_DIVISOR);
+  }
+
+  private void putEntry(String name, WireWriter bytes, long timeoutNs) {
+    entriesByName.remove(name);
+    while (entriesByName.values().stream().mapToLong(entry -> entry.bytes().getLength()).sum()
+        > getMaxBytes()) {
+      entriesByName.pollFirstEntry();
+    }
+    entriesByName.put(name, new Entry(bytes, loop.getNowNs() + timeoutNs));
+    expiryTimer.scheduleBy(loop.getNowNs() + timeoutNs);
+  }
+
+  private void removeExpiredEntries() {
+    entriesByName.values().removeIf(entry -> entry.expiryNs() <= loop.getNowNs());
+    entriesByName.values().forEach(entry -> expiryTimer.scheduleBy(entry.expiryNs()));
+  }
+}

@@ -1,0 +1,64 @@
+package io.tieline.engine.standby;
+
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteEpoch;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The start of one group in a site's next epoch. Every voter stores it before the epoch is
+ * committed.
+ *
+ * @param id the epoch's {@link SiteEpoch#seedId}, which also names the checkpoint's file
+ */
+public record Seed(long id, long epoch, CheckpointInfo checkpoint, List<String> voters) {
+  /**
+   * Request: a seed, the copy id and the endpoint of its checkpoint. Reply: whether it is durable;
+   * if not, ask again.
+   */
+  static final String STAGE_METHOD = "seed.stage";
+
+  /**
+   * Has {@code target} download the checkpoint of {@code copyId} from {@code source}, and store
+   * this seed.
+   */
+  public CompletableFuture<Boolean> stageOn(
+      AdminClient admin, Endpoint target, long copyId, Endpoint source) {
+    return admin
+        .call(
+            target,
+            STAGE_METHOD,
+            write(new WireWriter())
+                .writeLong(copyId)
+                .writeString(source.host())
+                .writeVarLong(source.port()),
+            WireReader::readBoolean)
+        .thenCompose(durable ->
+            durable
+                ? CompletableFuture.completedFuture(true)
+                : stageOn(admin, target, copyId, source));
+  }
+
+  int getSiteIndex() {
+    return PartitionInfo.getSiteIndex(checkpoint.groupId());
+  }
+
+  WireWriter write(WireWriter output) {
+    return checkpoint
+        .write(output.writeLong(id).writeVarLong(epoch))
+        .writeList(voters, WireWriter::writeString);
+  }
+
+  static Seed read(WireReader input) {
+    return new Seed(
+        input.readLong(),
+        input.readVarLong(),
+        CheckpointInfo.read(input),
+        input.readList(WireReader::readString));
+  }
+}

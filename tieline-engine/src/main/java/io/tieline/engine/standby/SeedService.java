@@ -1,0 +1,225 @@
+package io.tieline.engine.standby;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteEpoch;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.Replica;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.raft.storage.AtomicFile;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Stores {@link Seed}s, and starts their replicas when the map shows that their epoch is committed.
+ * The nodes thus complete a takeover, move or restore by themselves, also after a restart. Replicas
+ * of an earlier epoch are deleted once their successors have an owner.
+ */
+final class SeedService {
+  private static final String FILE_NAME = "seeds";
+  private static final int FILE_VERSION = 1;
+  private static final long STAGE_WAIT_NS = 1_000_000_000;
+  private static final long CLEANUP_INTERVAL_NS = 1_000_000_000;
+
+  /**
+   * The attempts for one site whose seeds are kept. Only concurrent commands need more than one.
+   */
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  private final EventLoop loop;
+  private final NodeDirectory directory;
+  private final AdminClient admin;
+  private final CheckpointClient client;
+  private final CheckpointStore store;
+  private final ReplicationHost replication;
+  private final AtomicFile file;
+  private final Timer timer;
+  private final List<Seed> seeds = new ArrayList<>();
+  private final Map<Seed, CompletableFuture<Boolean>> stagingSeeds = new HashMap<>();
+  private final Set<Seed> startingSeeds = new HashSet<>();
+
+  SeedService(
+      Disk disk,
+      NodeDirectory directory,
+      AdminClient admin,
+      ControlServer server,
+      CheckpointStore store,
+      ReplicationHost replication) {
+    this.directory = directory;
+    this.admin = admin;
+    this.store = store;
+    this.replication = replication;
+    loop = admin.getLoop();
+    client = new CheckpointClient(admin, () -> Objects.requireNonNull(directory.getMap()));
+    file = new AtomicFile(loop, disk, FILE_NAME, FILE_VERSION);
+    WireReader saved = file.read();
+    if (saved != null) {
+      seeds.addAll(saved.readList(Seed::read));
+    }
+    store.addRetainer(id ->
+        Stream.concat(seeds.stream(), stagingSeeds.keySet().stream())
+            .anyMatch(seed -> seed.id() == id));
+    timer = loop.createTimer(this::followMap);
+    directory.addMapListener(() -> timer.scheduleBy(loop.getNowNs()));
+    server.register(Seed.STAGE_METHOD, Role.ADMIN, this::handleStage);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void handleStage(WireReader request, ControlCallback reply) {
+    Seed seed = Seed.read(request);
+    long copyId = request.readLong();
+    Endpoint source = new Endpoint(request.readString(), request.readIndex(1 << 16));
+    if (seed.checkpoint().length() > loop.getMaxHeapBytes() / 4
+        || !seed.voters().contains(directory.getSelf().name())) {
+      reply.onFailure(
+          "node "
+              + directory.getSelf().name()
+              + " is not among "
+              + seed.voters()
+              + ", or its heap is too small for a checkpoint of "
+              + seed.checkpoint().length()
+              + " bytes");
+      return;
+    }
+    CompletableFuture<Boolean> staging =
+        seeds.contains(seed) && !stagingSeeds.containsKey(seed)
+            ? CompletableFuture.completedFuture(true)
+            : stagingSeeds.computeIfAbsent(seed, _ -> stageSeed(seed, copyId, source));
+    staging.whenComplete((durable, failure) -> stagingSeeds.remove(seed, staging));
+    staging
+        .applyToEither(
+            admin.waitForDuration(STAGE_WAIT_NS).thenApply(ignored -> false), durable -> durable)
+        .whenComplete((durable, failure) -> {
+          if (failure == null) {
+            reply.onSuccess(new WireWriter().writeBoolean(durable));
+          } else {
+            reply.onFailure(String.valueOf(AdminClient.unwrapFailure(failure).getMessage()));
+          }
+        });
+  }
+
+  private CompletableFuture<Boolean> stageSeed(Seed seed, long copyId, Endpoint source) {
+    return client
+        .downloadCheckpoint(source, copyId, seed.checkpoint())
+        .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), bytes))
+        .thenCompose(ignored -> {
+          seeds.add(seed);
+          List<Long> attemptIds =
+              seeds.stream()
+                  .filter(other -> other.getSiteIndex() == seed.getSiteIndex())
+                  .map(Seed::id)
+                  .distinct()
+                  .toList();
+          if (attemptIds.size() > MAX_ATTEMPT_COUNT) {
+            seeds.removeIf(other -> other.id() == attemptIds.getFirst());
+          }
+          return saveSeeds();
+        });
+  }
+
+  private CompletableFuture<Boolean> saveSeeds() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    file.write(
+        new WireWriter().writeList(seeds, (writer, seed) -> seed.write(writer)),
+        () -> {
+          result.complete(true);
+          store.deleteUnusedFiles();
+        });
+    return result;
+  }
+
+  private void followMap() {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    for (Seed seed : List.copyOf(seeds)) {
+      SiteEpoch epoch =
+          seed.getSiteIndex() < map.getSites().size()
+              ? map.getSites().get(seed.getSiteIndex()).epoch()
+              : null;
+      if (epoch != null && epoch.seedId() == seed.id()) {
+        startReplica(seed);
+      } else if (epoch == null || epoch.number() >= seed.epoch()) {
+        removeSeed(seed);
+      }
+    }
+    for (SiteMap site : map.getSites()) {
+      for (PartitionInfo group :
+          site.epoch().number() == 0 ? List.<PartitionInfo>of() : site.listGroups()) {
+        Replica replica = replication.findReplica(group.id());
+        if (replica != null && replica.getEpoch() < site.epoch().number()) {
+          timer.scheduleBy(loop.getNowNs() + CLEANUP_INTERVAL_NS);
+          discardIfSuperseded(map, group, replica);
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void discardIfSuperseded(ClusterMap map, PartitionInfo group, Replica replica) {
+    admin
+        .findOwner(map, group)
+        .thenRun(() -> {
+          if (replication.findReplica(group.id()) == replica) {
+            replication.discardReplica(group.id());
+          }
+        });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void startReplica(Seed seed) {
+    CheckpointInfo checkpoint = seed.checkpoint();
+    String name = CheckpointInfo.getFileName(seed.id(), checkpoint.groupId());
+    if (!startingSeeds.add(seed)) {
+      return;
+    }
+    // A timer lets an exception stop the node, which a future would hide.
+    store
+        .readFile(name)
+        .thenAccept(bytes ->
+            loop.createTimer(
+                    () -> {
+                      if (checkpoint.matchesBytes(bytes)) {
+                        replication.seedGroup(
+                            checkpoint.groupId(),
+                            seed.voters(),
+                            seed.epoch(),
+                            checkpoint.index() + 1,
+                            bytes,
+                            () -> removeSeed(seed));
+                      } else {
+                        loop.getLog()
+                            .logWarning(
+                                "ignored file "
+                                    + name
+                                    + ": it is corrupt, so the replica will catch up from its peers");
+                        removeSeed(seed);
+                      }
+                    })
+                .scheduleBy(loop.getNowNs()));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void removeSeed(Seed seed) {
+    seeds.remove(seed);
+    startingSeeds.remove(seed);
+    saveSeeds();
+  }
+}

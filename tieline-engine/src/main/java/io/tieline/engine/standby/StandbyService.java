@@ -1,0 +1,134 @@
+package io.tieline.engine.standby;
+
+import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.StandbyLayout;
+import io.tieline.protocol.admin.StandbyReport;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.disk.Disk;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's part in standbys, backups, takeovers and planned moves. It does no periodic work in a
+ * cluster of one site.
+ */
+public final class StandbyService {
+  /**
+   * Request: a site index. Reply: the names of the nodes that answer this node and may be running
+   * that site.
+   */
+  public static final String PROBE_METHOD = "standby.probe-site";
+
+  private final Disk disk;
+  private final NodeDirectory directory;
+  private final AdminClient admin;
+  private final CheckpointStore store;
+  private final Map<Integer, StandbyHolder> holdersBySite = new TreeMap<>();
+
+  /**
+   * Reads the disk. Checkpoints get connections of their own, so that they delay no other request.
+   */
+  public StandbyService(
+      EventLoop loop,
+      Disk disk,
+      NodeDirectory directory,
+      ControlServer server,
+      PartitionHost partitions,
+      ReplicationHost replication) {
+    this.disk = disk;
+    this.directory = directory;
+    admin = new AdminClient(loop, new ControlClient(loop), 0);
+    store = new CheckpointStore(loop, disk, server, partitions, replication);
+    new SeedService(disk, directory, admin, server, store, replication);
+    for (String name : disk.getBlockingOperations().listFiles()) {
+      if (name.matches(StandbyHolder.FILE_PREFIX + "[0-9]{1,4}")) {
+        addHolder(Integer.parseInt(name.substring(StandbyHolder.FILE_PREFIX.length())), true);
+      }
+    }
+    directory.addMapListener(this::addAssignedHolders);
+    server.register(
+        StandbyReport.METHOD,
+        Role.VIEWER,
+        (request, reply) -> {
+          StandbyHolder holder = holdersBySite.get(request.readVarInt());
+          reply.onSuccess(
+              (holder == null
+                      ? new StandbyReport(directory.getSelf(), null, 0, true)
+                      : holder.createReport())
+                  .write(new WireWriter()));
+        });
+    server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
+  }
+
+  /** Returns the lag of each copy that this node must keep, by the name of its site. */
+  public Map<String, Long> listLagsMs() {
+    Map<String, Long> lagsMs = new TreeMap<>();
+    holdersBySite.forEach((siteIndex, holder) -> {
+      if (holder.isNeeded()) {
+        lagsMs.put(
+            Objects.requireNonNull(directory.getMap()).getSites().get(siteIndex).name(),
+            holder.createReport().lagMs());
+      }
+    });
+    return lagsMs;
+  }
+
+  /**
+   * Returns the nodes that answer {@code admin} and may be running {@code site}. An empty node at
+   * such an address is not.
+   */
+  public static CompletableFuture<List<String>> probeSite(
+      AdminClient admin, ClusterMap map, SiteMap site) {
+    return AdminClient.collectResults(site.nodes(), node -> admin.getStatus(node.endpoint()))
+        .thenApply(statuses ->
+            statuses.stream()
+                .filter(status -> status.mapVersions().clusterId() == map.getSettings().clusterId())
+                .filter(status ->
+                    !site.isHosted()
+                        || site.listGroups().stream()
+                            .anyMatch(group -> status.findReplica(group.id()) != null))
+                .map(status -> status.node().name())
+                .toList());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void handleProbe(WireReader request, ControlCallback reply) {
+    ClusterMap map = directory.getMap();
+    if (map == null) {
+      reply.onFailure("node " + directory.getSelf().name() + " has no cluster map");
+      return;
+    }
+    probeSite(admin, map, map.getSites().get(request.readIndex(map.getSites().size())))
+        .thenAccept(
+            names -> reply.onSuccess(new WireWriter().writeList(names, WireWriter::writeString)));
+  }
+
+  private void addAssignedHolders() {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    for (SiteMap site : map.getSites()) {
+      if (StandbyLayout.listCandidates(map, site).stream()
+          .anyMatch(node -> node.name().equals(directory.getSelf().name()))) {
+        addHolder(site.getIndex(), false);
+      }
+    }
+  }
+
+  private void addHolder(int siteIndex, boolean hasFile) {
+    holdersBySite.computeIfAbsent(
+        siteIndex, _ -> new StandbyHolder(disk, directory, admin, store, siteIndex, hasFile));
+  }
+}

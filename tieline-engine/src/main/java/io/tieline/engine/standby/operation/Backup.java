@@ -1,0 +1,96 @@
+package io.tieline.engine.standby.operation;
+
+import io.tieline.engine.standby.CheckpointClient;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+
+/**
+ * A backup: the map, and a copy of each of its sites. Its checkpoints are files like a standby's.
+ */
+public record Backup(Storage storage, ClusterMap map, List<SiteCopy> copies) {
+  /** The files of one backup. A failure throws an unchecked exception. */
+  public interface Storage {
+    /** Writes a file durably. */
+    void writeFile(String name, byte[] bytes);
+
+    byte[] readFile(String name);
+  }
+
+  /** It is written last, so a backup that has it is complete. */
+  public static final String MANIFEST_NAME = "manifest";
+
+  private static final int FORMAT_VERSION = 1;
+
+  /**
+   * Reads the manifest and checks every file. Throws {@link IllegalArgumentException} if one is
+   * corrupt.
+   */
+  public static Backup open(Storage storage) {
+    byte[] bytes = storage.readFile(MANIFEST_NAME);
+    int length = bytes.length - Integer.BYTES;
+    if (length < 1
+        || new WireReader(bytes, length, Integer.BYTES).readInt()
+            != CheckpointInfo.computeChecksum(bytes, length)) {
+      throw createCorruptionException(MANIFEST_NAME);
+    }
+    WireReader input = new WireReader(bytes, 0, length);
+    int version = input.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "the backup has format version "
+              + version
+              + "; this release reads version "
+              + FORMAT_VERSION);
+    }
+    Backup backup = new Backup(storage, MapCodec.readMap(input), input.readList(SiteCopy::read));
+    backup.copies.forEach(
+        copy -> copy.checkpoints().forEach(checkpoint -> backup.readCheckpoint(copy, checkpoint)));
+    return backup;
+  }
+
+  /** Returns the time before which every acknowledged event is included. */
+  public long getCompleteUnixMs() {
+    return copies.stream().mapToLong(SiteCopy::completeUnixMs).min().orElseThrow();
+  }
+
+  void writeManifest() {
+    WireWriter output =
+        MapCodec.writeMap(new WireWriter().writeByte(FORMAT_VERSION), map)
+            .writeList(copies, (writer, copy) -> copy.write(writer));
+    storage.writeFile(
+        MANIFEST_NAME,
+        output
+            .writeInt(CheckpointInfo.computeChecksum(output.getArray(), output.getLength()))
+            .toByteArray());
+  }
+
+  /** Returns a source that uploads each checkpoint of {@code copy} to its first voter. */
+  SiteSeeder.CheckpointSource createSource(AdminClient admin, SiteCopy copy) {
+    CheckpointClient client = new CheckpointClient(admin, () -> map);
+    return (checkpoint, firstVoter) ->
+        client
+            .uploadCheckpoint(
+                firstVoter, copy.id(), checkpoint.groupId(), readCheckpoint(copy, checkpoint))
+            .thenApply(ignored -> firstVoter);
+  }
+
+  private byte[] readCheckpoint(SiteCopy copy, CheckpointInfo checkpoint) {
+    String name = CheckpointInfo.getFileName(copy.id(), checkpoint.groupId());
+    byte[] bytes = storage.readFile(name);
+    if (!checkpoint.matchesBytes(bytes)) {
+      throw createCorruptionException(name);
+    }
+    return bytes;
+  }
+
+  private static IllegalArgumentException createCorruptionException(String name) {
+    return new IllegalArgumentException(
+        "the backup's file " + name + " does not match its checksum");
+  }
+}

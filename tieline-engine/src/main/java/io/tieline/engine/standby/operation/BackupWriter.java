@@ -1,0 +1,96 @@
+package io.tieline.engine.standby.operation;
+
+import io.tieline.engine.standby.CheckpointClient;
+import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes a {@link Backup} of a running cluster. All of its checkpoints have the same topology. */
+public final class BackupWriter {
+  private static final int NODES_PER_LANE = 3;
+  private static final long RETRY_DELAY_NS = 500_000_000;
+
+  private final AdminClient admin;
+  private final Backup.Storage storage;
+  private final CheckpointClient client;
+  private ClusterMap map;
+
+  public BackupWriter(AdminClient admin, ClusterMap map, Backup.Storage storage) {
+    this.admin = admin;
+    this.map = map;
+    this.storage = storage;
+    client = new CheckpointClient(admin.withRetryTimeout(0), () -> this.map);
+  }
+
+  /**
+   * Starts again after a failure or a topology change, and may then leave files that the result
+   * does not list.
+   */
+  public CompletableFuture<Backup> writeBackup() {
+    return admin
+        .retryStep(
+            "copy every partition",
+            attempt ->
+                admin
+                    .waitForDuration(attempt == 0 ? 0 : RETRY_DELAY_NS)
+                    .thenCompose(ignored ->
+                        AdminClient.runForEach(
+                            map.getSites(),
+                            known ->
+                                admin.readSite(known).thenApply(site -> map = map.withSite(site))))
+                    .thenCompose(ignored ->
+                        AdminClient.runForEach(
+                            map.getSites(),
+                            site -> client.captureSite(site.getIndex(), 0, countLanes(site))))
+                    .thenCompose(this::checkTopology)
+                    .thenCompose(copies ->
+                        AdminClient.runForEach(
+                            map.getSites(),
+                            site -> downloadCopy(copies.get(site.getIndex()), countLanes(site)))))
+        .thenApply(copies -> {
+          Backup backup = new Backup(storage, map, copies);
+          backup.writeManifest();
+          return backup;
+        });
+  }
+
+  private static int countLanes(SiteMap site) {
+    return Math.ceilDiv(site.nodes().size(), NODES_PER_LANE);
+  }
+
+  /** A restored cluster has no archive of changes, so it could not reconcile its partitions. */
+  private CompletableFuture<List<LocatedCopy>> checkTopology(List<LocatedCopy> copies) {
+    boolean unchanged =
+        map.getSites().stream().allMatch(SiteMap::topologyStable)
+            && copies.stream()
+                .flatMap(located -> located.copy().checkpoints().stream())
+                .allMatch(checkpoint ->
+                    !checkpoint.changing()
+                        && checkpoint.editVersion()
+                            == EditVersions.findPublished(map, checkpoint.groupId()).editVersion());
+    return unchanged
+        ? CompletableFuture.completedFuture(copies)
+        : CompletableFuture.failedFuture(new AdminException("a topology change is in progress"));
+  }
+
+  private CompletableFuture<SiteCopy> downloadCopy(LocatedCopy located, int laneCount) {
+    SiteCopy copy = located.copy();
+    return AdminClient.runInLanes(
+            copy.checkpoints().iterator(),
+            laneCount,
+            checkpoint ->
+                client
+                    .downloadCheckpoint(located.getEndpoint(checkpoint), copy.id(), checkpoint)
+                    .thenAccept(bytes ->
+                        storage.writeFile(
+                            CheckpointInfo.getFileName(copy.id(), checkpoint.groupId()), bytes)))
+        .thenApply(ignored -> copy);
+  }
+}

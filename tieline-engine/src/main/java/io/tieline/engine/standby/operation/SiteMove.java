@@ -1,0 +1,245 @@
+package io.tieline.engine.standby.operation;
+
+import io.tieline.engine.catalog.placement.ReplicaPolicy;
+import io.tieline.engine.standby.CheckpointClient;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.StandbyLayout;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteEpoch;
+import io.tieline.protocol.cluster.SiteMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Moves a running site to the nodes of another site, or back to its own, without a loss.
+ *
+ * <ol>
+ *   <li>A trial copies the running site to the destination, which shows that it fits and how long
+ *       it takes.
+ *   <li>The site's catalog records the move as pending. Each partition logs that and stops serving.
+ *   <li>Their final checkpoints are staged on every new replica.
+ *   <li>The site's catalog commits the new epoch, unless it has cancelled the move.
+ * </ol>
+ *
+ * <p>The site's own catalog decides, so a site that is cut off in between resumes by itself.
+ */
+public final class SiteMove {
+  private static final long MIN_TIMEOUT_MS = 5_000;
+  private static final int TIMEOUT_PER_TRIAL_DURATION = 3;
+
+  /** Outlasts a failover. */
+  private static final long STEP_TIMEOUT_NS = 3_000_000_000L;
+
+  private final AdminClient admin;
+  private final String siteName;
+  private final String destinationName;
+  private final SiteSeeder seeder;
+  private final CheckpointClient client;
+  private ClusterMap map;
+  private List<NodeInfo> usableNodes = List.of();
+
+  public SiteMove(AdminClient admin, ClusterMap map, String siteName, String destinationName) {
+    this.admin = admin;
+    this.map = map;
+    this.siteName = ClusterSurvey.getSite(map, siteName).name();
+    this.destinationName = ClusterSurvey.getSite(map, destinationName).name();
+    seeder = new SiteSeeder(admin);
+    client = new CheckpointClient(admin.withRetryTimeout(STEP_TIMEOUT_NS), () -> this.map);
+  }
+
+  /**
+   * Returns the new map once every group has an owner. Fails with {@link IllegalStateException} if
+   * the move is refused.
+   */
+  public CompletableFuture<ClusterMap> moveSite() {
+    return admin
+        .retryStep(
+            "prepare the move of site " + siteName,
+            attempt ->
+                ClusterSurvey.collectSurvey(admin, map, node -> true).thenCompose(this::runTrial))
+        .thenCompose(move ->
+            move.map(this::suspendAndCommit)
+                .orElseGet(() -> CompletableFuture.completedFuture(getSite())))
+        .thenCompose(moved -> seeder.activateSites(map.withSite(moved), List.of(moved)));
+  }
+
+  private SiteMap getSite() {
+    return ClusterSurvey.getSite(map, siteName);
+  }
+
+  /** The result is empty if the site is already at its destination. */
+  private CompletableFuture<Optional<SiteEpoch.Move>> runTrial(ClusterSurvey survey) {
+    map = survey.map();
+    if (getSite().getHostName().equals(destinationName)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    usableNodes = survey.listUsableNodes(ClusterSurvey.getSite(map, destinationName));
+    checkDestination();
+    long startNs = admin.getLoop().getNowNs();
+    return notifyStandby()
+        .thenCompose(ignored -> copySite(placeSite(getSite(), seeder.createSeedId()), 0))
+        .thenApply(ignored ->
+            Optional.of(
+                new SiteEpoch.Move(
+                    seeder.createSeedId(),
+                    destinationName,
+                    MIN_TIMEOUT_MS
+                        + TIMEOUT_PER_TRIAL_DURATION
+                            * (admin.getLoop().getNowNs() - startNs)
+                            / 1_000_000)));
+  }
+
+  private List<NodeInfo> listDestinationNodes() {
+    return map.listNodes().stream().filter(node -> node.site().equals(destinationName)).toList();
+  }
+
+  private void checkDestination() {
+    for (SiteMap other : map.getSites()) {
+      if (other.epoch().hostSite().equals(siteName)) {
+        throw new IllegalStateException(
+            "site " + siteName + " hosts site " + other.name() + "; move that first");
+      }
+      if (other.name().equals(destinationName)
+          && !destinationName.equals(siteName)
+          && other.isHosted()) {
+        throw new IllegalStateException(
+            "site " + destinationName + " is itself hosted by site " + other.getHostName());
+      }
+      if (other.epoch().pendingMove() != null) {
+        throw new AdminException("another command is moving site " + other.name());
+      }
+    }
+    int requiredCount = Math.min(ReplicaPolicy.MIN_REPLICA_COUNT, getSite().nodes().size());
+    if (listDestinationNodes().size() < requiredCount) {
+      throw new IllegalStateException(
+          "site "
+              + destinationName
+              + " has "
+              + listDestinationNodes().size()
+              + " nodes, and the move needs "
+              + requiredCount
+              + "; run 'cluster add-node' first");
+    }
+    if (usableNodes.size() < requiredCount) {
+      throw new AdminException(
+          "site "
+              + destinationName
+              + " has "
+              + usableNodes.size()
+              + " ready nodes, and the move needs "
+              + requiredCount);
+    }
+  }
+
+  private SiteMap placeSite(SiteMap site, long seedId) {
+    SiteEpoch epoch =
+        destinationName.equals(siteName)
+            ? site.epoch().createMoved(seedId, "", List.of())
+            : site.epoch()
+                .createMoved(
+                    seedId,
+                    destinationName,
+                    site.isHosted() ? site.epoch().idleNodes() : site.nodes());
+    return SiteSeeder.placeGroups(site, epoch, listDestinationNodes(), usableNodes);
+  }
+
+  private CompletableFuture<Boolean> copySite(SiteMap placed, long pendingSeedId) {
+    return client
+        .captureSite(
+            placed.getIndex(), pendingSeedId, pendingSeedId == 0 ? 1 : placed.partitions().size())
+        .thenCompose(located ->
+            seeder.stageSeeds(
+                placed,
+                located.copy(),
+                (checkpoint, firstVoter) ->
+                    CompletableFuture.completedFuture(located.getEndpoint(checkpoint))));
+  }
+
+  /** A takeover must learn of the pending move, or it could start a second successor. */
+  private CompletableFuture<Boolean> notifyStandby() {
+    Optional<SiteMap> standby = StandbyLayout.findStandbySite(map, getSite());
+    if (standby.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    List<String> replicas = standby.get().catalog().replicas();
+    return AdminClient.collectResults(
+            replicas,
+            name -> admin.pushMap(Objects.requireNonNull(map.findNode(name)).endpoint(), map))
+        .thenApply(results -> {
+          if (2 * results.size() <= replicas.size()) {
+            throw new AdminException(
+                "site "
+                    + standby.get().name()
+                    + ", the standby of site "
+                    + siteName
+                    + ", is unreachable");
+          }
+          return true;
+        });
+  }
+
+  private CompletableFuture<SiteMap> suspendAndCommit(SiteEpoch.Move move) {
+    SiteMap known = getSite();
+    return admin
+        .updateSite(
+            known,
+            site -> {
+              if (site.epoch().number() != known.epoch().number()
+                  || (site.epoch().pendingMove() != null
+                      && !move.equals(site.epoch().pendingMove()))) {
+                throw new IllegalStateException("another command is moving site " + siteName);
+              }
+              return site.withEpoch(site.epoch().withPendingMove(move));
+            })
+        .thenCompose(suspended -> {
+          map = map.withSite(suspended);
+          SiteMap placed = placeSite(suspended, move.seedId());
+          return copySite(placed, move.seedId())
+              .thenCombine(notifyStandby(), (copied, notified) -> true)
+              .thenCompose(
+                  ignored -> admin.updateKnownSite(suspended, site -> commitEpoch(site, placed)));
+        })
+        .exceptionallyCompose(failure -> cancelMove(move, AdminClient.unwrapFailure(failure)));
+  }
+
+  private SiteMap commitEpoch(SiteMap site, SiteMap staged) {
+    long seedId = staged.epoch().seedId();
+    if (site.epoch().seedId() == seedId) {
+      return site;
+    }
+    SiteMap placed = placeSite(site, seedId);
+    if (site.epoch().getPendingSeedId() != seedId
+        || !placed.listGroups().equals(staged.listGroups())) {
+      throw new IllegalStateException("the copy took too long, or the site has gained a partition");
+    }
+    return placed;
+  }
+
+  /** Succeeds if the catalog shows that the move was committed after all. */
+  private CompletableFuture<SiteMap> cancelMove(SiteEpoch.Move move, Throwable cause) {
+    return admin
+        .updateSite(
+            getSite(),
+            site ->
+                move.equals(site.epoch().pendingMove())
+                    ? site.withEpoch(site.epoch().withPendingMove(null))
+                    : site)
+        .thenApply(site -> {
+          if (site.epoch().seedId() != move.seedId()) {
+            throw new IllegalStateException(
+                "the move is cancelled, and site "
+                    + siteName
+                    + " continues in site "
+                    + site.getHostName()
+                    + ": "
+                    + cause.getMessage(),
+                cause);
+          }
+          return site;
+        });
+  }
+}

@@ -1,0 +1,127 @@
+package io.tieline.engine.standby.operation;
+
+import io.tieline.engine.catalog.placement.ReplicaPolicy;
+import io.tieline.engine.standby.Seed;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteEpoch;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Endpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * The steps that every new epoch takes: place the groups, stage their seeds, and after the commit
+ * wait for their owners.
+ */
+final class SiteSeeder {
+  /** Makes a checkpoint readable, and returns where. {@code firstVoter} will read it. */
+  interface CheckpointSource {
+    CompletableFuture<Endpoint> provideCheckpoint(CheckpointInfo checkpoint, Endpoint firstVoter);
+  }
+
+  /**
+   * The groups that are staged at once for each node, which bounds the checkpoints in its memory.
+   */
+  private static final int GROUPS_PER_NODE = 6;
+
+  private final AdminClient admin;
+
+  SiteSeeder(AdminClient admin) {
+    this.admin = admin;
+  }
+
+  long createSeedId() {
+    return admin.getLoop().getRandom().nextLong() | 1;
+  }
+
+  /** Returns {@code site} with {@code nodes}, and its groups on {@code usableNodes}. */
+  static SiteMap placeGroups(
+      SiteMap site, SiteEpoch epoch, List<NodeInfo> nodes, List<NodeInfo> usableNodes) {
+    List<List<String>> sets = new ReplicaPolicy(usableNodes, List.of()).createReplicaSets();
+    SiteMap placed =
+        site.withEpoch(epoch).withNodes(nodes, List.of()).withReservedPartitions(List.of());
+    List<PartitionInfo> groups = site.listGroups();
+    for (int index = 0; index < groups.size(); index++) {
+      List<String> replicas = sets.get(index % sets.size());
+      // The first node of a set usually leads the host's own groups.
+      placed =
+          placed.withGroup(
+              new PartitionInfo(
+                  groups.get(index).id(),
+                  placed.isHosted() ? List.copyOf(replicas.reversed()) : replicas));
+    }
+    return placed;
+  }
+
+  /**
+   * Completes once every voter of {@code placed} has its seed on disk. A group that {@code copy}
+   * lacks starts empty.
+   */
+  CompletableFuture<Boolean> stageSeeds(SiteMap placed, SiteCopy copy, CheckpointSource source) {
+    Map<Integer, CheckpointInfo> checkpoints =
+        copy.checkpoints().stream()
+            .collect(Collectors.toMap(CheckpointInfo::groupId, checkpoint -> checkpoint));
+    return AdminClient.runInLanes(
+        placed.listGroups().iterator(),
+        GROUPS_PER_NODE * placed.nodes().size(),
+        group -> {
+          CheckpointInfo checkpoint =
+              checkpoints.getOrDefault(
+                  group.id(), new CheckpointInfo(group.id(), 0, 0, 0, 0, false));
+          Seed seed =
+              new Seed(
+                  placed.epoch().seedId(), placed.epoch().number(), checkpoint, group.replicas());
+          List<Endpoint> voters =
+              group.replicas().stream()
+                  .map(name -> placed.nodes().get(placed.findNodeIndex(name)).endpoint())
+                  .toList();
+          Endpoint first = voters.getFirst();
+          return (checkpoint.length() == 0
+                  ? CompletableFuture.completedFuture(first)
+                  : source.provideCheckpoint(checkpoint, first))
+              .thenCompose(endpoint -> seed.stageOn(admin, first, copy.id(), endpoint))
+              .thenCompose(ignored ->
+                  AdminClient.runForEach(
+                      voters.subList(1, voters.size()),
+                      voter -> seed.stageOn(admin, voter, seed.id(), first)));
+        });
+  }
+
+  /** Announces {@code map}, and waits until every group of {@code sites} has an owner. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  CompletableFuture<ClusterMap> activateSites(ClusterMap map, List<SiteMap> sites) {
+    // Gossip would take a second or two, and still reaches the nodes that miss this.
+    map.listNodes().forEach(node -> admin.pushMap(node.endpoint(), map));
+    return AdminClient.runForEach(
+            sites,
+            site ->
+                admin.retryStep(
+                    "start the groups of site " + site.name(),
+                    attempt ->
+                        ClusterStatus.collectSite(admin, site)
+                            .thenApply(status -> {
+                              for (ClusterStatus.Group group : status.groups()) {
+                                if (group.owner() == null) {
+                                  throw new AdminException(
+                                      "epoch "
+                                          + site.epoch().number()
+                                          + " is committed, and group "
+                                          + group.id()
+                                          + " will start by itself: "
+                                          + group.problems());
+                                }
+                              }
+                              return true;
+                            })))
+        .thenApply(ignored -> map);
+  }
+}

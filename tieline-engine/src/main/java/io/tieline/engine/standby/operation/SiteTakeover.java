@@ -1,0 +1,260 @@
+package io.tieline.engine.standby.operation;
+
+import io.tieline.engine.standby.StandbyService;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.admin.NodeStatus;
+import io.tieline.protocol.admin.SiteCopy;
+import io.tieline.protocol.admin.StandbyLayout;
+import io.tieline.protocol.admin.StandbyReport;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteEpoch;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Continues a lost site on the nodes of its standby site, from the standby's copy or from a backup.
+ *
+ * <p>An isolated site keeps writing, so nothing can prove that a site is gone: the operator attests
+ * it. The standby's catalog commits the new epoch once every new replica has its seed. Before that
+ * nothing has changed, and after it the nodes finish by themselves.
+ */
+public final class SiteTakeover {
+  /**
+   * What a takeover does.
+   *
+   * @param completeUnixMs the events that the site acknowledged from this time on may be lost
+   * @param unreachableSites the other sites that could not be asked whether they hear the site
+   * @param map the newest map; after a takeover it has the new epoch
+   */
+  public record Result(
+      String site,
+      String hostSite,
+      long completeUnixMs,
+      List<String> unreachableSites,
+      ClusterMap map) {}
+
+  private record Plan(
+      Result result, SiteMap placed, SiteCopy copy, SiteSeeder.CheckpointSource source) {}
+
+  /** The nodes of each site that probe the lost one. */
+  private static final int PROBING_NODE_COUNT = 3;
+
+  /** A probe waits for its own calls to time out. As a reply's length, this allows it 4 s more. */
+  private static final int PROBE_ALLOWANCE_BYTES = 500_000;
+
+  /** Keeps the map's version above those that the lost catalog may have reached. */
+  private static final long VERSION_MARGIN = 1 << 20;
+
+  private final AdminClient admin;
+  private final ClusterMap knownMap;
+  private final SiteMap knownSite;
+  private final @Nullable Backup backup;
+  private final SiteSeeder seeder;
+
+  /** Uses {@code backup} in place of the standby's copy, unless it is null. */
+  public SiteTakeover(AdminClient admin, ClusterMap map, String siteName, @Nullable Backup backup) {
+    this.admin = admin;
+    this.backup = backup;
+    knownMap = map;
+    knownSite = ClusterSurvey.getSite(map, siteName);
+    seeder = new SiteSeeder(admin);
+    if (backup != null && backup.map().getSettings().clusterId() != map.getSettings().clusterId()) {
+      throw new IllegalArgumentException("the backup is of another cluster");
+    }
+  }
+
+  /** Changes nothing. Fails with {@link IllegalStateException} if the takeover is refused. */
+  public CompletableFuture<Result> describeTakeover() {
+    return admin
+        .retryStep("plan the takeover of site " + knownSite.name(), this::createPlan)
+        .thenApply(Plan::result);
+  }
+
+  /** Completes once every group of the site has an owner. Fails like {@link #describeTakeover}. */
+  public CompletableFuture<Result> takeOverSite() {
+    return admin
+        .retryStep(
+            "take over site " + knownSite.name(),
+            attempt ->
+                createPlan(attempt)
+                    .thenCompose(plan ->
+                        seeder
+                            .stageSeeds(plan.placed(), plan.copy(), plan.source())
+                            .thenApply(ignored -> plan)))
+        .thenCompose(this::commitPlan);
+  }
+
+  private CompletableFuture<Result> commitPlan(Plan plan) {
+    Result result = plan.result();
+    SiteMap host = ClusterSurvey.getSite(result.map(), result.hostSite());
+    return admin
+        .callCatalog(
+            host,
+            AdminMethods.TAKE_OVER_SITE,
+            MapCodec.writeSite(new WireWriter(), plan.placed()),
+            WireReader::readBoolean)
+        .thenCompose(committed -> {
+          if (!committed) {
+            throw new IllegalStateException("another command has taken over site " + result.site());
+          }
+          return seeder.activateSites(result.map().withSite(plan.placed()), List.of(plan.placed()));
+        })
+        .thenApply(map ->
+            new Result(
+                result.site(),
+                result.hostSite(),
+                result.completeUnixMs(),
+                result.unreachableSites(),
+                map));
+  }
+
+  private CompletableFuture<Plan> createPlan(int attempt) {
+    return ClusterSurvey.collectSurvey(admin, knownMap, node -> !knownSite.nodes().contains(node))
+        .thenCompose(survey -> {
+          SiteMap site = ClusterSurvey.getSite(survey.map(), knownSite.name());
+          List<NodeInfo> reachableNodes = survey.statuses().stream().map(NodeStatus::node).toList();
+          return checkSilence(survey, site)
+              .thenCompose(ignored -> {
+                long requestUnixMs = admin.getLoop().getWallClockMs();
+                return StandbyReport.collectReports(admin, reachableNodes, site)
+                    .thenApply(
+                        reports -> selectCopy(survey, site, reports, requestUnixMs, attempt));
+              });
+        });
+  }
+
+  private CompletableFuture<?> checkSilence(ClusterSurvey survey, SiteMap site) {
+    Map<String, CompletableFuture<List<String>>> probes = new LinkedHashMap<>();
+    probes.put("this command", StandbyService.probeSite(admin, survey.map(), site));
+    for (String siteName : survey.map().listSiteNames()) {
+      survey.listReachableNodes(siteName).stream()
+          .limit(PROBING_NODE_COUNT)
+          .forEach(node ->
+              probes.put(
+                  "node " + node.name(),
+                  admin.call(
+                      node.endpoint(),
+                      StandbyService.PROBE_METHOD,
+                      new WireWriter().writeVarLong(site.getIndex()),
+                      PROBE_ALLOWANCE_BYTES,
+                      reply -> reply.readList(WireReader::readString))));
+    }
+    return AdminClient.runForEach(
+        List.copyOf(probes.entrySet()),
+        probe ->
+            probe
+                .getValue()
+                .thenApply(names -> {
+                  if (!names.isEmpty()) {
+                    throw new IllegalStateException(
+                        "site "
+                            + site.name()
+                            + " is not lost: "
+                            + probe.getKey()
+                            + " reaches "
+                            + names
+                            + ". Stop them for good first, or use 'cluster move-site' or 'cluster force-recover'");
+                  }
+                  return true;
+                }));
+  }
+
+  private Plan selectCopy(
+      ClusterSurvey survey,
+      SiteMap site,
+      List<StandbyReport> reports,
+      long requestUnixMs,
+      int attempt) {
+    if (backup != null) {
+      SiteCopy copy = backup.copies().get(site.getIndex());
+      return placeSite(survey, site, copy, copy.completeUnixMs(), backup.createSource(admin, copy));
+    }
+    SiteCopy copy =
+        StandbyReport.findNewest(reports)
+            .map(StandbyReport::copy)
+            .orElseThrow(() ->
+                new IllegalStateException(
+                    "no reachable node has a copy of site " + site.name() + "; pass --backup"));
+    // Another attempt reads from another holder, in case a file is corrupt.
+    List<StandbyReport> holders =
+        reports.stream().filter(report -> copy.equals(report.copy())).toList();
+    StandbyReport holder = holders.get(attempt % holders.size());
+    // The earlier time is right if either this machine's clock or the holder's is.
+    return placeSite(
+        survey,
+        site,
+        copy,
+        Math.min(copy.completeUnixMs(), requestUnixMs - holder.lagMs()),
+        (checkpoint, firstVoter) -> CompletableFuture.completedFuture(holder.node().endpoint()));
+  }
+
+  private Plan placeSite(
+      ClusterSurvey survey,
+      SiteMap site,
+      SiteCopy copy,
+      long completeUnixMs,
+      SiteSeeder.CheckpointSource source) {
+    ClusterMap map = survey.map();
+    List<String> unreachableSites =
+        map.getSites().stream()
+            .filter(other ->
+                !other.isHosted()
+                    && !other.name().equals(site.getHostName())
+                    && survey.listReachableNodes(other.name()).isEmpty())
+            .map(SiteMap::name)
+            .toList();
+    SiteMap host =
+        StandbyLayout.findStandbySite(map, site)
+            .orElseThrow(() ->
+                new IllegalStateException(
+                    "no other site can host site " + site.name() + "; use 'cluster restore'"));
+    if (unreachableSites.contains(host.name())) {
+      throw new IllegalStateException(
+          "only site "
+              + host.name()
+              + " can take over site "
+              + site.name()
+              + ", and it is unreachable; if it is lost too, take it over first");
+    }
+    SiteEpoch.Move move = site.epoch().pendingMove();
+    if (move != null
+        && survey.listReachableNodes(move.destinationSite()).isEmpty()
+        && map.listNodes().stream().anyMatch(node -> node.site().equals(move.destinationSite()))) {
+      throw new IllegalStateException(
+          "site "
+              + site.name()
+              + " was moving to the nodes of site "
+              + move.destinationSite()
+              + ", which are unreachable and may be running it");
+    }
+    List<NodeInfo> usableNodes = survey.listUsableNodes(host);
+    if (usableNodes.size() < Math.min(2, host.nodes().size())) {
+      throw new AdminException(
+          "site " + host.name() + " has " + usableNodes.size() + " ready nodes");
+    }
+    SiteEpoch epoch =
+        site.epoch()
+            .createRecovered(
+                seeder.createSeedId(),
+                host.name(),
+                new SiteEpoch.Loss(completeUnixMs, admin.getLoop().getWallClockMs()));
+    SiteMap placed =
+        SiteSeeder.placeGroups(site, epoch, host.nodes(), usableNodes)
+            .withVersion(site.version() + VERSION_MARGIN);
+    return new Plan(
+        new Result(site.name(), host.name(), completeUnixMs, unreachableSites, map),
+        placed,
+        copy,
+        source);
+  }
+}

@@ -1,0 +1,53 @@
+package io.tieline.protocol.admin;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+
+/**
+ * Describes the checkpoint of one group.
+ *
+ * @param index the log index of its last entry
+ * @param length 0 for a group that starts in its initial state
+ * @param checksum the CRC-32C of its bytes
+ * @param editVersion the last topology change that had edited the partition
+ * @param changing whether the partition was in a topology change, or lacked one
+ */
+public record CheckpointInfo(
+    int groupId, long index, int length, int checksum, long editVersion, boolean changing) {
+  public static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+
+  /** Returns the name of a checkpoint's file, in a data directory and in a backup. */
+  public static String getFileName(long copyId, int groupId) {
+    return "checkpoint-" + HexFormat.of().toHexDigits(copyId) + "-" + groupId;
+  }
+
+  public boolean matchesBytes(byte[] bytes) {
+    return bytes.length == length && computeChecksum(bytes, length) == checksum;
+  }
+
+  public WireWriter write(WireWriter output) {
+    return output
+        .writeVarLong(groupId)
+        .writeVarLong(index)
+        .writeVarLong(length)
+        .writeInt(checksum)
+        .writeVarLong(editVersion)
+        .writeBoolean(changing);
+  }
+
+  public static CheckpointInfo read(WireReader input) {
+    return new CheckpointInfo(
+        input.readVarInt(),
+        input.readVarLong(),
+        input.readVarInt(),
+        input.readInt(),
+        input.readVarLong(),
+        input.readBoolean());
+  }
+}

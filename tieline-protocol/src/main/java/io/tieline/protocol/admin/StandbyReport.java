@@ -1,0 +1,61 @@
+package io.tieline.protocol.admin;
+
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node says about its copy of another site.
+ *
+ * @param copy null if it has none
+ * @param lagMs the copy includes every event that was acknowledged more than this long ago
+ * @param failing whether its last attempt to copy from the site's owners failed
+ */
+public record StandbyReport(NodeInfo node, @Nullable SiteCopy copy, long lagMs, boolean failing) {
+  /** Request: a site index. Reply: the report, without the node. */
+  public static final String METHOD = "standby.report";
+
+  /** Asks {@code nodes} once, and returns the reports of those that answer. */
+  public static CompletableFuture<List<StandbyReport>> collectReports(
+      AdminClient admin, List<NodeInfo> nodes, SiteMap site) {
+    WireWriter request = new WireWriter().writeVarLong(site.getIndex());
+    return AdminClient.collectResults(
+        nodes,
+        node ->
+            admin.call(
+                node.endpoint(),
+                METHOD,
+                request,
+                reply ->
+                    new StandbyReport(
+                        node,
+                        reply.readBoolean() ? SiteCopy.read(reply) : null,
+                        reply.readVarLong(),
+                        reply.readBoolean())));
+  }
+
+  /** Returns the report with the newest copy, if any has one. */
+  public static Optional<StandbyReport> findNewest(List<StandbyReport> reports) {
+    return reports.stream()
+        .filter(report -> report.copy != null)
+        .reduce((first, second) -> second.hasNewerCopyThan(first) ? second : first);
+  }
+
+  public boolean hasNewerCopyThan(StandbyReport other) {
+    if (copy == null || other.copy == null) {
+      return copy != null;
+    }
+    return copy.epoch() == other.copy.epoch()
+        ? copy.id() != other.copy.id() && lagMs < other.lagMs
+        : copy.epoch() > other.copy.epoch();
+  }
+
+  public WireWriter write(WireWriter output) {
+    output.writeBoolean(copy != null);
+    return (copy == null ? output : copy.write(output)).writeVarLong(lagMs).writeBoolean(failing);
+  }
+}
