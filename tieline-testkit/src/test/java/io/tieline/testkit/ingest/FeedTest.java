@@ -94,6 +94,21 @@ class FeedTest {
   }
 
   @Test
+  void routeThatNoOwnerHasConfirmedHoldsBackEveryPartition() {
+    ScriptedGateway gateway = startGateway();
+    gateway.stream.registerSources(List.of("b1"));
+    gateway.writeFor(1000, "a1");
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    long writeNs = cluster.world.getTimeNs();
+    gateway.writeEvent("b1");
+    gateway.writeFor(140, "a1");
+    assertThat(local.feedProofNs).isLessThanOrEqualTo(writeNs);
+
+    gateway.writeFor(200, "a1");
+    assertThat(local.feedProofNs).as("after site a has denied having b1").isGreaterThan(writeNs);
+  }
+
+  @Test
   void neverConfirmsPastAnUnansweredEvent() {
     for (int seed = 0; seed < 60; seed++) {
       runRandomFaults(seed);
