@@ -126,3 +126,6 @@ Two false commands appeared during this work, both also in the code before it:
 
 Seed 63102302 found a third in the earlier code: backfill replaced frozen values just before the confirming scan, and the copy showed
 their weight only after it. Records cover that. For a sample without one, the rule now applies the scan again just before it decides.
+
+A hold of 11 s or more could restart for ever (seed 64001271). A scan clamped the age of a long-held source to the 12 s of the oldest sample,
+so that sample seemed to count it as live, and lost it a second time. No check had used a hold that long with a held source.

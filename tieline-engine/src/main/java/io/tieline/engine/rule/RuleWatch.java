@@ -167,8 +167,10 @@ final class RuleWatch {
       // Like a reader, the rule keeps its proof while the owner after an edit has none.
       proof = table.getProof(table.getProofGroup(slot)).retainTimes(proof);
     }
-    shedDeltas.recordRow(shedCondition, row, nowMs, SourceScan.getRetentionMs(settings));
-    restoreDeltas.recordRow(restoreCondition, row, nowMs, SourceScan.getRetentionMs(settings));
+    // A delta must outlast every scan that reports its sources with their ages.
+    long deltaRetentionMs = SourceScan.getRetentionMs(settings) + SourceScan.MAX_DELAY_MS;
+    shedDeltas.recordRow(shedCondition, row, nowMs, deltaRetentionMs);
+    restoreDeltas.recordRow(restoreCondition, row, nowMs, deltaRetentionMs);
     freshness =
         Freshness.compute(
             row, proof, nowNs, context.loop().getWallClockMs(), settings.staleAfterMs());

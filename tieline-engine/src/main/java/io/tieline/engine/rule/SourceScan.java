@@ -126,7 +126,8 @@ final class SourceScan implements GraphWalk.Visitor {
                   eventAgeMs - graph.getSettings().silentAfterMs(),
                   cachedFeedAgeMs - graph.getSettings().staleAfterMs()));
       if (heldAgeMs >= retentionMs) {
-        values.addSources(roundAge(retentionMs), roundAge(retentionMs), 0, 1);
+        // Long before the oldest sample, whose copy must not seem to count the source as live.
+        values.addSources(roundAge(2 * retentionMs), roundAge(2 * retentionMs), 0, 1);
         return;
       }
       if (sources.isNotCurrent(handle)) {

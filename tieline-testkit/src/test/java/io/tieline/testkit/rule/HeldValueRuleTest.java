@@ -416,6 +416,18 @@ class HeldValueRuleTest {
     assertThat(fixture.waitForCommand()).isBetween(2_000L, 3_200L);
   }
 
+  /** The held sources are at the limit, and their weight exceeds the margin. */
+  @ParameterizedTest
+  @ValueSource(ints = {11_000, 12_500, 30_000})
+  void sourcesThatWereHeldBeforeALongHoldDoNotRestartIt(int holdMs) {
+    Gateway live = fixture.startGateway(0, 20, 10, "");
+    fixture.startGateway(20, 40, 20, "").stopAfterReading(20);
+    fixture.applyPowerRule(REGION, holdMs);
+    fixture.runFor(6_000);
+    live.powerW = 51;
+    assertThat(fixture.waitForCommand()).isBetween((long) holdMs, holdMs + 1_200L);
+  }
+
   @Test
   void lastGaspsAfterAShedDoNotBlockTheRestore() {
     fixture.startGateway(0, 35, 10, "");
