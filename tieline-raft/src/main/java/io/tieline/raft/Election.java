@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A voter first asks for pre-votes, which change no term and which a voter refuses while it
  * hears a leader. Suspicion is therefore harmless, and starts early: after a short silence, or at
- * once when the leader's connection closes. Pre-candidates with equal logs yield to the one that is
- * earlier in the configuration, so votes rarely split and no long random timeout is needed. If they
+ * once when the leader's connection closes. Pre-candidates with equal logs yield in a fixed order, so votes rarely split and no long random timeout is needed. If they
  * do split, the other candidate concedes. Only a candidate itself counts its own vote, so it may
  * give that vote away when it stops campaigning.
  */
@@ -240,7 +239,7 @@ final class Election {
   /** Requires that the log of {@code request} is not behind this replica's. */
   private boolean isPrecededBy(PeerChannel peer, VoteRequest request) {
     return request.lastEntry().isAfter(group.log.getLastPosition())
-        || getRank(peer.getName()) < getRank(context.nodeName);
+        || getTieBreakRank(peer.getName()) < getTieBreakRank(context.nodeName);
   }
 
   /**
@@ -391,6 +390,13 @@ final class Election {
 
   private int getRank(String name) {
     return group.log.getConfiguration().getVoters().indexOf(name);
+  }
+
+  /** Differs between groups, so that the followers divide a failed leader's groups and restores. */
+  private int getTieBreakRank(String name) {
+    int groupId = group.getGroupId();
+    int direction = groupId % 2 == 1 ? 1 : -1;
+    return Math.floorMod(direction * getRank(name) + groupId / 2, Math.max(1, group.getVoters().size()));
   }
 
   private long drawDeadlineNs(long minimumDelayNs) {

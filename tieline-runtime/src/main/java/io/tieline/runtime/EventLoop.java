@@ -47,6 +47,11 @@ public interface EventLoop {
     return value;
   }
 
+  /** Returns the CPU time that this loop has used, or 0 if that is unknown. */
+  default long getBusyNs() {
+    return 0;
+  }
+
   /** Creates a timer that is not scheduled. */
   Timer createTimer(Runnable task);
 

@@ -1,5 +1,6 @@
 package io.tieline.transport;
 
+import java.lang.management.ManagementFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.tieline.protocol.runtime.Endpoint;
@@ -180,6 +181,11 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   @Override
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  @Override
+  public long getBusyNs() {
+    return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
   }
 
   @Override

@@ -40,7 +40,7 @@ public final class CatalogService {
       SplitPolicy.Splitter splitter) {
     this.loop = loop;
     this.directory = directory;
-    statusReporter = new StatusReporter(directory, replication, partitions);
+    statusReporter = new StatusReporter(loop, directory, replication, partitions);
     String ownSite = directory.getSelf().site();
     catalogFactory =
         site ->

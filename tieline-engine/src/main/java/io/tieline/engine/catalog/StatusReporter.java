@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.runtime.EventLoop;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.NodeStatus;
@@ -24,13 +25,15 @@ import java.util.Objects;
  * serve cached views and forward events.
  */
 final class StatusReporter {
+  private final EventLoop loop;
   private final NodeDirectory directory;
   private final ReplicationHost replication;
   private final PartitionHost partitions;
   private boolean joinedAllGroups;
   private boolean stopping;
 
-  StatusReporter(NodeDirectory directory, ReplicationHost replication, PartitionHost partitions) {
+  StatusReporter(EventLoop loop, NodeDirectory directory, ReplicationHost replication, PartitionHost partitions) {
+    this.loop = loop;
     this.directory = directory;
     this.replication = replication;
     this.partitions = partitions;
@@ -57,6 +60,7 @@ final class StatusReporter {
         site != null && site.isLoaded(),
         findReadinessProblem(),
         replication.isSlow(),
+        loop.getBusyNs(),
         replication.getStatuses().stream().map(this::createReplicaStatus).toList());
   }
 

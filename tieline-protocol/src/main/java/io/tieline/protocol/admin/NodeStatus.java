@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param siteLoaded whether the node knows that {@code cluster init} has finished with its site
  * @param readinessProblem why the node is not ready; empty if it is
  * @param slow whether it has lost ownership for being slow, and should not get any yet
+ * @param busyNs the CPU time that its event loop has used
  */
 public record NodeStatus(
     NodeInfo node,
@@ -26,6 +27,7 @@ public record NodeStatus(
     boolean siteLoaded,
     String readinessProblem,
     boolean slow,
+    long busyNs,
     List<ReplicaStatus> replicas) {
   public static NodeStatus read(WireReader input) {
     return new NodeStatus(
@@ -37,6 +39,7 @@ public record NodeStatus(
         input.readBoolean(),
         input.readString(),
         input.readBoolean(),
+        input.readVarLong(),
         input.readList(ReplicaStatus::read));
   }
 
@@ -51,6 +54,7 @@ public record NodeStatus(
         .writeBoolean(siteLoaded)
         .writeString(readinessProblem)
         .writeBoolean(slow)
+.writeVarLong(busyNs)
         .writeList(replicas, (writer, replica) -> replica.write(writer));
   }
 

@@ -73,6 +73,11 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
     sleepDetector = new SleepDetector(this);
   }
 
+  /** Adds to {@link #getBusyNs}, without delaying any callback. */
+  public void addBusyTime(long durationNs) {
+    busyNs += durationNs;
+  }
+
   public String getHost() {
     return host;
   }
@@ -127,6 +132,7 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
   }
 
   /** Returns the total time that control frames have occupied this process. */
+  @Override
   public long getBusyNs() {
     return busyNs;
   }

@@ -1,5 +1,8 @@
 package io.tieline.testkit.catalog;
 
+import io.tieline.protocol.cluster.PartitionInfo;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntToDoubleFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.Graph;
@@ -37,6 +40,7 @@ final class GridFixture {
   final SimulatedCluster cluster;
   final Graph graph;
   final AdminClient admin;
+  private @Nullable IntToDoubleFunction utilizationFunction;
 
   /** Starts the nodes, without {@code cluster init}. */
   GridFixture(long seed, int siteCount, int nodesPerSite, int meterCount) {
@@ -57,6 +61,25 @@ final class GridFixture {
     cluster.initialize(
         graph, Map.of(), definition -> definition.withThresholds(1_000, 6_000, 5_000));
     return this;
+  }
+
+  /** Charges each owner's loop a share of one core for each partition that it owns. */
+  void setUtilizationPerPartition(IntToDoubleFunction function) {
+    boolean charging = utilizationFunction != null;
+    utilizationFunction = function;
+    if (!charging) {
+      chargeOwners();
+    }
+  }
+
+  private void chargeOwners() {
+    for (PartitionInfo partition : getHomeSite().partitions()) {
+      SimulatedNode owner = cluster.findOwner(partition.id());
+      if (owner != null && utilizationFunction != null) {
+        owner.getLoop().addBusyTime((long) (utilizationFunction.applyAsDouble(partition.id()) * 100 * MS));
+      }
+    }
+    world.schedule(100 * MS, this::chargeOwners);
   }
 
   ClusterDefinition createDefinition() {

@@ -62,6 +62,7 @@ final class MembershipTest {
   @Test
   void spreadsPartitionsOverAddedNodesAndThenStops() {
     GridFixture grid = startSixPartitions(2);
+    grid.setUtilizationPerPartition(partitionId -> 0.65);
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME).subList(0, 10));
     for (int count = 0; count < 3; count++) {
       grid.addNode();
@@ -95,6 +96,7 @@ final class MembershipTest {
       busyIds.addAll(Collections.nCopies(1_000, ids.get(index)));
     }
     assertThat(grid.cluster.findOwner(1)).isSameAs(grid.cluster.findOwner(2));
+    grid.setUtilizationPerPartition(partitionId -> partitionId <= 2 ? 0.4 : 0.05);
     GridTraffic traffic = new GridTraffic(grid, busyIds);
     grid.world.runFor(25 * SECOND);
 
@@ -190,7 +192,7 @@ final class MembershipTest {
   private static GridFixture startSixPartitions(long seed) {
     GridFixture grid = new GridFixture(seed, 1, 3, 120);
     grid.cluster.initialize(
-        grid.graph, Map.of(), definition -> definition.withLimits(new PlacementLimits(2, 20)));
+        grid.graph, Map.of(), definition -> definition.withLimits(new PlacementLimits(2, 20, 1)));
     assertThat(grid.getHomeSite().partitions()).hasSize(6);
     return grid;
   }

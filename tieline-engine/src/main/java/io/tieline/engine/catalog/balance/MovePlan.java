@@ -40,6 +40,7 @@ final class MovePlan {
   private final Map<Integer, List<String>> replicasByGroup = new HashMap<>();
   private final Map<String, Set<String>> peers = new HashMap<>();
   private final Map<String, Integer> moveCounts = new HashMap<>();
+  private final Map<String, Long> ownedSourceCounts = new HashMap<>();
   private int freeMoveCount;
 
   MovePlan(SiteMap site, SiteObserver observer) {
@@ -55,6 +56,9 @@ final class MovePlan {
     for (PartitionInfo group : site.listGroups()) {
       replicasByGroup.put(group.id(), group.replicas());
       ownerLoads.merge(group.replicas().getFirst(), observer.getLoad(group.id()), Double::sum);
+      SiteObserver.Owner owner = observer.findOwner(group.id());
+      ownedSourceCounts.merge(
+          group.replicas().getFirst(), owner == null ? 0 : owner.replica().sourceCount(), Long::sum);
       for (String name : group.replicas()) {
         replicaLoads.merge(name, observer.getLoad(group.id()), Double::sum);
         peers.computeIfAbsent(name, ignored -> new HashSet<>()).addAll(group.replicas());
@@ -71,6 +75,15 @@ final class MovePlan {
           .filter(name -> observer.isReady(name) && !owner.replica().voters().contains(name))
           .forEach(this::reserveMove);
     }
+  }
+
+  /** Returns the number of sources that the map assigned to the node before this round. */
+  long countOwnedSources(String nodeName) {
+    return ownedSourceCounts.getOrDefault(nodeName, 0L);
+  }
+
+  boolean isMoving(PartitionInfo group) {
+    return moves.stream().anyMatch(move -> move.group().id() == group.id());
   }
 
   boolean hasFreeMove() {

@@ -1,5 +1,7 @@
 package io.tieline.engine.catalog.balance;
 
+import io.tieline.engine.catalog.placement.PlacementLimits;
+import java.util.HashMap;
 import static io.tieline.engine.catalog.balance.MovePlan.getLoad;
 
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -12,8 +14,10 @@ import java.util.function.Predicate;
 /**
  * Chooses one round's changes to the map of a site.
  *
- * <p>The {@link RepairPlanner} comes first. Only when no group is changing and every node is stable
- * does it balance, first owners and then replicas.
+ * <p>The {@link RepairPlanner} comes first. Next, an owner near saturation immediately spreads its
+ * partitions over their followers. Only when no group is changing and every node is stable does the
+ * planner balance the nodes that are still overloaded, first owners and then replicas, or else run the
+ * {@link ConsolidationPlanner}.
  *
  * <p>Hysteresis: a partition moves only if the gap between the two nodes exceeds both 1.5 times its
  * load and 30% of the mean. The move leaves at most half of its load as the opposite gap, so noise
@@ -55,23 +59,80 @@ final class MovePlanner {
 
   List<Move> planMoves() {
     site.listGroups().forEach(new RepairPlanner(observer, plan)::planRepair);
-    if (plan.moves.isEmpty() && site.topologyStable() && isSettled()) {
+    if (!plan.moves.isEmpty()) {
+      return plan.moves;
+    }
+    List<String> overloadedNodes = plan.usableNodes.stream().filter(this::isOverloaded).toList();
+    overloadedNodes.forEach(this::spreadLeadership);
+    boolean settled = site.topologyStable() && isSettled();
+    if (settled && !overloadedNodes.isEmpty() && !isLoadChanging(group -> true, MAX_SITE_LOAD_CHANGE)) {
       plan.usableNodes.stream()
           .filter(name -> hasChangingLoad(name) || observer.isSlow(name))
           .forEach(plan::markBusy);
       for (Step step : Step.values()) {
         if (plan.moves.isEmpty()) {
-          planBalancing(step);
+          planBalancing(step, overloadedNodes);
         }
       }
     }
+    if (!plan.moves.isEmpty()) {
+      observer.recordSpread();
+    } else if (settled
+        && observer.mayConsolidate()
+        && site.partitions().stream().allMatch(observer::hasPreferredOwner)) {
+      new ConsolidationPlanner(site, observer, plan).planMoves();
+    }
     return plan.moves;
+  }
+
+  private boolean isOverloaded(String nodeName) {
+    return observer.getUtilization(nodeName).isNearSaturation()
+        || plan.countOwnedSources(nodeName) > PlacementLimits.DEFAULT.getMaxOwnerSourceCount();
+  }
+
+  /**
+   * Divides the partitions of {@code source} evenly between it and those of their followers that
+   * own under half as much. It uses the load of the last seconds, and waits for nothing else.
+   */
+  private void spreadLeadership(String source) {
+    Map<String, Double> loads = new HashMap<>();
+    site.partitions()
+        .forEach(group -> loads.merge(group.replicas().getFirst(), getLatestLoad(group), Double::sum));
+    List<String> targets =
+        plan.usableNodes.stream()
+            .filter(name -> 2 * getLoad(loads, name) < getLoad(loads, source))
+            .filter(name -> observer.isStable(name) && !observer.isSlow(name))
+            .filter(name -> !isOverloaded(name) && !plan.isBusy(name))
+            .toList();
+    List<PartitionInfo> groups =
+        site.partitions().stream()
+            .filter(group -> group.replicas().getFirst().equals(source))
+            .filter(group -> observer.hasPreferredOwner(group) && !observer.hasRecentOwnerMove(group.id()))
+            .sorted(Comparator.comparingDouble(group -> -getLatestLoad(group)))
+            .toList();
+    for (PartitionInfo group : groups) {
+      double load = getLatestLoad(group);
+      targets.stream()
+          .filter(name -> group.replicas().contains(name) && observer.isServing(name, group.id()))
+          .min(Comparator.comparingDouble(name -> getLoad(loads, name)))
+          .filter(name -> getLoad(loads, source) - getLoad(loads, name) > MIN_GAP_PER_LOAD * load)
+          .ifPresent(target -> {
+            plan.moveOwner(group, target, source + " is near its capacity");
+            plan.markBusy(target);
+            observer.recordOwnerMove(group.id());
+            loads.merge(source, -load, Double::sum);
+            loads.merge(target, load, Double::sum);
+          });
+    }
+  }
+
+  private double getLatestLoad(PartitionInfo group) {
+    return observer.getLoad(group.id()) + observer.getLoadChange(group.id());
   }
 
   private boolean isSettled() {
     return observer.hasLoadHistory()
         && !observer.hasRecentFault()
-        && !isLoadChanging(group -> true, MAX_SITE_LOAD_CHANGE)
         && plan.usableNodes.stream().allMatch(observer::isStable)
         && site.listGroups().stream().allMatch(observer::hasTargetVoters);
   }
@@ -95,14 +156,14 @@ final class MovePlanner {
     return Math.abs(change) > maxShare * load;
   }
 
-  private void planBalancing(Step step) {
+  private void planBalancing(Step step, List<String> overloadedNodes) {
     Map<String, Double> loads = step == Step.REPLICA ? plan.replicaLoads : plan.ownerLoads;
     double meanLoad =
         plan.usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).average().orElse(0);
     double minLoad =
         plan.usableNodes.stream().mapToDouble(name -> getLoad(loads, name)).min().orElse(0);
     List<String> sources =
-        plan.usableNodes.stream()
+        overloadedNodes.stream()
             .sorted(Comparator.comparingDouble(name -> -getLoad(loads, name)))
             .toList();
     List<PartitionInfo> groups =
@@ -124,7 +185,7 @@ final class MovePlanner {
         double maxTargetLoad =
             getLoad(loads, source) - minGap * (step == Step.FUTURE_OWNER ? FUTURE_OWNER_MARGIN : 1);
         if (maxTargetLoad > minLoad
-            && plan.moves.stream().noneMatch(move -> move.group().id() == group.id())) {
+            && !plan.isMoving(group)) {
           planBalancingMove(
               step,
               group,

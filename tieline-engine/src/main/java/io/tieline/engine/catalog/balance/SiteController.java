@@ -1,5 +1,7 @@
 package io.tieline.engine.catalog.balance;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -51,6 +53,9 @@ public final class SiteController {
   private static final long MAX_TRANSFER_INTERVAL_NS = 128_000_000_000L;
 
   private static final long MIN_OWNERSHIP_NS = 1_500_000_000L;
+
+  /** The partitions that one node takes per round from owners that are near saturation. */
+  private static final int MAX_SPREAD_TRANSFERS_PER_NODE = 3;
 
   /** An operator waits for a drain, so its transfers are repeated sooner. */
   private static final long MAX_URGENT_INTERVAL_NS = 8_000_000_000L;
@@ -172,16 +177,24 @@ public final class SiteController {
   }
 
   private void reconcileGroups(SiteMap site, SiteObserver termObserver) {
-    int freeTransferCount = Math.max(1, site.nodes().size() / 3);
+    int maxTransferCount = Math.max(1, site.nodes().size() / 3);
+    List<String> targets = new ArrayList<>();
     for (PartitionInfo group : site.listGroups()) {
       SiteObserver.Owner owner = termObserver.findOwner(group.id());
       Endpoint endpoint = owner == null ? null : directory.findEndpoint(owner.nodeName());
       if (owner == null || endpoint == null) {
         continue;
       }
+      String preferred = group.replicas().getFirst();
+      boolean spreading =
+          termObserver.getUtilization(owner.nodeName()).wasNearSaturation()
+              && Collections.frequency(targets, preferred) < MAX_SPREAD_TRANSFERS_PER_NODE;
       boolean transferring =
-          freeTransferCount > 0 && startTransfer(site, group, owner.nodeName(), termObserver);
-      freeTransferCount -= transferring ? 1 : 0;
+          (spreading || targets.size() < maxTransferCount)
+              && startTransfer(site, group, owner.nodeName(), termObserver);
+      if (transferring) {
+        targets.add(preferred);
+      }
       if (transferring || !termObserver.hasTargetVoters(group)) {
         List<String> voters = termObserver.listTargetVoters(group);
         WireWriter body =
@@ -211,11 +224,16 @@ public final class SiteController {
       return false;
     }
     urgent |= termObserver.isSlow(owner);
-    // Moving the catalog's leadership would gain nothing, and would restart every timeout here.
+    // Moving the catalog's leadership restarts every timeout here, so it must save heartbeats.
+    boolean useful =
+        !PartitionInfo.isCatalog(group.id())
+            || (termObserver.mayConsolidate()
+                && ownsPartition(site, preferred)
+                && !ownsPartition(site, owner));
     boolean due =
         urgent
             ? termObserver.isReady(preferred)
-            : !PartitionInfo.isCatalog(group.id()) && termObserver.isStable(preferred);
+            : useful && termObserver.isStable(preferred);
     // A new owner first needs proofs from its feeds; a second change would make views stale.
     Ownership ownership = ownerships.get(group.id());
     if (owner.equals(preferred)
@@ -241,6 +259,10 @@ public final class SiteController {
     }
     lastTransfers.put(group.id(), new Transfer(preferred, loop.getNowNs(), intervalNs));
     return true;
+  }
+
+  private static boolean ownsPartition(SiteMap site, String nodeName) {
+    return site.partitions().stream().anyMatch(group -> group.replicas().getFirst().equals(nodeName));
   }
 
   private void handleReconcile(WireReader request, ControlCallback reply) {

@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.balance;
 
+import io.tieline.runtime.Backoff;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
@@ -32,6 +33,9 @@ final class SiteObserver {
   /** Each move pauses writes, which should not add to the lag of a recent fault. */
   private static final long FAULT_QUIET_PERIOD_NS = 30_000_000_000L;
 
+  /** Load that was spread stays so for this long. The time doubles if it must be spread again. */
+  private static final long MIN_SPREAD_PERIOD_NS = 30_000_000_000L;
+
   /** The replica that owns a group, as it last reported. */
   record Owner(String nodeName, ReplicaStatus replica) {}
 
@@ -41,6 +45,8 @@ final class SiteObserver {
   private final Map<String, Long> readyStartsNs = new HashMap<>();
   private final Map<Integer, SustainedRate> eventRates = new HashMap<>();
   private final Map<Integer, Long> ownerMoveTimesNs = new HashMap<>();
+  private final Map<String, LoopUtilization> utilizations = new HashMap<>();
+  private final Backoff spreadPeriod = new Backoff(MIN_SPREAD_PERIOD_NS, 128 * MIN_SPREAD_PERIOD_NS);
   private Map<String, NodeStatus> statuses = Map.of();
   private Map<Integer, Owner> owners = Map.of();
   private long roundTimeNs;
@@ -59,6 +65,9 @@ final class SiteObserver {
       if (status == null ? !isDead(node.name()) : status.slow() && !isSlow(node.name())) {
         quietPeriodEndNs = nowNs + FAULT_QUIET_PERIOD_NS;
       }
+      if (status != null) {
+        getUtilization(node.name()).addReport(status.busyNs(), nowNs);
+      }
       if (status != null || !lastAnswersNs.containsKey(node.name())) {
         lastAnswersNs.put(node.name(), nowNs);
       }
@@ -70,6 +79,7 @@ final class SiteObserver {
     }
     lastAnswersNs.keySet().retainAll(nodeNames);
     readyStartsNs.keySet().retainAll(nodeNames);
+    utilizations.keySet().retainAll(nodeNames);
     Map<Integer, Owner> newOwners = new HashMap<>();
     newStatuses.forEach((name, status) ->
         status.replicas().stream()
@@ -98,6 +108,32 @@ final class SiteObserver {
   /** Records that balancing has moved the group's owner in this round. */
   void recordOwnerMove(int groupId) {
     ownerMoveTimesNs.put(groupId, roundTimeNs);
+  }
+
+  /** Lets the group's owner move again as soon as load requires it. */
+  void clearOwnerMove(int groupId) {
+    ownerMoveTimesNs.remove(groupId);
+  }
+
+  /** Records that load has moved away from an overloaded node in this round. */
+  void recordSpread() {
+    spreadPeriod.startPeriod(roundTimeNs);
+    spreadPeriod.extendPeriod(roundTimeNs + MIN_SPREAD_PERIOD_NS);
+  }
+
+  /** Returns whether the peak utilizations are known, and no load was spread recently. */
+  boolean mayConsolidate() {
+    return roundCount > LoopUtilization.SAMPLE_COUNT && !spreadPeriod.isActive(roundTimeNs);
+  }
+
+  LoopUtilization getUtilization(String nodeName) {
+    return utilizations.computeIfAbsent(nodeName, name -> new LoopUtilization());
+  }
+
+  /** Returns whether the group's preferred owner is its owner. */
+  boolean hasPreferredOwner(PartitionInfo group) {
+    Owner owner = owners.get(group.id());
+    return owner != null && owner.nodeName().equals(group.replicas().getFirst());
   }
 
   /** Returns whether a node has recently stopped answering or become slow. */

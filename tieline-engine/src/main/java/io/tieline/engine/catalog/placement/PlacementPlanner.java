@@ -25,7 +25,7 @@ import java.util.TreeMap;
  * Plans a new cluster. The result depends on the set of nodes and not on their order.
  *
  * <p>A site's nodes form replica sets, and a partition's replicas are the set of its owner. Each
- * node therefore replicates with at most four peers, however large the site is.
+ * node therefore replicates with at most four peers, however large the site is. A site starts with as few sets and owners as its number of sources allows.
  */
 public final class PlacementPlanner {
 
@@ -67,14 +67,18 @@ public final class PlacementPlanner {
       PlacementLimits limits,
       Map<ActorAddress, Integer> partitionsByView) {
     String siteName = nodes.getFirst().site();
-    List<List<String>> replicasByOwner = listReplicasByOwner(nodes);
     List<ViewDefinition> views =
         graph.views().stream().filter(view -> view.site().equals(siteName)).toList();
+    List<List<String>> sets = new ReplicaPolicy(nodes, List.of()).createReplicaSets();
+    List<List<String>> replicasByOwner =
+        listReplicasByOwner(sets, ViewPartitioner.countSources(views), limits);
+    // With a partition for each member of a set, leadership can spread without a split.
+    int possibleOwnerCount = Math.max(replicasByOwner.size(), sets.getFirst().size());
     // A site without views gets an empty partition, which topology changes can lock and fill.
     List<List<ViewDefinition>> viewGroups =
         views.isEmpty()
             ? List.of(views)
-            : new ViewPartitioner(views).createPartitions(replicasByOwner.size(), limits);
+            : new ViewPartitioner(views).createPartitions(possibleOwnerCount, limits);
     List<PartitionInfo> partitions = new ArrayList<>();
     List<PinnedView> pinnedViews = new ArrayList<>();
     for (int index = 0; index < viewGroups.size(); index++) {
@@ -106,12 +110,15 @@ public final class PlacementPlanner {
         SiteEpoch.INITIAL);
   }
 
-  /** Returns, for each node that is not a spare, its replica set with that node first. */
-  private static List<List<String>> listReplicasByOwner(List<NodeInfo> nodes) {
+  /** Returns, for each owner that {@code sourceCount} needs, its replica set with it first. */
+  private static List<List<String>> listReplicasByOwner(
+      List<List<String>> sets, long sourceCount, PlacementLimits limits) {
+    int setCount = Math.clamp(Math.ceilDiv(sourceCount, limits.setSourceCount()), 1, sets.size());
+    long ownersPerSet = Math.ceilDiv(sourceCount, setCount * limits.getMaxOwnerSourceCount());
     Map<String, List<String>> replicasByOwner = new LinkedHashMap<>();
-    for (List<String> set : new ReplicaPolicy(nodes, List.of()).createReplicaSets()) {
+    for (List<String> set : sets.subList(0, setCount)) {
       List<String> replicas = new ArrayList<>(set);
-      for (String owner : set) {
+      for (String owner : set.subList(0, Math.clamp(ownersPerSet, 1, set.size()))) {
         replicasByOwner.putIfAbsent(owner, List.copyOf(replicas));
         Collections.rotate(replicas, -1);
       }

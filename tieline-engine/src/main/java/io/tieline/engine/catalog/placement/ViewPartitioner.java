@@ -10,14 +10,11 @@ import java.util.List;
  * prefix, so that a small group stays whole and a large one spans consecutive partitions.
  */
 final class ViewPartitioner {
-  /** A view's first inputs are assumed to be in its partition, where a link is a direct call. */
-  private static final int LOCAL_INPUT_COUNT = 256;
-
-  /** A remote input logs a whole row many times a second; a source logs one small event. */
-  private static final int REMOTE_INPUT_WEIGHT = 16;
-
   private static final double CUT_TOLERANCE = 0.08;
   private static final double SIZE_TOLERANCE = 1.2;
+
+  /** Keeps a few sources too many from adding a partition for every owner. */
+  private static final double MEAN_SIZE_TOLERANCE = 1.1;
 
   private final List<ViewDefinition> views;
 
@@ -39,7 +36,7 @@ final class ViewPartitioner {
     long sourceCount = countSources(views);
     long count =
         Math.max(
-            Math.ceilDiv(sourceCount, limits.maxSourceCount()),
+            (long) Math.ceil(sourceCount / (limits.maxSourceCount() * MEAN_SIZE_TOLERANCE)),
             Math.clamp((sourceCount + views.size()) / limits.minSourceCount(), 1, nodeCount));
     while (true) {
       count =
@@ -98,12 +95,10 @@ final class ViewPartitioner {
   }
 
   private static long estimateWeight(ViewDefinition view) {
-    return 1L
-        + view.sourceIds().size()
-        + (long) REMOTE_INPUT_WEIGHT * Math.max(0, view.inputs().size() - LOCAL_INPUT_COUNT);
+    return 1L + view.sourceIds().size();
   }
 
-  private static long countSources(List<ViewDefinition> views) {
+  static long countSources(List<ViewDefinition> views) {
     return views.stream().mapToLong(view -> view.sourceIds().size()).sum();
   }
 

@@ -24,6 +24,7 @@ class MovePlannerTest {
   private static final int PARTITION_COUNT = 12;
 
   private final long[] eventCounts = new long[PARTITION_COUNT + 1];
+  private long busyNs = 100 * SECOND;
   private SiteMap site =
       new SiteMap(
               "site",
@@ -115,9 +116,10 @@ class MovePlannerTest {
     assertThat(moveSeconds).isNotEmpty().allMatch(second -> second > 52);
   }
 
-  /** Reports each group as owned by its preferred owner. */
+  /** Reports each group as owned by its preferred owner, and every node as saturated. */
   private Map<String, NodeStatus> createStatuses() {
     Map<String, NodeStatus> statuses = new HashMap<>();
+    busyNs += SECOND;
     for (NodeInfo node : site.nodes()) {
       List<ReplicaStatus> replicas =
           site.listGroups().stream()
@@ -135,7 +137,7 @@ class MovePlannerTest {
               .toList();
       statuses.put(
           node.name(),
-          new NodeStatus(node, "test", "1", 1, MapVersions.of(null), true, "", false, replicas));
+          new NodeStatus(node, "test", "1", 1, MapVersions.of(null), true, "", false, busyNs, replicas));
     }
     return statuses;
   }

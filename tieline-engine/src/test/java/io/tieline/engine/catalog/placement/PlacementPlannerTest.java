@@ -42,7 +42,7 @@ final class PlacementPlannerTest {
               new ActorSchema("root", List.of(), LinkPriority.HIGH, true, null)),
           1_000,
           6_000);
-  private static final PlacementLimits LIMITS = new PlacementLimits(50, 4_000);
+  private static final PlacementLimits LIMITS = new PlacementLimits(50, 4_000, 1);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 7, 30, 250})

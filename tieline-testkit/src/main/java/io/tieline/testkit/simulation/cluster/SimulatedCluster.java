@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedCluster {
   /** Small enough that a graph of a few dozen sources has several partitions per site. */
-  public static final PlacementLimits SMALL_PARTITIONS = new PlacementLimits(2, 100_000);
+  public static final PlacementLimits SMALL_PARTITIONS = new PlacementLimits(2, 100_000, 1);
 
   private static final long OPERATION_TIMEOUT_NS = 300_000_000_000L;
 

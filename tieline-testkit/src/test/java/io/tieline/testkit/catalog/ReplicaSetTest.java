@@ -1,0 +1,104 @@
+package io.tieline.testkit.catalog;
+
+import static io.tieline.testkit.catalog.GridFixture.HOME;
+import static io.tieline.testkit.catalog.GridFixture.MS;
+import static io.tieline.testkit.catalog.GridFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The numbers of leaders and of active nodes follow the load. Durations are virtual. */
+final class ReplicaSetTest {
+  @Test
+  void siteWithManyOwnersAndLittleLoadMovesToOneReplicaSet() {
+    GridFixture grid = new GridFixture(1, 1, 10, 80).initialize();
+    GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
+    assertThat(countLeaders(grid)).isEqualTo(10);
+
+    for (int count = 0; count < 30 && countNodesWithReplicas(grid) > 5; count++) {
+      grid.world.runFor(10 * SECOND);
+    }
+    long version = grid.getHomeSite().version();
+    grid.world.runFor(30 * SECOND);
+
+    assertThat(countNodesWithReplicas(grid)).isEqualTo(5);
+    assertThat(countLeaders(grid)).isEqualTo(1);
+    assertThat(grid.getHomeSite().version()).isEqualTo(version);
+    assertThat(traffic.getStaleReadCount()).isZero();
+    assertThat(traffic.getMaxAcknowledgementNs()).isLessThan(300 * MS);
+    traffic.stopAndCheckCounts();
+  }
+
+  @Test
+  void leadershipSpreadsNearSaturationAndReturnsAfterIt() {
+    GridFixture grid = startWithOneLeader(1, 3);
+    GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
+    grid.setUtilizationPerPartition(partitionId -> 0.09);
+    grid.world.runFor(25 * SECOND);
+    assertThat(countLeaders(grid)).isEqualTo(1);
+
+    grid.setUtilizationPerPartition(partitionId -> 0.15);
+    grid.world.runFor(3 * SECOND);
+    assertThat(countLeaders(grid)).isEqualTo(3);
+
+    long version = grid.getHomeSite().version();
+    grid.setUtilizationPerPartition(partitionId -> 0.12);
+    grid.world.runFor(40 * SECOND);
+    assertThat(grid.getHomeSite().version()).isEqualTo(version);
+
+    grid.setUtilizationPerPartition(partitionId -> 0.03);
+    grid.world.runFor(40 * SECOND);
+    assertThat(countLeaders(grid)).isEqualTo(1);
+    assertThat(traffic.getStaleReadCount()).isZero();
+    traffic.stopAndCheckCounts();
+  }
+
+  @Test
+  void followersDivideThePartitionsOfAFailedLeader() {
+    GridFixture grid = startWithOneLeader(1, 3);
+    grid.world.runFor(2 * SECOND);
+
+    grid.cluster.getNode("site-a-1").kill();
+    grid.world.runFor(SECOND);
+
+    assertThat(grid.collectStatus().sites().getFirst().nodes().subList(1, 3))
+        .allSatisfy(node -> assertThat(node.ownedCount()).isBetween(2, 4));
+  }
+
+  @Test
+  void nodeWithoutReplicasOrLinksSendsFewFrames() {
+    GridFixture grid = startWithOneLeader(3, 9);
+    grid.world.runFor(10 * SECOND);
+    SimulatedNode spare = grid.cluster.getNode("site-a-9");
+    long frameCount = spare.getLoop().getSentFrameCount();
+
+    grid.world.runFor(10 * SECOND);
+
+    assertThat(spare.getLoop().getSentFrameCount() - frameCount).isLessThan(130);
+  }
+
+  private static GridFixture startWithOneLeader(int siteCount, int nodesPerSite) {
+    GridFixture grid = new GridFixture(2, siteCount, nodesPerSite, 120);
+    grid.cluster.initialize(
+        grid.graph,
+        Map.of(),
+        definition -> definition.withLimits(new PlacementLimits(2, 20, 1_000)));
+    return grid;
+  }
+
+  private static long countLeaders(GridFixture grid) {
+    return grid.getHomeSite().listGroups().stream()
+        .map(group -> grid.cluster.findOwner(group.id()))
+        .distinct()
+        .count();
+  }
+
+  private static long countNodesWithReplicas(GridFixture grid) {
+    return grid.cluster.listNodes().stream()
+        .filter(node -> !node.getNode().getReplicationHost().getStatuses().isEmpty())
+        .count();
+  }
+}
