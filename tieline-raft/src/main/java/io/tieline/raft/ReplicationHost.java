@@ -212,6 +212,8 @@ public final class ReplicationHost {
     inactiveGroups.remove(group.getGroupId());
     groupsById.put(group.getGroupId(), group);
     listGroups();
+    context.clock.setIdle(false);
+    tickTimer.scheduleBy(context.clock.getNextTickNs());
     group.start(factory);
     return group;
   }
@@ -239,6 +241,7 @@ public final class ReplicationHost {
     context.health.recordTick(
         context.loop.getNowNs() - context.clock.getNextTickNs(), context.store.getSyncDelayNs());
     context.clock.recordTick();
+    context.clock.setIdle(groups.isEmpty());
     tickTimer.scheduleBy(context.clock.getNextTickNs());
     context.network.recordSyncDelay(context.store.getSyncDelayNs());
     groups.forEach(RaftGroup::onTick);

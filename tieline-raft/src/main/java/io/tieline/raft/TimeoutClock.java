@@ -11,7 +11,8 @@ final class TimeoutClock {
   /** The period of heartbeats and of timeout checks. */
   static final long TICK_NS = 40_000_000;
 
-  private static final long MAX_STEP_NS = 2 * TICK_NS;
+  /** The period on a node without replicas. */
+  private static final long IDLE_TICK_NS = 25 * TICK_NS;
 
   /** The leader timeout already covers a heartbeat period plus twice this. */
   private static final long ORDINARY_STALL_NS = 80_000_000;
@@ -25,6 +26,7 @@ final class TimeoutClock {
   private static final int DECAY_SHIFT = 7;
 
   private final EventLoop loop;
+  private long periodNs = TICK_NS;
   private long lastTickNs;
   private long timeAtLastTickNs;
   private long recentStallNs;
@@ -36,7 +38,7 @@ final class TimeoutClock {
 
   /** Returns the time for which the process has been running. */
   long getTimeNs() {
-    return timeAtLastTickNs + Math.min(loop.getNowNs() - lastTickNs, MAX_STEP_NS);
+    return timeAtLastTickNs + Math.min(loop.getNowNs() - lastTickNs, periodNs + TICK_NS);
   }
 
   void recordTick() {
@@ -49,9 +51,19 @@ final class TimeoutClock {
     lastTickNs = loop.getNowNs();
   }
 
+  /** Changes the period of ticks. The caller then schedules {@link #getNextTickNs}. */
+  void setIdle(boolean idle) {
+    if (idle != (periodNs == IDLE_TICK_NS)) {
+      timeAtLastTickNs = getTimeNs();
+      lastTickNs = loop.getNowNs();
+      recentStallNs = 0;
+      periodNs = idle ? IDLE_TICK_NS : TICK_NS;
+    }
+  }
+
   /** Returns the deadline of the next tick on the loop's clock, a multiple of the period. */
   long getNextTickNs() {
-    return (lastTickNs / TICK_NS + 1) * TICK_NS;
+    return (lastTickNs / periodNs + 1) * periodNs;
   }
 
   /** Returns what this node adds to timeouts, and asks its peers to add. */

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DetourRouter {
   private static final long TICK_NS = 100_000_000L;
+  private static final long ACTIVITY_DURATION_NS = 5_000_000_000L;
   private static final int MIN_SITE_COUNT = 3;
 
   private record Target(NodeInfo node, SiteRoute route) {}
@@ -40,6 +41,7 @@ public final class DetourRouter {
 
   private final Map<Endpoint, Target> remoteTargets = new HashMap<>();
   private @Nullable ClusterMap map;
+  private long activityEndNs;
 
   public DetourRouter(EventLoop loop, NodeInfo self) {
     this.loop = loop;
@@ -99,9 +101,25 @@ public final class DetourRouter {
     return routes.stream().map(route -> route.getMonitor().getRoundTripMs()).toList();
   }
 
+  /** Watches the paths closely for a time, because links use them or may use them as a detour. */
+  void extendActivity() {
+    activityEndNs = loop.getNowNs() + ACTIVITY_DURATION_NS;
+    scheduleTick(loop.getNowNs() + 1);
+  }
+
+  private void scheduleTick(long timeNs) {
+    tickTimer.scheduleBy(Math.ceilDiv(Math.max(timeNs, loop.getNowNs() + 1), TICK_NS) * TICK_NS);
+  }
+
   private void runTick() {
-    tickTimer.scheduleBy((loop.getNowNs() / TICK_NS + 1) * TICK_NS);
-    routes.forEach(route -> route.getMonitor().checkPath());
+    boolean hasLinks = routes.stream().anyMatch(SiteRoute::hasLinks);
+    if (hasLinks) {
+      extendActivity();
+    }
+    for (SiteRoute route : routes) {
+      route.getMonitor().checkPath(loop.getNowNs() < activityEndNs, hasLinks);
+      scheduleTick(route.getMonitor().getNextCheckNs());
+    }
     for (int siteIndex = 0; siteIndex < routes.size(); siteIndex++) {
       routes.get(siteIndex).updateRoute(listTransits(siteIndex));
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The dialling end of a connection to another site, either direct or through a transit node. */
 final class RoutedConnection implements Connection, ConnectionListener {
+  final Service service;
   private final NodeInfo target;
   private final @Nullable NodeInfo transit;
   private final ConnectionListener listener;
@@ -28,6 +29,7 @@ final class RoutedConnection implements Connection, ConnectionListener {
       Service service,
       ConnectionListener listener,
       Consumer<RoutedConnection> closeListener) {
+    this.service = service;
     this.target = target;
     this.listener = listener;
     this.closeListener = closeListener;

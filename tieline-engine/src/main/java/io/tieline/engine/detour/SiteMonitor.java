@@ -22,7 +22,14 @@ final class SiteMonitor implements ConnectionListener {
   static final int NO_PATH = 0;
 
   private static final long PING_INTERVAL_NS = 200_000_000L;
-  private static final long SILENCE_TIMEOUT_NS = PING_INTERVAL_NS + 150_000_000L;
+
+  /** The interval while no link depends on this node's paths. */
+  private static final long IDLE_PING_INTERVAL_NS = 1_000_000_000L;
+
+  /** By how much a reply may be later than the previous round trip suggests. */
+  private static final long REPLY_SLACK_NS = 150_000_000L;
+
+  private static final long SILENCE_TIMEOUT_NS = PING_INTERVAL_NS + REPLY_SLACK_NS;
   private static final long CLOSE_AFTER_SILENCE_NS = 5_000_000_000L;
 
   /** A dial takes three round trips with TLS; the rest is slack. */
@@ -45,6 +52,8 @@ final class SiteMonitor implements ConnectionListener {
   private long healthChangeNs;
   private long replyDeadlineNs;
   private long nextPingNs;
+  private long pingIntervalNs = PING_INTERVAL_NS;
+  private boolean hasLinks;
 
   SiteMonitor(EventLoop loop) {
     this.loop = loop;
@@ -96,8 +105,21 @@ final class SiteMonitor implements ConnectionListener {
     return peer;
   }
 
-  /** Detects silence, pings and dials. Call it periodically. */
-  void checkPath() {
+  /** Returns when {@link #checkPath} has to run next; 0 while the path has a fault. */
+  long getNextCheckNs() {
+    if (candidates.isEmpty()) {
+      return (loop.getNowNs() / IDLE_PING_INTERVAL_NS + 1) * IDLE_PING_INTERVAL_NS;
+    }
+    return responsive ? Math.min(nextPingNs, replyDeadlineNs + 1) : 0;
+  }
+
+  /**
+   * Detects silence, pings and dials. Call it periodically. {@code active} selects the short
+   * interval, and {@code newHasLinks} asks the peer to use it as well.
+   */
+  void checkPath(boolean active, boolean newHasLinks) {
+    hasLinks = newHasLinks;
+    long intervalNs = active || !responsive ? PING_INTERVAL_NS : IDLE_PING_INTERVAL_NS;
     if (connection != null && loop.getNowNs() - replyDeadlineNs > CLOSE_AFTER_SILENCE_NS) {
       connection.close();
       connection = null;
@@ -105,8 +127,9 @@ final class SiteMonitor implements ConnectionListener {
     if (isSilent()) {
       markUnresponsive();
     }
-    if (loop.getNowNs() >= nextPingNs) {
-      nextPingNs = (loop.getNowNs() / PING_INTERVAL_NS + 1) * PING_INTERVAL_NS;
+    if (loop.getNowNs() >= nextPingNs || intervalNs < pingIntervalNs) {
+      pingIntervalNs = intervalNs;
+      nextPingNs = (loop.getNowNs() / intervalNs + 1) * intervalNs;
       sendPing();
       if (isSilent() && !candidates.isEmpty()) {
         nextCandidateIndex %= candidates.size();
@@ -135,7 +158,7 @@ final class SiteMonitor implements ConnectionListener {
 
   private void sendPing() {
     if (connection != null) {
-      connection.send(TransitSession.encodePing(loop.getNowNs()));
+      connection.send(TransitSession.encodePing(loop.getNowNs(), hasLinks));
     }
   }
 
@@ -159,7 +182,7 @@ final class SiteMonitor implements ConnectionListener {
     long sendTimeNs = frame.readLong();
     offeredRoundTripsMs = frame.readList(reader -> reader.readIndex(MAX_ROUND_TRIP_MS + 1));
     long nowNs = loop.getNowNs();
-    replyDeadlineNs = nowNs + SILENCE_TIMEOUT_NS;
+    replyDeadlineNs = nowNs + pingIntervalNs + REPLY_SLACK_NS;
     roundTripMs = Math.clamp((nowNs - sendTimeNs) / 1_000_000, 1, MAX_ROUND_TRIP_MS);
     if (!responsive) {
       responsive = true;

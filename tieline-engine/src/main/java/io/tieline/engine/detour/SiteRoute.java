@@ -41,6 +41,10 @@ final class SiteRoute {
     return monitor;
   }
 
+  boolean hasLinks() {
+    return connections.stream().anyMatch(connection -> connection.service == Service.LINK);
+  }
+
   boolean isDetoured() {
     return detoured && transit != null;
   }

@@ -45,8 +45,8 @@ final class TransitSession implements ConnectionListener {
     return service == Service.LINK || service == Service.CONTROL;
   }
 
-  static WireWriter encodePing(long sendTimeNs) {
-    return new WireWriter(16).writeVarLong(RequestType.PING.ordinal()).writeLong(sendTimeNs);
+  static WireWriter encodePing(long sendTimeNs, boolean hasLinks) {
+    return new WireWriter(16).writeVarLong(RequestType.PING.ordinal()).writeBoolean(hasLinks).writeLong(sendTimeNs);
   }
 
   static WireWriter encodeForwardRequest(String nodeName, Service service) {
@@ -74,6 +74,9 @@ final class TransitSession implements ConnectionListener {
     } else if (inbound.getPeer().role() != Role.NODE) {
       throw new MalformedDataException("the detour service needs the role node");
     } else if (frame.readEnum(RequestType.values()) == RequestType.PING) {
+      if (frame.readBoolean()) {
+        router.extendActivity();
+      }
       inbound.send(
           new WireWriter(32)
               .writeLong(frame.readLong())

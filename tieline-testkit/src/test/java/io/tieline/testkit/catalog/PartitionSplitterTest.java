@@ -56,6 +56,7 @@ final class PartitionSplitterTest {
   @Test
   void theCatalogSplitsAPartitionThatStaysHot() {
     GridFixture grid = new GridFixture(2, 2, 3, 240).initialize();
+    grid.setUtilizationPerPartition(partitionId -> partitionId == 1 ? 0.9 : 0.1);
     GridTraffic traffic = new GridTraffic(grid, listHotReadings(grid));
 
     grid.world.runFor(35 * SECOND);

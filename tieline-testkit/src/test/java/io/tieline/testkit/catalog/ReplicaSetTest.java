@@ -1,5 +1,6 @@
 package io.tieline.testkit.catalog;
 
+import io.tieline.raft.GroupStatus;
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
@@ -65,7 +66,7 @@ final class ReplicaSetTest {
     grid.world.runFor(SECOND);
 
     assertThat(grid.collectStatus().sites().getFirst().nodes().subList(1, 3))
-        .allSatisfy(node -> assertThat(node.ownedCount()).isBetween(2, 4));
+        .allSatisfy(node -> assertThat(node.ownedCount()).isBetween(2L, 4L));
   }
 
   @Test
@@ -90,9 +91,8 @@ final class ReplicaSetTest {
   }
 
   private static long countLeaders(GridFixture grid) {
-    return grid.getHomeSite().listGroups().stream()
-        .map(group -> grid.cluster.findOwner(group.id()))
-        .distinct()
+    return grid.cluster.listNodes().stream()
+        .filter(node -> node.getNode().getReplicationHost().getStatuses().stream().anyMatch(GroupStatus::leading))
         .count();
   }
 
