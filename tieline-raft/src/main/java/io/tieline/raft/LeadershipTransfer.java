@@ -5,12 +5,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves leadership to another voter. The leader refuses proposals, waits until its log is applied
- * and on the target, so that no proposal has an unknown outcome, and then tells the target to
+ * Moves leadership to another voter. The target first brings its state up to date. The leader then refuses proposals, waits until its log is applied
+ * and on the target, so that no proposal has an unknown outcome, and tells the target to
  * campaign.
  */
 final class LeadershipTransfer {
   private static final long TIMEOUT_NS = 400_000_000;
+
+  /** After this time the transfer continues although the target is still replaying. */
+  private static final long PREPARATION_TIMEOUT_NS = 1_500_000_000;
 
   /** The pause after a failed attempt, during which the leader accepts proposals. */
   private static final long RETRY_INTERVAL_NS = 1_000_000_000;
@@ -20,6 +23,7 @@ final class LeadershipTransfer {
   private @Nullable Replicator target;
   private long deadlineNs;
   private long nextStartNs;
+  private boolean preparing;
   private boolean targetNotified;
 
   LeadershipTransfer(RaftGroup group, Leader leader) {
@@ -27,8 +31,9 @@ final class LeadershipTransfer {
     this.leader = leader;
   }
 
+  /** Returns whether proposals must be refused. */
   boolean isActive() {
-    return target != null;
+    return target != null && !preparing;
   }
 
   /** Does nothing unless {@code nodeName} is a voter that could take over at once. */
@@ -43,12 +48,27 @@ final class LeadershipTransfer {
     }
     target =
         leader.getReplicators().stream()
-            .filter(member -> nodeNames.contains(member.name) && member.voter)
-            .filter(member -> member.isCaughtUp() && !member.peer.isDiskSlow())
+            .filter(member -> nodeNames.contains(member.name) && canTakeOver(member))
             .max(Comparator.comparingLong(member -> member.matchIndex))
             .orElse(null);
     if (target != null) {
-      deadlineNs = nowNs + TIMEOUT_NS + target.peer.getAllowanceNs();
+      preparing = true;
+      deadlineNs = nowNs + PREPARATION_TIMEOUT_NS;
+      group.send(target.peer, new Message.PrepareTakeover());
+    }
+  }
+
+  private boolean canTakeOver(Replicator member) {
+    return leader.getReplicators().contains(member)
+        && member.voter
+        && member.isCaughtUp()
+        && !member.peer.isDiskSlow();
+  }
+
+  void onTargetReady(PeerChannel peer) {
+    if (target != null && preparing && target.peer == peer && canTakeOver(target)) {
+      preparing = false;
+      deadlineNs = group.context.clock.getTimeNs() + TIMEOUT_NS + peer.getAllowanceNs();
       nextStartNs = deadlineNs + RETRY_INTERVAL_NS;
       targetNotified = false;
       target.delayed = false;
@@ -57,7 +77,16 @@ final class LeadershipTransfer {
   }
 
   void onTick() {
-    if (target != null && group.context.clock.getTimeNs() >= deadlineNs) {
+    boolean expired = group.context.clock.getTimeNs() >= deadlineNs;
+    if (target != null && preparing) {
+      if (!canTakeOver(target)) {
+        target = null;
+      } else if (expired) {
+        onTargetReady(target.peer);
+      } else {
+        group.send(target.peer, new Message.PrepareTakeover());
+      }
+    } else if (target != null && expired) {
       group.logInfo("leadership transfer to " + target.name + " timed out");
       target = null;
     }
@@ -69,6 +98,7 @@ final class LeadershipTransfer {
   void advance() {
     long lastIndex = group.log.getLastIndex();
     if (target != null
+        && !preparing
         && !targetNotified
         && target.matchIndex == lastIndex
         && group.applier.getAppliedIndex() == lastIndex) {

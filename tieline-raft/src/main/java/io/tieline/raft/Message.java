@@ -71,6 +71,11 @@ sealed interface Message {
    */
   record TimeoutNow(long commandAgeNs) implements Message {}
 
+  /** The leader asks a voter to bring its state up to date, for a transfer of leadership. */
+  record PrepareTakeover() implements Message {}
+
+  record TakeoverReady(long requesterIncarnation) implements Response {}
+
   /** The leader has stepped down, so its followers need not wait for a timeout. */
   record Resignation() implements Message {}
 

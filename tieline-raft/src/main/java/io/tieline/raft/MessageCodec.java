@@ -34,6 +34,8 @@ final class MessageCodec {
   private static final int SUPERSEDED = 10;
   private static final int PROBE = 11;
   private static final int PROBE_RESPONSE = 12;
+  private static final int PREPARE_TAKEOVER = 13;
+  private static final int TAKEOVER_READY = 14;
   private static final JoinBarrier.State[] BARRIER_STATES = JoinBarrier.State.values();
 
   private MessageCodec() {}
@@ -85,6 +87,8 @@ final class MessageCodec {
               .writeVarLong(response.sendTimeNs())
               .writeVarLong(response.syncLatencyNs())
               .writeVarLong(response.quorumLatencyNs());
+      case Message.PrepareTakeover _ -> output.writeByte(PREPARE_TAKEOVER);
+      case Message.TakeoverReady response -> startResponse(output, TAKEOVER_READY, response);
       case Resignation _ -> output.writeByte(RESIGNATION);
       case MembershipQuery _ -> output.writeByte(MEMBERSHIP_QUERY);
       case Superseded response ->
@@ -123,6 +127,8 @@ final class MessageCodec {
       case PROBE_RESPONSE ->
           new Message.ProbeResponse(
               input.readLong(), input.readVarLong(), input.readVarLong(), input.readVarLong());
+      case PREPARE_TAKEOVER -> new Message.PrepareTakeover();
+      case TAKEOVER_READY -> new Message.TakeoverReady(input.readLong());
       case RESIGNATION -> new Resignation();
       case MEMBERSHIP_QUERY -> new MembershipQuery();
       case SUPERSEDED -> new Superseded(input.readLong(), Configuration.read(input));

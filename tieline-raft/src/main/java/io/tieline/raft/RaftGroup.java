@@ -33,6 +33,7 @@ final class RaftGroup implements Replica {
   final Election election;
   final Follower follower;
   final LatencyMonitor latency;
+  final TakeoverPreparation takeover = new TakeoverPreparation(this);
   final QuorumRound round = new QuorumRound();
 
   private final int groupId;
@@ -129,6 +130,8 @@ final class RaftGroup implements Replica {
       }
       case Message.Probe probe -> latency.onProbe(peer, header, probe);
       case Message.ProbeResponse response -> latency.onProbeResponse(peer, response);
+      case Message.PrepareTakeover _ -> takeover.onRequest(peer, header);
+      case Message.TakeoverReady _ when leader != null -> leader.transfer.onTargetReady(peer);
       case Message.Resignation _ -> election.onLeaderFailure(peer);
       default -> {
         if (leader != null) {
@@ -184,6 +187,7 @@ final class RaftGroup implements Replica {
         context.checkpoints.onLeaderProgress(this);
       }
     } else {
+      takeover.answerIfReady();
       trimLog(follower.getReplicatedIndex(), context.limits.retainedLogBytes());
     }
   }
@@ -260,9 +264,9 @@ final class RaftGroup implements Replica {
     return leader != null;
   }
 
-  /** Returns whether this replica is elected, or an election is likely. */
+  /** Returns whether this replica is elected, or an election or a transfer to it is likely. */
   boolean mayLeadSoon() {
-    return leader != null || election.isElectionLikely();
+    return leader != null || election.isElectionLikely() || takeover.isActive();
   }
 
   /** Returns the committed configuration if it shows that the sender of a request was removed. */

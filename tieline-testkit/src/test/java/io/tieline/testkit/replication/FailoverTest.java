@@ -145,7 +145,12 @@ class FailoverTest extends ThreeVoterFixture {
     HashMachine machine = a.getMachine(GROUP);
     long index = machine.proposeCommand();
     machine.replica.transferLeadership("c");
-    assertThat(machine.proposeCommand()).isEqualTo(-1);
+    for (long nextIndex = index; nextIndex > 0; nextIndex = machine.proposeCommand()) {
+      assertThat(nextIndex).as("the index of a proposal during the preparation").isLessThan(100);
+      index = nextIndex;
+      cluster.world.runFor(MS / 10);
+    }
+    assertThat(a.isLeader(GROUP)).isTrue();
     cluster.waitUntil("a to step down", () -> !a.isLeader(GROUP));
     assertThat(machine.getCommandIndex()).isEqualTo(index);
     assertThat(cluster.waitForLeader(GROUP)).isSameAs(c);
