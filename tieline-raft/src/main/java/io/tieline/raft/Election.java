@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A voter first asks for pre-votes, which change no term and which a voter refuses while it
  * hears a leader. Suspicion is therefore harmless, and starts early: after a short silence, or at
- * once when the leader's connection closes. Pre-candidates with equal logs yield in a fixed order, so votes rarely split and no long random timeout is needed. If they
- * do split, the other candidate concedes. Only a candidate itself counts its own vote, so it may
- * give that vote away when it stops campaigning.
+ * once when the leader's connection closes. Pre-candidates with equal logs yield in a fixed order,
+ * so votes rarely split and no long random timeout is needed. If they do split, the other candidate
+ * concedes. Only a candidate itself counts its own vote, so it may give that vote away when it
+ * stops campaigning.
  */
 final class Election {
   /** The silence after which a follower suspects its leader. */
@@ -396,7 +397,8 @@ final class Election {
   private int getTieBreakRank(String name) {
     int groupId = group.getGroupId();
     int direction = groupId % 2 == 1 ? 1 : -1;
-    return Math.floorMod(direction * getRank(name) + groupId / 2, Math.max(1, group.getVoters().size()));
+    return Math.floorMod(
+        direction * getRank(name) + groupId / 2, Math.max(1, group.getVoters().size()));
   }
 
   private long drawDeadlineNs(long minimumDelayNs) {

@@ -5,9 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves leadership to another voter. The target first brings its state up to date. The leader then refuses proposals, waits until its log is applied
- * and on the target, so that no proposal has an unknown outcome, and tells the target to
- * campaign.
+ * Moves leadership to another voter. The target first brings its state up to date. The leader then
+ * refuses proposals, waits until its log is applied and on the target, so that no proposal has an
+ * unknown outcome, and tells the target to campaign.
  */
 final class LeadershipTransfer {
   private static final long TIMEOUT_NS = 400_000_000;

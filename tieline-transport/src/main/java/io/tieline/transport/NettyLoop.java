@@ -1,6 +1,5 @@
 package io.tieline.transport;
 
-import java.lang.management.ManagementFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.tieline.protocol.runtime.Endpoint;
@@ -15,6 +14,7 @@ import io.tieline.runtime.Service;
 import io.tieline.runtime.SleepDetector;
 import io.tieline.runtime.Timer;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.EnumMap;

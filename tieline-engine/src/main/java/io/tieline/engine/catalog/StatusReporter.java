@@ -1,6 +1,5 @@
 package io.tieline.engine.catalog;
 
-import io.tieline.runtime.EventLoop;
 import io.tieline.engine.partition.ActorIndex;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.NodeStatus;
@@ -14,6 +13,7 @@ import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 
@@ -32,7 +32,11 @@ final class StatusReporter {
   private boolean joinedAllGroups;
   private boolean stopping;
 
-  StatusReporter(EventLoop loop, NodeDirectory directory, ReplicationHost replication, PartitionHost partitions) {
+  StatusReporter(
+      EventLoop loop,
+      NodeDirectory directory,
+      ReplicationHost replication,
+      PartitionHost partitions) {
     this.loop = loop;
     this.directory = directory;
     this.replication = replication;

@@ -46,7 +46,10 @@ final class TransitSession implements ConnectionListener {
   }
 
   static WireWriter encodePing(long sendTimeNs, boolean hasLinks) {
-    return new WireWriter(16).writeVarLong(RequestType.PING.ordinal()).writeBoolean(hasLinks).writeLong(sendTimeNs);
+    return new WireWriter(16)
+        .writeVarLong(RequestType.PING.ordinal())
+        .writeBoolean(hasLinks)
+        .writeLong(sendTimeNs);
   }
 
   static WireWriter encodeForwardRequest(String nodeName, Service service) {

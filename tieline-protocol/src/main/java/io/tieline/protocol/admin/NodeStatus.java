@@ -54,7 +54,7 @@ public record NodeStatus(
         .writeBoolean(siteLoaded)
         .writeString(readinessProblem)
         .writeBoolean(slow)
-.writeVarLong(busyNs)
+        .writeVarLong(busyNs)
         .writeList(replicas, (writer, replica) -> replica.write(writer));
   }
 

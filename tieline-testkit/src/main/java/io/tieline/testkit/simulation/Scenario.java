@@ -183,9 +183,11 @@ public record Scenario(
                   .withThresholds(
                       ClusterSettings.DEFAULT_STALE_AFTER_MS, silentAfterMs, replaceAfterMs)
                   .withLimits(
-                      new PlacementLimits(maxPartitionSourceCount, maxPartitionSourceCount,
- // Half of the scenarios start with one owner per site.
- segmentBytes % 2 == 0 ? 1 : PlacementLimits.DEFAULT.setSourceCount()));
+                      new PlacementLimits(
+                          maxPartitionSourceCount,
+                          maxPartitionSourceCount,
+                          // Half of the scenarios start with one owner per site.
+                          segmentBytes % 2 == 0 ? 1 : PlacementLimits.DEFAULT.setSourceCount()));
           if (interruptsInitialization) {
             new InitializationFaults(cluster).interruptInitialization(definition);
           }

@@ -1,8 +1,5 @@
 package io.tieline.testkit.catalog;
 
-import io.tieline.protocol.cluster.PartitionInfo;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntToDoubleFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.Graph;
@@ -16,6 +13,7 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.Directory;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.ReplicationLimits;
 import io.tieline.testkit.runtime.PathConditions;
@@ -25,6 +23,8 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with a generated grid, whose sites are 80 ms apart. */
 final class GridFixture {
@@ -76,7 +76,9 @@ final class GridFixture {
     for (PartitionInfo partition : getHomeSite().partitions()) {
       SimulatedNode owner = cluster.findOwner(partition.id());
       if (owner != null && utilizationFunction != null) {
-        owner.getLoop().addBusyTime((long) (utilizationFunction.applyAsDouble(partition.id()) * 100 * MS));
+        owner
+            .getLoop()
+            .addBusyTime((long) (utilizationFunction.applyAsDouble(partition.id()) * 100 * MS));
       }
     }
     world.schedule(100 * MS, this::chargeOwners);

@@ -1,12 +1,12 @@
 package io.tieline.testkit.catalog;
 
-import io.tieline.raft.GroupStatus;
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.raft.GroupStatus;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,9 @@ final class ReplicaSetTest {
 
   private static long countLeaders(GridFixture grid) {
     return grid.cluster.listNodes().stream()
-        .filter(node -> node.getNode().getReplicationHost().getStatuses().stream().anyMatch(GroupStatus::leading))
+        .filter(node ->
+            node.getNode().getReplicationHost().getStatuses().stream()
+                .anyMatch(GroupStatus::leading))
         .count();
   }
 

@@ -86,7 +86,9 @@ final class ConsolidationPlanner {
             < MAX_MERGED_UTILIZATION;
   }
 
-  /** Plans the next step that makes {@code receiver} the owner, and returns whether there is one. */
+  /**
+   * Plans the next step that makes {@code receiver} the owner, and returns whether there is one.
+   */
   private boolean moveGroup(PartitionInfo group, String receiver) {
     if (!group.replicas().contains(receiver)) {
       return addReplica(group, receiver, findReplicaSet(receiver));

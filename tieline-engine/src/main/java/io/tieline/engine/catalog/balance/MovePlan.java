@@ -58,7 +58,9 @@ final class MovePlan {
       ownerLoads.merge(group.replicas().getFirst(), observer.getLoad(group.id()), Double::sum);
       SiteObserver.Owner owner = observer.findOwner(group.id());
       ownedSourceCounts.merge(
-          group.replicas().getFirst(), owner == null ? 0 : owner.replica().sourceCount(), Long::sum);
+          group.replicas().getFirst(),
+          owner == null ? 0 : owner.replica().sourceCount(),
+          Long::sum);
       for (String name : group.replicas()) {
         replicaLoads.merge(name, observer.getLoad(group.id()), Double::sum);
         peers.computeIfAbsent(name, ignored -> new HashSet<>()).addAll(group.replicas());

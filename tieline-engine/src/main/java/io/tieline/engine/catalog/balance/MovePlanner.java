@@ -1,12 +1,12 @@
 package io.tieline.engine.catalog.balance;
 
-import io.tieline.engine.catalog.placement.PlacementLimits;
-import java.util.HashMap;
 import static io.tieline.engine.catalog.balance.MovePlan.getLoad;
 
+import io.tieline.engine.catalog.placement.PlacementLimits;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -16,8 +16,8 @@ import java.util.function.Predicate;
  *
  * <p>The {@link RepairPlanner} comes first. Next, an owner near saturation immediately spreads its
  * partitions over their followers. Only when no group is changing and every node is stable does the
- * planner balance the nodes that are still overloaded, first owners and then replicas, or else run the
- * {@link ConsolidationPlanner}.
+ * planner balance the nodes that are still overloaded, first owners and then replicas, or else run
+ * the {@link ConsolidationPlanner}.
  *
  * <p>Hysteresis: a partition moves only if the gap between the two nodes exceeds both 1.5 times its
  * load and 30% of the mean. The move leaves at most half of its load as the opposite gap, so noise
@@ -65,7 +65,9 @@ final class MovePlanner {
     List<String> overloadedNodes = plan.usableNodes.stream().filter(this::isOverloaded).toList();
     overloadedNodes.forEach(this::spreadLeadership);
     boolean settled = site.topologyStable() && isSettled();
-    if (settled && !overloadedNodes.isEmpty() && !isLoadChanging(group -> true, MAX_SITE_LOAD_CHANGE)) {
+    if (settled
+        && !overloadedNodes.isEmpty()
+        && !isLoadChanging(group -> true, MAX_SITE_LOAD_CHANGE)) {
       plan.usableNodes.stream()
           .filter(name -> hasChangingLoad(name) || observer.isSlow(name))
           .forEach(plan::markBusy);
@@ -97,7 +99,8 @@ final class MovePlanner {
   private void spreadLeadership(String source) {
     Map<String, Double> loads = new HashMap<>();
     site.partitions()
-        .forEach(group -> loads.merge(group.replicas().getFirst(), getLatestLoad(group), Double::sum));
+        .forEach(
+            group -> loads.merge(group.replicas().getFirst(), getLatestLoad(group), Double::sum));
     List<String> targets =
         plan.usableNodes.stream()
             .filter(name -> 2 * getLoad(loads, name) < getLoad(loads, source))
@@ -107,7 +110,8 @@ final class MovePlanner {
     List<PartitionInfo> groups =
         site.partitions().stream()
             .filter(group -> group.replicas().getFirst().equals(source))
-            .filter(group -> observer.hasPreferredOwner(group) && !observer.hasRecentOwnerMove(group.id()))
+            .filter(group ->
+                observer.hasPreferredOwner(group) && !observer.hasRecentOwnerMove(group.id()))
             .sorted(Comparator.comparingDouble(group -> -getLatestLoad(group)))
             .toList();
     for (PartitionInfo group : groups) {
@@ -184,8 +188,7 @@ final class MovePlanner {
             Math.max(MIN_GAP_PER_LOAD * observer.getLoad(group.id()), MIN_GAP_PER_MEAN * meanLoad);
         double maxTargetLoad =
             getLoad(loads, source) - minGap * (step == Step.FUTURE_OWNER ? FUTURE_OWNER_MARGIN : 1);
-        if (maxTargetLoad > minLoad
-            && !plan.isMoving(group)) {
+        if (maxTargetLoad > minLoad && !plan.isMoving(group)) {
           planBalancingMove(
               step,
               group,

@@ -1,7 +1,5 @@
 package io.tieline.engine.catalog.balance;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -22,6 +20,8 @@ import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -231,9 +231,7 @@ public final class SiteController {
                 && ownsPartition(site, preferred)
                 && !ownsPartition(site, owner));
     boolean due =
-        urgent
-            ? termObserver.isReady(preferred)
-            : useful && termObserver.isStable(preferred);
+        urgent ? termObserver.isReady(preferred) : useful && termObserver.isStable(preferred);
     // A new owner first needs proofs from its feeds; a second change would make views stale.
     Ownership ownership = ownerships.get(group.id());
     if (owner.equals(preferred)
@@ -262,7 +260,8 @@ public final class SiteController {
   }
 
   private static boolean ownsPartition(SiteMap site, String nodeName) {
-    return site.partitions().stream().anyMatch(group -> group.replicas().getFirst().equals(nodeName));
+    return site.partitions().stream()
+        .anyMatch(group -> group.replicas().getFirst().equals(nodeName));
   }
 
   private void handleReconcile(WireReader request, ControlCallback reply) {

@@ -1,12 +1,12 @@
 package io.tieline.engine.catalog.balance;
 
-import io.tieline.runtime.Backoff;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.admin.ReplicaStatus;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.Backoff;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,7 +46,8 @@ final class SiteObserver {
   private final Map<Integer, SustainedRate> eventRates = new HashMap<>();
   private final Map<Integer, Long> ownerMoveTimesNs = new HashMap<>();
   private final Map<String, LoopUtilization> utilizations = new HashMap<>();
-  private final Backoff spreadPeriod = new Backoff(MIN_SPREAD_PERIOD_NS, 128 * MIN_SPREAD_PERIOD_NS);
+  private final Backoff spreadPeriod =
+      new Backoff(MIN_SPREAD_PERIOD_NS, 128 * MIN_SPREAD_PERIOD_NS);
   private Map<String, NodeStatus> statuses = Map.of();
   private Map<Integer, Owner> owners = Map.of();
   private long roundTimeNs;

@@ -10,8 +10,8 @@ import java.util.Map;
 
 /**
  * Finds a partition that is too hot for balancing to help, because its owner would carry far more
- * than the mean even with nothing else. A split cannot be undone, so the load must keep
- * the owner near saturation.
+ * than the mean even with nothing else. A split cannot be undone, so the load must keep the owner
+ * near saturation.
  *
  * <p>Throttling: a site starts one split in each {@link #HOT_DURATION_NS}, and the required time
  * doubles with each attempt on the same partition, whose load may come from a single source.
@@ -55,7 +55,8 @@ public final class SplitPolicy {
     List<Integer> hotIds =
         site.partitions().stream()
             .filter(group -> observer.getLoad(group.id()) >= hotLoad)
-            .filter(group -> observer.getUtilization(group.replicas().getFirst()).isNearSaturation())
+            .filter(
+                group -> observer.getUtilization(group.replicas().getFirst()).isNearSaturation())
             .map(PartitionInfo::id)
             .toList();
     hotSinceNs.keySet().retainAll(hotIds);

@@ -3,7 +3,8 @@ package io.tieline.engine.catalog.placement;
 /**
  * The sizes of partitions and replica sets.
  *
- * @param minSourceCount a site is split to give each possible owner a partition only down to this size
+ * @param minSourceCount a site is split to give each possible owner a partition only down to this
+ *     size
  * @param maxSourceCount the size that keeps checkpoints short; one view's sources are never split
  * @param setSourceCount the size of a replica set that keeps the restore after its leader's failure
  *     short. Sets are larger only if the site has too few nodes for more of them

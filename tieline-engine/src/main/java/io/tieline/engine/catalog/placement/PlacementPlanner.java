@@ -25,7 +25,8 @@ import java.util.TreeMap;
  * Plans a new cluster. The result depends on the set of nodes and not on their order.
  *
  * <p>A site's nodes form replica sets, and a partition's replicas are the set of its owner. Each
- * node therefore replicates with at most four peers, however large the site is. A site starts with as few sets and owners as its number of sources allows.
+ * node therefore replicates with at most four peers, however large the site is. A site starts with
+ * as few sets and owners as its number of sources allows.
  */
 public final class PlacementPlanner {
 

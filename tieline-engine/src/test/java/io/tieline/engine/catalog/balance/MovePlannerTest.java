@@ -137,7 +137,8 @@ class MovePlannerTest {
               .toList();
       statuses.put(
           node.name(),
-          new NodeStatus(node, "test", "1", 1, MapVersions.of(null), true, "", false, busyNs, replicas));
+          new NodeStatus(
+              node, "test", "1", 1, MapVersions.of(null), true, "", false, busyNs, replicas));
     }
     return statuses;
   }

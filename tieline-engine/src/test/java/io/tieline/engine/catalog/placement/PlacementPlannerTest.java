@@ -124,8 +124,28 @@ final class PlacementPlannerTest {
         .allSatisfy(partitionIds -> assertThat(partitionIds).hasSize(1));
   }
 
+  /** The site has about 6,300 sources, and nodes for three sets. */
+  @ParameterizedTest
+  @CsvSource({"10000, 5, 1", "4000, 10, 2", "1000, 15, 3", "400, 15, 6"})
+  void usesAsFewSetsAndOwnersAsTheSetSizeAllows(int setSourceCount, int nodeCount, int ownerCount) {
+    List<PartitionInfo> groups =
+        PlacementPlanner.planPlacement(
+                new Graph(createLeaves(600)),
+                createNodes("a", 15),
+                SETTINGS,
+                new PlacementLimits(50, 4_000, setSourceCount))
+            .sites()
+            .getFirst()
+            .listGroups();
+
+    assertThat(groups.stream().flatMap(group -> group.replicas().stream()).distinct())
+        .hasSize(nodeCount);
+    assertThat(groups.stream().map(group -> group.replicas().getFirst()).distinct())
+        .hasSize(ownerCount);
+  }
+
   @Test
-  void givesAWideViewsPartitionFewerSources() {
+  void givesAWideViewsPartitionAnEqualShareOfSources() {
     List<ViewDefinition> views = createLeaves(600);
     ActorAddress root = new ActorAddress("root", "R");
     views.add(
@@ -145,7 +165,7 @@ final class PlacementPlannerTest {
             .map(group -> new Graph(group).countSources())
             .toList();
     assertThat(placement.partitionsByView()).containsEntry(root, 1);
-    assertThat(sizes.getFirst()).isLessThan(sizes.getLast() - 1_000);
+    assertThat(sizes.getFirst()).isBetween(sizes.getLast() - 300, sizes.getLast() + 300);
     assertThat(placement.sites().getFirst().pinnedViews())
         .singleElement()
         .satisfies(view -> assertThat(view.address()).isEqualTo(root));
