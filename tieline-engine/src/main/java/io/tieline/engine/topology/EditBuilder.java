@@ -39,6 +39,7 @@ final class EditBuilder {
   private boolean rebuilds;
   private @Nullable EditRecovery recovery;
   private PartitionVersions originVersions;
+  private int handleCount;
 
   EditBuilder(int partitionId, PartitionTopology topology) {
     this.partitionId = partitionId;
@@ -46,6 +47,7 @@ final class EditBuilder {
     oldViews = topology.views();
     oldVersions = topology.versions();
     originVersions = oldVersions.originVersions();
+    handleCount = oldVersions.handleCount();
     oldViews.forEach(view -> oldPositions.put(view.address(), oldPositions.size()));
   }
 
@@ -115,6 +117,18 @@ final class EditBuilder {
     changed = true;
   }
 
+  /**
+   * Makes added sources get handles from {@code count} on, because lower ones may have been lost.
+   */
+  void reserveHandles(int count) {
+    handleCount = Math.max(handleCount, count);
+  }
+
+  /** Returns a number above every handle after the edit. */
+  int getHandleBound() {
+    return handleCount + views.stream().mapToInt(view -> view.sourceIds().size()).sum();
+  }
+
   void addOriginVersions(PartitionVersions versions) {
     originVersions = originVersions.mergeWith(versions);
   }
@@ -141,8 +155,8 @@ final class EditBuilder {
         gainsActors ? minimumVersion : 0,
         schedule,
         inPlace,
-        oldVersions,
-        new EditVersions(version, transferVersion, 0, originVersions),
+        oldVersions.withHandleCount(handleCount),
+        new EditVersions(version, transferVersion, 0, getHandleBound(), originVersions),
         recovery);
   }
 

@@ -4,7 +4,7 @@ import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.EditVersions;
-import java.util.EnumMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +16,10 @@ import java.util.function.Predicate;
 
 /** The committed edits that one partition lacks. Each archived edit names its predecessors. */
 final class MissedEdits {
+  /** One chunk that another site exported to the partition in the change {@code version}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Export(long version, ArchiveKey.Kind kind, byte[] bytes) {}
+
   private record Entry(ArchiveKey change, PartitionEdit edit) {}
 
   private final ArchiveClient archive;
@@ -24,7 +28,7 @@ final class MissedEdits {
   private final Map<Long, Entry> entriesByVersion = new TreeMap<>();
   private final Set<Long> followedEdits = new HashSet<>();
   private final Set<Long> followedTransfers = new HashSet<>();
-  private final Map<ArchiveKey.Kind, List<byte[]>> exports = new EnumMap<>(ArchiveKey.Kind.class);
+  private final List<Export> exports = new ArrayList<>();
 
   MissedEdits(ArchiveClient archive, int partitionId, EditVersions applied) {
     this.archive = archive;
@@ -60,8 +64,8 @@ final class MissedEdits {
         .anyMatch(edit -> edit.versions().transferVersion() > applied.transferVersion());
   }
 
-  List<byte[]> listExports(ArchiveKey.Kind kind) {
-    return exports.getOrDefault(kind, List.of());
+  List<Export> listExports() {
+    return exports;
   }
 
   private CompletableFuture<Boolean> followVersions(EditVersions versions) {
@@ -119,10 +123,14 @@ final class MissedEdits {
   private CompletableFuture<Boolean> readExports(ArchiveKey.Kind kind) {
     return AdminClient.runForEach(
             List.copyOf(entriesByVersion.values()),
-            entry -> archive.readExports(entry.change(), kind, partitionId))
-        .thenApply(lists -> {
-          exports.put(kind, lists.stream().flatMap(List::stream).toList());
-          return true;
-        });
+            entry ->
+                archive
+                    .readExports(entry.change(), kind, partitionId)
+                    .thenApply(chunks ->
+                        exports.addAll(
+                            chunks.stream()
+                                .map(bytes -> new Export(entry.change().version(), kind, bytes))
+                                .toList())))
+        .thenApply(ignored -> true);
   }
 }

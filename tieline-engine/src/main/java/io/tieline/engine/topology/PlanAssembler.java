@@ -102,7 +102,10 @@ final class PlanAssembler {
   /** {@code digests} gives the digests that the target has for a site. */
   TopologyPlan createPlan(IntFunction<SiteSummary> digests, TopologyDiff diff) {
     List<SiteMap> sites = current.map().getSites();
-    current.listPartitionsBehind().forEach(id -> getBuilder(id).markChanged());
+    for (int id : current.listPartitionsBehind()) {
+      getBuilder(id).markChanged();
+      getBuilder(id).reserveHandles(EditVersions.findPublished(current.map(), id).handleCount());
+    }
     SiteVersions requiredVersions =
         current
             .getRequiredVersions()
@@ -168,6 +171,8 @@ final class PlanAssembler {
         PartitionVersions.create(builders.keySet(), this::getEditVersion);
     PartitionVersions transferVersions =
         PartitionVersions.create(builders.keySet(), this::getTransferVersion);
+    PartitionVersions handleCounts =
+        PartitionVersions.create(editedIds, id -> getBuilder(id).getHandleBound());
     summaries.replaceAll((siteIndex, summary) -> {
       SiteSummary former = current.map().getSites().get(siteIndex).summary();
       return new SiteSummary(
@@ -176,7 +181,8 @@ final class PlanAssembler {
           summary.requiredVersions(),
           summary.skippedSites(),
           former.editVersions().mergeWith(editVersions),
-          former.transferVersions().mergeWith(transferVersions));
+          former.transferVersions().mergeWith(transferVersions),
+          former.handleCounts().mergeWith(handleCounts));
     });
     Map<Integer, PartitionEdit> edits = new TreeMap<>();
     for (int partitionId : editedIds) {

@@ -6,6 +6,7 @@ import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.engine.partition.state.ExportedStates;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.PartitionVersions;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -39,6 +41,7 @@ final class ReconciliationPlanner {
   private final Map<ActorAddress, List<Location>> actualLocations;
   private final Map<ActorAddress, Location> expectedLocations = new LinkedHashMap<>();
   private final Map<Integer, List<ActorAddress>> removedActorsByPartition = new TreeMap<>();
+  private final Map<Integer, List<byte[]>> addedStatesByPartition = new HashMap<>();
   private List<PartitionEdit> edits;
   private ClusterTopology expected;
 
@@ -86,16 +89,13 @@ final class ReconciliationPlanner {
     }
     selectLocations();
     expected.partitions().forEach((id, part) -> planViews(id, part.topology()));
-    expectedLocations.forEach((actor, location) -> {
-      if (!actualLocations.containsKey(actor)) {
-        assembler.getBuilder(location.partitionId()).markActorGained();
-      }
-    });
+    planAdditions();
     actualLocations.forEach(this::planDepartures);
     for (PartitionEdit edit : edits) {
       EditBuilder builder = assembler.getBuilder(edit.partitionId());
       edit.unprovenViews().forEach(builder::addUnprovenView);
       builder.addOriginVersions(edit.versions().originVersions());
+      builder.reserveHandles(edit.versions().handleCount());
     }
     brokenChanges.forEach(change ->
         change.partitionIds().forEach(id -> assembler.abandonChange(id, change.version())));
@@ -177,6 +177,36 @@ final class ReconciliationPlanner {
     }
   }
 
+  /**
+   * An actor may have moved on within its site, so the state can be from another partition's
+   * import.
+   */
+  private void planAdditions() {
+    Map<ActorAddress, byte[]> states = new HashMap<>();
+    listExports(ArchiveKey.Kind.STATES)
+        .forEach(chunk -> ExportedStates.forEachState(chunk, states::put));
+    expectedLocations.forEach((actor, location) -> {
+      if (!actualLocations.containsKey(actor)) {
+        assembler.getBuilder(location.partitionId()).markActorGained();
+        Optional.ofNullable(states.get(actor))
+            .ifPresent(
+                addedStatesByPartition.computeIfAbsent(
+                        location.partitionId(), _ -> new ArrayList<>())
+                    ::add);
+      }
+    });
+  }
+
+  /** Returns the archived chunks of all missed edits, oldest first. */
+  private List<byte[]> listExports(ArchiveKey.Kind kind) {
+    return missedEdits.values().stream()
+        .flatMap(missed -> missed.listExports().stream())
+        .filter(export -> export.kind() == kind)
+        .sorted(Comparator.comparingLong(MissedEdits.Export::version))
+        .map(MissedEdits.Export::bytes)
+        .toList();
+  }
+
   private void planDepartures(ActorAddress actor, List<Location> copies) {
     Location destination = expectedLocations.get(actor);
     List<Integer> originIds =
@@ -206,14 +236,18 @@ final class ReconciliationPlanner {
       }
     });
     MissedEdits missed = missedEdits.get(partitionId);
+    if (!heldSources.isEmpty() || (missed != null && !removedActorsByPartition.isEmpty())) {
+      // A reader may hold an obsolete copy, whose version jumped when its partition was set back.
+      assembler.getBuilder(partitionId).markActorGained();
+    }
     if (missed != null) {
       assembler
           .getBuilder(partitionId)
           .setRecovery(
               new EditRecovery(
                   heldSources,
-                  missed.listExports(ArchiveKey.Kind.STATES),
-                  missed.listExports(ArchiveKey.Kind.RULES)));
+                  addedStatesByPartition.getOrDefault(partitionId, List.of()),
+                  listExports(ArchiveKey.Kind.RULES)));
     } else if (!heldSources.isEmpty()) {
       assembler
           .getBuilder(partitionId)

@@ -16,6 +16,7 @@ import java.util.List;
  * @param editVersions {@link EditVersions#editVersion} of every site's partitions, as of this
  *     site's last change
  * @param transferVersions the same for {@link EditVersions#transferVersion}
+ * @param handleCounts the same for {@link EditVersions#handleCount}
  */
 public record SiteSummary(
     long actorDigest,
@@ -23,7 +24,8 @@ public record SiteSummary(
     SiteVersions requiredVersions,
     List<Integer> skippedSites,
     PartitionVersions editVersions,
-    PartitionVersions transferVersions) {
+    PartitionVersions transferVersions,
+    PartitionVersions handleCounts) {
   /** The summary of a site without actors. */
   public static final SiteSummary EMPTY = new SiteSummary(0, 0, SiteVersions.EMPTY, List.of());
 
@@ -45,6 +47,7 @@ public record SiteSummary(
         requiredVersions,
         skippedSites,
         PartitionVersions.EMPTY,
+        PartitionVersions.EMPTY,
         PartitionVersions.EMPTY);
   }
 
@@ -59,7 +62,7 @@ public record SiteSummary(
     requiredVersions
         .write(output.writeByte(FORMAT_VERSION).writeLong(actorDigest).writeLong(linkDigest))
         .writeList(skippedSites, (writer, index) -> writer.writeVarLong(index));
-    return transferVersions.write(editVersions.write(output));
+    return handleCounts.write(transferVersions.write(editVersions.write(output)));
   }
 
   public static SiteSummary read(WireReader input) {
@@ -71,6 +74,7 @@ public record SiteSummary(
             input.readLong(),
             SiteVersions.read(input),
             input.readList(WireReader::readVarInt),
+            formatVersion > 1 ? PartitionVersions.read(input) : PartitionVersions.EMPTY,
             formatVersion > 1 ? PartitionVersions.read(input) : PartitionVersions.EMPTY,
             formatVersion > 1 ? PartitionVersions.read(input) : PartitionVersions.EMPTY);
   }

@@ -10,7 +10,6 @@ import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
-import io.tieline.protocol.admin.AdminException;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Map;
@@ -93,10 +92,9 @@ final class RandomSiteLossTest {
                 .applyChange(
                     id -> true,
                     current -> {
-                      if (!TopologyPlanner.planMove(current, Map.of()).isEmpty()
-                          || !current.unreachableSites().isEmpty()) {
-                        throw new AdminException("waiting for every site to be relinked");
-                      }
+                      // Both throw until every site is reachable and reconciled.
+                      current.toCompleteGraph();
+                      TopologyPlanner.planMove(current, Map.of());
                       return TopologyPlanner.planChange(current, graph);
                     }));
     assertThat(fixture.world.getTimeNs() - startNs).isLessThan(15_000 * MS);

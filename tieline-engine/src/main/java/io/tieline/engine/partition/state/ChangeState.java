@@ -315,6 +315,11 @@ public final class ChangeState {
       return graph;
     }
     ActorGraph edited = graph;
+    EditRecovery recovery = getEdit().recovery();
+    if (recovery != null) {
+      importArchivedRules(recovery, rules, graph);
+    }
+    SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
     if (getEdit().inPlace()) {
       new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
@@ -330,9 +335,6 @@ public final class ChangeState {
 
   private void completeRuleMoves(ActorGraph graph, RuleBook rules, long index) {
     EditRecovery recovery = getEdit().recovery();
-    if (recovery != null) {
-      importArchivedRules(recovery, rules, graph);
-    }
     rules.completeMoves(index, view -> graph.findHandle(view) >= 0);
     if (recovery != null && !recovery.rules().isEmpty()) {
       rules.forgetActions(index, graph.getHistory().getId(), graph.getWallClockMs());

@@ -73,7 +73,7 @@ public final class PartitionState {
         change.getSiteLinks(),
         rules.listRuleActors(),
         graph.getSourceCount(),
-        change.getVersions());
+        change.getVersions().withHandleCount(graph.getSources().getCount()));
   }
 
   /**
@@ -88,7 +88,7 @@ public final class PartitionState {
         change.getSiteLinks().stream().filter(link -> addresses.contains(link.input())).toList(),
         rules.listRuleActors(),
         graph.getSourceCount(),
-        change.getVersions());
+        change.getVersions().withHandleCount(graph.getSources().getCount()));
   }
 
   public RuleBook getRules() {

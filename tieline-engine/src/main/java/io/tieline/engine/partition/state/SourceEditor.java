@@ -1,6 +1,7 @@
 package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.api.ActorSchema;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.partition.change.ViewEntry;
@@ -15,10 +16,17 @@ import org.jspecify.annotations.Nullable;
  * which only the same id can take again.
  */
 final class SourceEditor {
+  private static final int MAX_RESERVED_HANDLE_COUNT = 1 << 22;
+
   private SourceEditor() {}
 
   /** Returns the actors that {@code edit} names, or throws if it names one twice or wrongly. */
   static Set<ActorAddress> validateActors(ActorGraph graph, PartitionEdit edit) {
+    if (edit.baseVersions().handleCount() - graph.getSources().getCount()
+        > MAX_RESERVED_HANDLE_COUNT) {
+      throw new IllegalArgumentException(
+          "invalid edit: it reserves more than " + MAX_RESERVED_HANDLE_COUNT + " handles");
+    }
     Set<ActorAddress> named = new HashSet<>();
     for (ViewEntry entry : edit.views()) {
       requireCondition(
@@ -94,6 +102,25 @@ final class SourceEditor {
         if (feed != null && feed.isTransitFeed()) {
           feed.releaseVersion = graph.getNewestVersion();
         }
+      }
+    }
+  }
+
+  /**
+   * Adds tombstones up to {@code count}, so that no added source gets a handle that a lost one had.
+   */
+  static void reserveHandles(ActorGraph graph, int count) {
+    SourceTable sources = graph.getSources();
+    for (int number = sources.getCount(); sources.getCount() < count; number++) {
+      String type =
+          graph.getSettings().schemas().stream()
+              .filter(ActorSchema::isSource)
+              .findFirst()
+              .orElseThrow()
+              .name();
+      ActorAddress address = new ActorAddress(type, "(lost) " + number);
+      if (graph.findHandle(address) < 0) {
+        removeSource(graph, addSource(graph, address, 0, null, 0));
       }
     }
   }
