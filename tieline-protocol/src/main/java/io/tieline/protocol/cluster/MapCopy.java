@@ -104,7 +104,10 @@ public final class MapCopy {
   private @Nullable SiteMap findBase(SiteMap site, MapVersions peer) {
     return history.stream()
         .filter(old ->
-            old.getIndex() == site.getIndex() && old.version() == peer.getVersion(site.getIndex()))
+            old.getIndex() == site.getIndex()
+                && old.epoch().number() == site.epoch().number()
+                && !peer.lacks(old)
+                && old.version() == peer.getVersion(site.getIndex()))
         .findFirst()
         .orElse(null);
   }

@@ -55,6 +55,26 @@ final class MapCopyTest {
   }
 
   @Test
+  void aLaterEpochReplacesAnyVersion() {
+    NodeInfo node = new NodeInfo("n1", "a", new Endpoint("n1", 1), "http://n1", "rack-1");
+    SiteMap lost =
+        new SiteMap(
+            "a", 9, List.of(node), new PartitionInfo(0, List.of("n1")), List.of(), List.of());
+    SiteMap successor =
+        lost.withVersion(2)
+            .withEpoch(
+                lost.epoch()
+                    .createRecovered(7, "b", new SiteEpoch.Loss(1, 2))
+                    .withIdleNodes(List.of(node))
+                    .withPendingMove(new SiteEpoch.Move(-3, "a", 5_000)));
+    WireReader encoded =
+        new WireReader(SiteMapDelta.create(null, successor).write(new WireWriter()).toByteArray());
+
+    assertThat(SiteMapDelta.read(encoded).applyTo(lost)).isEqualTo(successor);
+    assertThat(SiteMapDelta.create(null, lost).applyTo(successor)).isNull();
+  }
+
+  @Test
   void sendsOnlyTheChange() {
     SiteMap site = createRandomSite(1, 500);
     source.setMap(new ClusterMap(SETTINGS, List.of(site)));
@@ -132,8 +152,7 @@ final class MapCopyTest {
             SiteVersions.create(2, index -> random.nextInt(9)),
             List.of(random.nextInt(2))),
         SiteSettings.INITIAL.withValues(Map.of("stale_after_ms", "1000"), version),
-        SiteEpoch.INITIAL.withPendingMove(
-            random.nextBoolean() ? null : new SiteEpoch.Move(version, "b", 5_000)));
+        SiteEpoch.INITIAL);
   }
 
   private List<Integer> selectNumbers(int size) {

@@ -99,6 +99,24 @@ final class RolledBackChangeTest {
     checkReconciled();
   }
 
+  /** The gateway keeps the handles that site b gave M0 and M2, which followed that of M1. */
+  @Test
+  void aLostHandleNamesNoOtherMeter() {
+    Runnable rollback = captureDisks("b");
+    fixture.draft.transformers[1] = 4;
+    fixture.applyDraft();
+    fixture.draft.transformers[0] = 4;
+    fixture.draft.transformers[2] = 4;
+    fixture.applyDraft();
+    fixture.draft.transformers[1] = 6;
+    fixture.applyDraft();
+    fixture.world.runFor(1_000 * MS);
+
+    rollback.run();
+    waitUntilFresh();
+    checkReconciled();
+  }
+
   @ParameterizedTest
   @CsvSource({"a, FROZEN", "a, DELEGATED", "b, FROZEN", "b, SEALED", "b, SITE_RELEASED"})
   void aRollbackDuringAChangeDoesNotBlockIt(String site, Phase phase) {
