@@ -83,4 +83,22 @@ against 2.1, 2.2 and 1.7 s with no moves at all. With it, on a later commit, it 
 | 20% loss | 95 and 614; 0 and 815 | 0 and 192; 55 and 155; 34 and 142 | 204 and 138 |
 | 3 Mbit/s | 3,439 and 1,127; 1,574 and 548 | 215 and 200; 459 and 155; 972 and 148 | 1,350 and 142 |
 
-The cap still misses the target of 0.5 s. In a further run, other work saturated the machine from the cap on, which then gave 7,410 and 2,810.
+The cap still missed the target of 0.5 s. In a further run, other work saturated the machine from the cap on, which then gave 7,410 and 2,810.
+
+## Stale seconds into a cap
+
+Four of 50,010 seeds had a stale view 3 s into a cap, and `verify cluster` had one 5.4 s into it. Printing every change of each route showed two causes.
+
+- **A new owner read its inputs through the former one,** which is the site's first relay, and took no delay samples for exactly 2 s. A node without links runs
+  no ticks, and the first tick after that gap counted as late, so the node considered itself short of CPU. All four seeds were this.
+- **Subscribers returned too early.** A capped relay cannot send credit, so it loses its own path. Its links left, it recovered without them, and 400 ms
+  later they returned. The emulator does not cap the path to a client, so the client measured no delay at all.
+
+A relay that is left for a fault now ranks last for 10 s. The first version also held off a relay that had restarted, which an existing test refused; a restart is
+now told from a queue by whether the old connection delivers again. Three smaller changes came with it, and were not measured alone: frames that are 400 ms late
+count three times, a route that worked when first probed is taken at once, and a leader that was replaced for being late is not chosen as a relay.
+
+| | First cause fixed | All changes |
+|---|---|---|
+| `verify cluster`, 100 s of node caps only, shared machine: violations | 40 | 0; 0 with TLS and another seed |
+| `bench faults`, four caps at 3 Mbit/s, 4 sites of 3: longest stale time, ms | 2,710, 3,138, 196, 845 on an overloaded machine | 0, 0, 38, 145 on a quiet one |
