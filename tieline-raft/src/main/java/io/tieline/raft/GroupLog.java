@@ -1,4 +1,7 @@
 package io.tieline.raft;
+import java.nio.ByteBuffer;
+import io.tieline.runtime.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.raft.storage.LogStore;
@@ -52,6 +55,7 @@ final class GroupLog {
 
   /** Drops all entries and continues after a durable snapshot. */
   void reset(LogPosition position, Configuration configuration) {
+    releaseEntries(base.index());
     slots = new Slot[16];
     base = position;
     lastIndex = position.index();
@@ -68,20 +72,32 @@ final class GroupLog {
     durableIndex = lastIndex;
   }
 
-  /** Appends an entry, which replaces any at its index or above. */
+  /** Frees the memory of the entries after {@code index}, whose payloads become unreadable. */
+  void releaseEntries(long index) {
+    for (long next = index + 1; next <= lastIndex; next++) {
+      getEntry(next).releasePayload();
+    }
+  }
+
+  /** Appends a copy of {@code entry}, which replaces any at its index or above. */
   void append(LogEntry entry) {
+    append(null, entry);
+  }
+
+  /** Like {@link #append(LogEntry)}, with {@code prefix} before the payload. */
+  void append(@Nullable WireWriter prefix, LogEntry entry) {
     if (entry.index() <= commitIndex) {
       throw new IllegalStateException(
           "group " + groupId + ": entry " + entry.index() + " would replace a committed entry");
     }
     if (entry.index() <= lastIndex) {
+      releaseEntries(entry.index() - 1);
       lastIndex = entry.index() - 1;
       durableIndex = Math.min(durableIndex, lastIndex);
       truncationCount++;
       configurations.removeIf(configuration -> configuration.position().index() > lastIndex);
     }
-    addEntry(entry);
-    store.append(groupId, entry);
+addEntry(store.append(groupId, prefix, entry));
     firstUnsyncedIndex = syncNeeded ? Math.min(firstUnsyncedIndex, entry.index()) : entry.index();
     syncNeeded = true;
   }
@@ -209,7 +225,7 @@ final class GroupLog {
 
   private void addEntry(LogEntry entry) {
     if (entry.kind() == CONFIGURATION) {
-      configurations.add(Configuration.read(new WireReader(entry.payload())));
+      configurations.add(Configuration.read(entry.openPayload()));
     }
     if (lastIndex - base.index() == slots.length) {
       Slot[] previousSlots = slots;
@@ -218,7 +234,7 @@ final class GroupLog {
         slots[getSlotIndex(slot.entry().index())] = slot;
       }
     }
-    long endOffset = getEndOffset(lastIndex) + entry.payload().length + ENTRY_OVERHEAD_BYTES;
+    long endOffset = getEndOffset(lastIndex) + entry.getPayload().limit() + ENTRY_OVERHEAD_BYTES;
     slots[getSlotIndex(++lastIndex)] = new Slot(entry, endOffset);
   }
 }

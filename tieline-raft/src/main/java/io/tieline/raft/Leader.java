@@ -1,4 +1,5 @@
 package io.tieline.raft;
+import java.nio.ByteBuffer;
 
 import io.tieline.raft.Configuration.Member;
 import io.tieline.raft.Message.Header;
@@ -57,10 +58,10 @@ final class Leader {
     log = group.log;
     if (!electedByJoinedMajority && log.getLastIndex() > 0) {
       // It precedes the configuration, so no voter joins with a log that lacks it.
-      byte[] payload =
+      ByteBuffer payload =
           Discontinuity.create(context.loop.getRandom(), group)
               .write(new WireWriter())
-              .toByteArray();
+              .toBuffer();
       log.append(
           new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.DISCONTINUITY, payload));
     }
@@ -140,7 +141,7 @@ final class Leader {
     new Configuration(position, members).write(payload);
     log.append(
         new LogEntry(
-            position.index(), position.term(), GroupLog.CONFIGURATION, payload.toByteArray()));
+            position.index(), position.term(), GroupLog.CONFIGURATION, payload.toBuffer()));
     replicators.forEach(replicator -> replicator.delayed = false);
     releaseEntries();
   }

@@ -151,7 +151,7 @@ final class MessageCodec {
                 writer
                     .writeVarLong(entry.term())
                     .writeByte(entry.kind())
-                    .writeBytes(entry.payload()));
+                    .writeVarLong(entry.getPayload().limit()).writeRaw(entry.getPayload()));
   }
 
   private static Append readAppend(WireReader input) {
@@ -167,8 +167,7 @@ final class MessageCodec {
           new LogEntry(
               previous.index() + number,
               input.readVarLong(),
-              input.readIndex(GroupLog.KIND_COUNT),
-              input.readBytes()));
+              input.readIndex(GroupLog.KIND_COUNT),input.readBuffer(input.readVarInt())));
     }
     return new Append(sendTimeNs, attempt, previous, commitIndex, replicatedIndex, entries);
   }

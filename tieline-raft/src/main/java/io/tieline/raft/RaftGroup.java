@@ -86,6 +86,7 @@ final class RaftGroup implements Replica {
     stepDown("the replica was removed");
     stopped = true;
     applier.getStateMachine().onRemoved();
+log.releaseEntries(log.getBaseIndex());
   }
 
   boolean isStopped() {
@@ -371,20 +372,16 @@ final class RaftGroup implements Replica {
 
   /** Like {@link #propose}, for an entry of any kind. */
   long proposeEntry(int kind, WireWriter header, ByteBuffer body) {
-    byte[] command =
-        new WireWriter(header.getLength() + body.limit())
-            .writeRaw(header.toBuffer())
-            .writeRaw(body)
-            .getArray();
-    if (command.length > MAX_COMMAND_BYTES) {
+    int length = header.getLength() + body.limit();
+    if (length > MAX_COMMAND_BYTES) {
       throw new IllegalArgumentException(
-          "command has " + command.length + " bytes; the limit is " + MAX_COMMAND_BYTES);
+          "command has " + length + " bytes; the limit is " + MAX_COMMAND_BYTES);
     }
     if (leader == null || !leader.isServing() || leader.transfer.isActive()) {
       return -1;
     }
-    log.append(new LogEntry(log.getLastIndex() + 1, getTerm(), kind, command));
-    context.pacer.requestRound(leader, command.length);
+    log.append(header, new LogEntry(log.getLastIndex() + 1, getTerm(), kind, body));
+    context.pacer.requestRound(leader, length);
     return log.getLastIndex();
   }
 

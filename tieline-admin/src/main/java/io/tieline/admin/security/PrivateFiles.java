@@ -1,4 +1,5 @@
 package io.tieline.admin.security;
+import java.nio.file.OpenOption;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -25,8 +26,9 @@ public final class PrivateFiles {
   private PrivateFiles() {}
 
   /** Opens {@code file} for writing. A new one has mode 0600, whatever the umask is. */
-  public static FileChannel openForWriting(Path file) throws IOException {
-    Set<StandardOpenOption> options = Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  public static FileChannel openForWriting(Path file, OpenOption... extraOptions) throws IOException {
+    Set<OpenOption> options = new HashSet<>(Set.of(extraOptions));
+options.addAll(Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     return hasPosixPermissions(file)
         ? FileChannel.open(
             file,

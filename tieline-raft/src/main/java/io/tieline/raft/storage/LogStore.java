@@ -1,4 +1,7 @@
 package io.tieline.raft.storage;
+import java.nio.ByteBuffer;
+import io.tieline.runtime.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 import java.util.List;
 
@@ -11,8 +14,13 @@ public interface LogStore {
   /** Reads the disk. Called once, before any other method. */
   List<RecoveredGroup> recover();
 
-  /** Appends an entry, which replaces any entry of the group at its index or above. */
-  void append(int groupId, LogEntry entry);
+  /**
+   * Appends a copy of {@code entry}, with {@code prefix} before its payload. It replaces any entry
+   * of the group at its index or above.
+   *
+   * @return the copy, whose payload the caller must release
+   */
+  LogEntry append(int groupId, @Nullable WireWriter prefix, LogEntry entry);
 
   /** Replaces the group's metadata: term, vote, tombstone. */
   void saveMetadata(int groupId, byte[] metadata);

@@ -12,27 +12,21 @@ import java.util.function.Consumer;
 
 /**
  * Group commit. Records collect in one batch while the other batch is on its way to the disk, and
- * each batch takes one fdatasync.
+ * each batch takes one fdatasync. A record is copied once, into the {@link LogBlock} from which it is written.
  */
 final class LogWriter {
-  private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
-  /** From a segment's size divided by this, copying a payload costs more than two system calls. */
-  private static final int ATTACHMENTS_PER_SEGMENT = 128;
 
   /** A reusable commit. The disk's thread owns it from its submission to its callback. */
   private static final class Batch implements Consumer<FileOperations> {
     final List<Runnable> callbacks = new ArrayList<>();
-    final CommitBuffer bytes;
+    final CommitBuffer bytes = new CommitBuffer();
     String fileName = "";
     long position;
     int headerOffset;
     long firstSyncNs;
 
-    Batch(Disk disk) {
-      bytes = new CommitBuffer(disk.getSegmentBytes() / ATTACHMENTS_PER_SEGMENT);
-    }
 
     @Override
     public void accept(FileOperations files) {
@@ -48,6 +42,14 @@ final class LogWriter {
   private final Consumer<WireWriter> checkpointWriter;
   private final Timer commitTimer;
   private final Runnable commitCallback = this::finishCommit;
+  private final BlockPool blocks;
+  private final WireWriter batchPrefix = new WireWriter();
+  private final byte[] padding;
+
+  /** The block that takes new records. The open batch continues in it at {@link #rangeOffset}. */
+  private LogBlock block;
+
+  private int rangeOffset;
   private Batch openBatch;
   private Batch submittedBatch;
   private boolean committing;
@@ -63,8 +65,11 @@ final class LogWriter {
     this.disk = disk;
     this.pool = pool;
     this.checkpointWriter = checkpointWriter;
-    openBatch = new Batch(disk);
-    submittedBatch = new Batch(disk);
+    openBatch = new Batch();
+    submittedBatch = new Batch();
+    blocks = new BlockPool(loop, disk);
+    block = blocks.acquireBlock(0);
+    padding = new byte[disk.getAlignmentBytes()];
     commitTimer = loop.createTimer(this::startCommit);
   }
 
@@ -76,32 +81,69 @@ final class LogWriter {
     FileOperations files = disk.getBlockingOperations();
     beginSegment(pool.addFirstSegment());
     closeBatch().accept(files);
-    submittedBatch.bytes.reset(MAX_RETAINED_BUFFER_BYTES);
+    submittedBatch.bytes.reset();
     files.syncDirectory();
   }
 
-  /** Returns the segment that holds the records of the latest {@link #getBuffer}. */
+  /** Returns the segment that holds the records of the latest {@link #startRecord}. */
   long getSegmentSequence() {
     return sequence;
   }
 
-  /** Returns the buffer to which the caller writes one record. */
-  CommitBuffer getBuffer() {
-    int length = openBatch.bytes.getLength();
+  /** Adds a record that has no payload. */
+  void addRecord(WireWriter record) {
+    startRecord(record, 0);
+  }
+
+  /**
+   * Adds a record's {@code header}, and returns the block at whose position the caller must put the
+   * {@code payloadBytes} that follow it.
+   */
+  LogBlock startRecord(WireWriter header, int payloadBytes) {
+    int length = getOpenLength();
     if (length == 0 && position >= rollPosition && pool.hasSpare()) {
       // The last batch usually fits in the remaining sixteenth; otherwise the file grows.
       rollPosition = disk.getSegmentBytes() - disk.getSegmentBytes() / 16;
       beginSegment(pool.takeSpare());
     } else if (length == 0) {
-      beginBatch();
+      openBatch.headerOffset = 0;
+      SegmentFormat.beginBatch(batchPrefix.reset(), salt);
+      putBytes(batchPrefix, header.getLength() + payloadBytes);
     } else if (length > MAX_UNSYNCED_BYTES) {
       scheduleCommit();
     }
-    return openBatch.bytes;
+    return putBytes(header, payloadBytes);
+  }
+
+  /** Copies {@code bytes} to a block that has room for {@code reservedBytes} after them. */
+  private LogBlock putBytes(WireWriter bytes, int reservedBytes) {
+    int neededBytes = bytes.getLength() + reservedBytes;
+    if (block.bytes.remaining() < neededBytes) {
+      closeRange();
+      LogBlock fullBlock = block;
+      block = blocks.acquireBlock(neededBytes);
+      rangeOffset = 0;
+      fullBlock.removeReference();
+    }
+    block.bytes.put(bytes.getArray(), 0, bytes.getLength());
+    return block;
+  }
+
+  private void closeRange() {
+    int endOffset = block.bytes.position();
+    if (endOffset > rangeOffset) {
+      block.bytes.put(padding, 0, blocks.alignLength(endOffset) - endOffset);
+      openBatch.bytes.addRange(block, rangeOffset);
+      rangeOffset = block.bytes.position();
+    }
+  }
+
+  private int getOpenLength() {
+    return openBatch.bytes.getLength() + block.bytes.position() - rangeOffset;
   }
 
   void sync(Runnable callback) {
-    Batch batch = committing && openBatch.bytes.getLength() == 0 ? submittedBatch : openBatch;
+    Batch batch = committing && getOpenLength() == 0 ? submittedBatch : openBatch;
     if (batch.callbacks.isEmpty()) {
       batch.firstSyncNs = loop.getNowNs();
     }
@@ -116,20 +158,19 @@ final class LogWriter {
 
   private void beginSegment(long nextSequence) {
     salt = loop.getRandom().nextLong();
-    SegmentFormat.writeHeader(openBatch.bytes.getWriter(), nextSequence, salt, sequence, position);
+    SegmentFormat.writeHeader(batchPrefix.reset(), nextSequence, salt, sequence, position);
     sequence = nextSequence;
     fileName = SegmentFormat.getName(sequence);
     position = 0;
-    beginBatch();
-    checkpointWriter.accept(openBatch.bytes.getWriter());
+    openBatch.headerOffset = batchPrefix.getLength();
+    SegmentFormat.beginBatch(batchPrefix, salt);
+    checkpointWriter.accept(batchPrefix);
+    putBytes(batchPrefix, 0);
   }
 
-  private void beginBatch() {
-    openBatch.headerOffset = openBatch.bytes.getLength();
-    SegmentFormat.beginBatch(openBatch.bytes.getWriter(), salt);
-  }
 
   private Batch closeBatch() {
+closeRange();
     Batch batch = openBatch;
     openBatch = submittedBatch;
     submittedBatch = batch;
@@ -162,8 +203,8 @@ final class LogWriter {
   private void finishCommit() {
     Batch batch = submittedBatch;
     committing = false;
-    batch.bytes.reset(MAX_RETAINED_BUFFER_BYTES);
-    if (!openBatch.callbacks.isEmpty() || openBatch.bytes.getLength() > MAX_UNSYNCED_BYTES) {
+    batch.bytes.reset();
+    if (!openBatch.callbacks.isEmpty() || getOpenLength() > MAX_UNSYNCED_BYTES) {
       scheduleCommit();
     }
     batch.callbacks.forEach(Runnable::run);

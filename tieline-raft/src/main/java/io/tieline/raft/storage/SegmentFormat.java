@@ -8,9 +8,13 @@ import io.tieline.runtime.wire.WireWriter;
  * recycled file held before are never read as a batch. {@link SegmentReader} is the inverse.
  */
 final class SegmentFormat {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final String NAME_PREFIX = "log-";
   static final int BATCH_HEADER_BYTES = 16;
+
+  /** One byte, repeated up to the alignment of a write. Version 1 has none. */
+  static final int PADDING = 0;
+
   static final int STATE_RECORD = 1;
   static final int ENTRY_RECORD = 2;
 
@@ -37,21 +41,18 @@ final class SegmentFormat {
   /** Fills in the length and checksum of the batch that extends to the end of {@code output}. */
   static void endBatch(CommitBuffer output, int batchOffset) {
     output
-        .getWriter()
         .setInt(batchOffset + Integer.BYTES, output.getLength() - batchOffset - BATCH_HEADER_BYTES);
-    output.getWriter().setInt(batchOffset, output.computeChecksum(batchOffset + Integer.BYTES));
+    output.setInt(batchOffset, output.computeChecksum(batchOffset + Integer.BYTES));
   }
 
   static void writeState(WireWriter output, int groupId, GroupState state) {
     state.write(output.writeByte(STATE_RECORD).writeInt(groupId));
   }
 
-  static void writeEntry(
-      CommitBuffer buffer, int groupId, long generation, long previousTerm, LogEntry entry) {
-    WireWriter output = buffer.getWriter();
+  static void writeEntryHeader(
+      WireWriter output, int groupId, long generation, long previousTerm, LogEntry entry, int payloadBytes) {
     output.writeByte(ENTRY_RECORD).writeInt(groupId).writeVarLong(generation);
     output.writeVarLong(previousTerm).writeVarLong(entry.index()).writeVarLong(entry.term());
-    output.writeByte(entry.kind()).writeVarLong(entry.payload().length);
-    buffer.addPayload(entry.payload());
+    output.writeByte(entry.kind()).writeVarLong(payloadBytes);
   }
 }

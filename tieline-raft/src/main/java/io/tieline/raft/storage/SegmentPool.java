@@ -1,4 +1,5 @@
 package io.tieline.raft.storage;
+import io.tieline.runtime.disk.AlignedBuffer;
 
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.Disk.JobQueue;
@@ -16,7 +17,7 @@ final class SegmentPool {
   /** The limit on released segments is half of those in use, but at least this. */
   private static final int MIN_KEPT_COUNT = 8;
 
-  private static final int ZERO_CHUNK_BYTES = 64 << 10;
+  private static final int ZERO_CHUNK_BYTES = 256 << 10;
 
   private final Disk disk;
 
@@ -95,11 +96,12 @@ final class SegmentPool {
         JobQueue.BACKGROUND, files -> files.deleteFile(SegmentFormat.getName(sequence)), () -> {});
   }
 
-  private static void writeZeros(FileOperations files, String name, int length) {
-    byte[] zeros = new byte[Math.min(length, ZERO_CHUNK_BYTES)];
-    for (int position = 0; position < length; position += zeros.length) {
-      files.writeFile(name, position, zeros, 0, zeros.length);
+  private void writeZeros(FileOperations files, String name, int length) {
+    AlignedBuffer zeros = disk.allocateBuffer(Math.min(length, ZERO_CHUNK_BYTES));
+    for (int position = 0; position < length; position += zeros.bytes().limit()) {
+      files.writeAligned(name, position, zeros.bytes());
     }
+    zeros.deallocator().run();
     files.syncFile(name);
   }
 }

@@ -1,4 +1,5 @@
 package io.tieline.raft.storage;
+import java.nio.ByteBuffer;
 
 import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.wire.MalformedDataException;
@@ -107,6 +108,9 @@ final class SegmentReader {
 
   private static void readRecord(WireReader input, RecordHandler handler) {
     int type = input.readByte();
+    if (type == SegmentFormat.PADDING) {
+return;
+}
     int groupId = input.readInt();
     switch (type) {
       case SegmentFormat.STATE_RECORD -> handler.onState(groupId, GroupState.read(input));
@@ -116,7 +120,7 @@ final class SegmentReader {
               input.readVarLong(),
               input.readVarLong(),
               new LogEntry(
-                  input.readVarLong(), input.readVarLong(), input.readByte(), input.readBytes()));
+                  input.readVarLong(), input.readVarLong(), input.readByte(), ByteBuffer.wrap(input.readBytes())));
       default -> throw new MalformedDataException("unknown record type " + type);
     }
   }

@@ -1,4 +1,6 @@
 package io.tieline.raft.storage;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.disk.Disk;
@@ -26,6 +28,7 @@ public final class WriteAheadLog implements LogStore {
   private final SegmentPool pool;
   private final LogWriter writer;
   private final Map<Integer, GroupIndex> groups = new Int2ObjectHashMap<>();
+  private final WireWriter record = new WireWriter();
   private long totalSnapshotBytes;
   private int unfinishedSnapshotCount;
 
@@ -49,7 +52,7 @@ public final class WriteAheadLog implements LogStore {
   }
 
   @Override
-  public void append(int groupId, LogEntry entry) {
+  public LogEntry append(int groupId, @Nullable WireWriter prefix, LogEntry entry) {
     GroupIndex group = getGroup(groupId);
     long previousTerm = group.getTerm(entry.index() - 1);
     if (previousTerm == GroupIndex.NO_TERM) {
@@ -61,9 +64,21 @@ public final class WriteAheadLog implements LogStore {
               + " follows neither an entry nor the snapshot at index "
               + group.getSnapshotIndex());
     }
-    SegmentFormat.writeEntry(
-        writer.getBuffer(), groupId, group.state.generation(), previousTerm, entry);
-    group.addEntry(entry, writer.getSegmentSequence());
+    ByteBuffer body = entry.getPayload();
+    int length = (prefix == null ? 0 : prefix.getLength()) + body.limit();
+    SegmentFormat.writeEntryHeader(
+        record.reset(), groupId, group.state.generation(), previousTerm, entry, length);
+    LogBlock block = writer.startRecord(record, length);
+    int offset = block.bytes.position();
+    if (prefix != null) {
+      block.bytes.put(prefix.getArray(), 0, prefix.getLength());
+    }
+    block.bytes.put(block.bytes.position(), body, 0, body.limit()).position(offset + length);
+    LogEntry stored =
+        new LogEntry(entry.index(), entry.term(), entry.kind(), block.bytes.slice(offset, length));
+    block.addEntry(stored);
+    group.addEntry(stored, writer.getSegmentSequence());
+    return stored;
   }
 
   @Override
@@ -137,7 +152,8 @@ public final class WriteAheadLog implements LogStore {
   private void saveState(int groupId, long generation, byte[] metadata) {
     GroupIndex group = getGroup(groupId);
     group.state = new GroupState(group.state.revision() + 1, generation, metadata);
-    SegmentFormat.writeState(writer.getBuffer().getWriter(), groupId, group.state);
+    SegmentFormat.writeState(record.reset(), groupId, group.state);
+writer.addRecord(record);
   }
 
   private void writeCheckpoint(WireWriter output) {

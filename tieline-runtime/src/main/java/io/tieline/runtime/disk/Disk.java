@@ -24,4 +24,10 @@ public interface Disk {
 
   /** Returns the size to which log segments are preallocated. */
   int getSegmentBytes();
+
+  /** Returns the alignment of {@link FileOperations#writeAligned}, a power of two. */
+  int getAlignmentBytes();
+
+  /** Returns zeroed memory with an aligned address. Any thread may call this method. */
+  AlignedBuffer allocateBuffer(int byteCount);
 }

@@ -1,4 +1,5 @@
 package io.tieline.runtime.disk;
+import java.nio.ByteBuffer;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,16 @@ public interface FileOperations {
 
   /** Writes a range of {@code data}, and creates the file if necessary. */
   void writeFile(String name, long position, byte[] data, int offset, int length);
+
+  /**
+   * Writes {@code data} from index 0 to its limit, bypassing the page cache if possible. Its address
+   * and limit, and {@code position}, must be multiples of {@link Disk#getAlignmentBytes}.
+   */
+  default void writeAligned(String name, long position, ByteBuffer data) {
+    byte[] copy = new byte[data.limit()];
+    data.get(0, copy);
+    writeFile(name, position, copy, 0, copy.length);
+  }
 
   /** Makes the file's content and length durable, but not its name. */
   void syncFile(String name);

@@ -1,4 +1,5 @@
 package io.tieline.server.disk;
+import com.sun.nio.file.ExtendedOpenOption;
 
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.runtime.disk.FileOperations;
@@ -23,11 +24,14 @@ final class DirectoryOperations implements FileOperations {
   private static final int MAX_UNSYNCED_BYTES = 4 << 20;
 
   private final Path directory;
+  private final boolean directIo;
   private @Nullable FileChannel openChannel;
   private String openName = "";
+  private boolean openedForDirectIo;
   private long unsyncedBytes;
 
-  DirectoryOperations(Path directory) {
+  DirectoryOperations(Path directory, boolean directIo) {
+this.directIo = directIo;
     this.directory = directory;
   }
 
@@ -65,7 +69,7 @@ final class DirectoryOperations implements FileOperations {
   @Override
   public void writeFile(String name, long position, byte[] data, int dataOffset, int length) {
     try {
-      FileChannel channel = openFile(name);
+      FileChannel channel = openFile(name, false);
       for (int offset = 0; offset < length; ) {
         if (unsyncedBytes >= MAX_UNSYNCED_BYTES) {
           syncFile(name);
@@ -84,10 +88,22 @@ final class DirectoryOperations implements FileOperations {
   }
 
   @Override
+  public void writeAligned(String name, long position, ByteBuffer data) {
+    try {
+      FileChannel channel = openFile(name, directIo);
+      for (data.rewind(); data.hasRemaining(); ) {
+        channel.write(data, position + data.position());
+      }
+    } catch (IOException exception) {
+      throw createFailure("write", name, exception);
+    }
+  }
+
+  @Override
   public void syncFile(String name) {
     try {
       SyncDelay.waitForDelay();
-      openFile(name).force(false);
+      openFile(name, openedForDirectIo).force(false);
       unsyncedBytes = 0;
     } catch (IOException exception) {
       throw createFailure("sync", name, exception);
@@ -132,10 +148,12 @@ final class DirectoryOperations implements FileOperations {
     }
   }
 
-  private FileChannel openFile(String name) throws IOException {
-    if (openChannel == null || !openName.equals(name)) {
+  private FileChannel openFile(String name, boolean direct) throws IOException {
+    if (openChannel == null || !openName.equals(name) || openedForDirectIo != direct) {
       closeFile();
-      openChannel = PrivateFiles.openForWriting(directory.resolve(name));
+      Path file = directory.resolve(name);
+openChannel = direct ? PrivateFiles.openForWriting(file, ExtendedOpenOption.DIRECT) : PrivateFiles.openForWriting(file);
+openedForDirectIo = direct;
       openName = name;
     }
     return openChannel;

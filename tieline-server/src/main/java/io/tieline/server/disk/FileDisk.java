@@ -1,4 +1,10 @@
 package io.tieline.server.disk;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.tieline.runtime.disk.AlignedBuffer;
+import java.nio.ByteBuffer;
+import java.lang.ref.Cleaner;
+import java.lang.foreign.Arena;
 
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.runtime.disk.Disk;
@@ -23,6 +29,10 @@ import java.util.function.Consumer;
  */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final int SEGMENT_BYTES = 16 << 20;
+  private static final int ALIGNMENT_BYTES = 4096;
+  private static final String PROBE_FILE = "direct-io.tmp";
+  private static final Cleaner CLEANER = Cleaner.create();
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
   /** Closing any descriptor of a file releases the process's lock, so it is opened only once. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -32,6 +42,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Path directory;
   private final Executor loop;
   private final FileChannel lockChannel;
+  private final boolean directIo;
   private final DirectoryOperations blockingOperations;
   private final List<Worker> workers;
   private volatile boolean stopped;
@@ -48,7 +59,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.loop = loop;
     PrivateFiles.restrictDirectory(this.directory);
     lockChannel = lockDirectory(this.directory);
-    blockingOperations = new DirectoryOperations(this.directory);
+    directIo = probeDirectIo();
+    blockingOperations = new DirectoryOperations(this.directory, directIo);
     workers = List.of(createWorker("tieline-log"), createWorker("tieline-snapshot"));
   }
 
@@ -68,6 +80,35 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public int getSegmentBytes() {
     return SEGMENT_BYTES;
+  }
+
+  @Override
+  public int getAlignmentBytes() {
+    return ALIGNMENT_BYTES;
+  }
+
+  /** The memory is also freed once the buffer is unreachable. */
+  @Override
+  public AlignedBuffer allocateBuffer(int byteCount) {
+    Arena arena = Arena.ofShared();
+    ByteBuffer bytes = arena.allocate(byteCount, ALIGNMENT_BYTES).asByteBuffer();
+    return new AlignedBuffer(bytes, CLEANER.register(bytes, arena::close)::clean);
+  }
+
+  /** Some file systems refuse direct I/O only at the first write, or need a larger alignment. */
+  private boolean probeDirectIo() {
+    DirectoryOperations files = new DirectoryOperations(directory, true);
+    AlignedBuffer zeros = allocateBuffer(ALIGNMENT_BYTES);
+    try {
+      files.writeAligned(PROBE_FILE, 0, zeros.bytes());
+      return true;
+    } catch (StorageException | UnsupportedOperationException exception) {
+      LOGGER.info("writing the log through the page cache, because {} refuses direct I/O", directory);
+      return false;
+    } finally {
+      zeros.deallocator().run();
+      files.deleteFile(PROBE_FILE);
+    }
   }
 
   /** Waits for the running jobs, drops the queued ones and releases the lock. */
@@ -109,7 +150,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     // Each producer of jobs bounds its own: one commit, one spare, one write per file.
     return new Worker(
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory()),
-        new DirectoryOperations(directory));
+        new DirectoryOperations(directory, directIo));
   }
 
   private static void createDurably(Path directory) throws IOException {
@@ -120,7 +161,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       }
       createDurably(parent);
       Files.createDirectories(directory);
-      new DirectoryOperations(parent).syncDirectory();
+      new DirectoryOperations(parent, false).syncDirectory();
     }
   }
 

@@ -1,4 +1,7 @@
 package io.tieline.testkit.runtime;
+import io.tieline.runtime.disk.AlignedBuffer;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.FileOperations;
@@ -53,6 +56,17 @@ public final class SimulatedDisk {
       @Override
       public int getSegmentBytes() {
         return segmentBytes;
+      }
+
+      @Override
+      public int getAlignmentBytes() {
+        return Long.BYTES;
+      }
+
+      @Override
+      public AlignedBuffer allocateBuffer(int byteCount) {
+        byte[] bytes = new byte[byteCount];
+        return new AlignedBuffer(ByteBuffer.wrap(bytes), () -> Arrays.fill(bytes, (byte) -1));
       }
     };
   }

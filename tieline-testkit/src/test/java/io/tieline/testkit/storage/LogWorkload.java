@@ -1,4 +1,5 @@
 package io.tieline.testkit.storage;
+import java.nio.ByteBuffer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -89,7 +90,7 @@ final class LogWorkload {
     for (LogEntry entry : recovered.entries()) {
       EntryId id = new EntryId(entry.index(), entry.term());
       assertThat(predecessors.get(id)).isEqualTo(position);
-      assertThat(entry.payload()).isEqualTo(createPayload(id));
+      assertThat(entry.openPayload().getArray()).isEqualTo(createPayload(id));
       position = id;
     }
     long metadata =
@@ -120,7 +121,7 @@ final class LogWorkload {
     EntryId id = new EntryId(lastEntry.index() + 1, term);
     predecessors.put(id, lastEntry);
     setLastEntry(id);
-    store.append(groupId, new LogEntry(id.index(), term, 1, createPayload(id)));
+    store.append(groupId, null, new LogEntry(id.index(), term, 1, ByteBuffer.wrap(createPayload(id)))).releasePayload();
   }
 
   private EntryId findUncommittedAncestor() {

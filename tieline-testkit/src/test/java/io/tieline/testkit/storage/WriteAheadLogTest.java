@@ -63,7 +63,7 @@ class WriteAheadLogTest {
 
     void commitEntries(int groupId, long firstIndex, long lastIndex) {
       for (long index = firstIndex; index <= lastIndex; index++) {
-        log.append(groupId, new LogEntry(index, 1, 0, new byte[100]));
+        log.append(groupId, null, new LogEntry(index, 1, 0, ByteBuffer.wrap(new byte[100])));
         log.sync(() -> {});
         world.runFor(SETTLE_NS);
         if (log.needsSnapshot(groupId)) {
@@ -170,11 +170,11 @@ class WriteAheadLogTest {
       ByteBuffer content =
           ByteBuffer.wrap(Objects.requireNonNull(image.get(name)).clone())
               .order(ByteOrder.LITTLE_ENDIAN);
-      changedImage.put(name, updateChecksum(content.putInt(8, 2), 4, 16 + content.getInt(12)));
+      changedImage.put(name, updateChecksum(content.putInt(8, 3), 4, 16 + content.getInt(12)));
       machine.disk.restoreImage(changedImage);
       assertThatThrownBy(machine::restart)
           .isInstanceOf(StorageException.class)
-          .hasMessageContaining(name + " has format version 2");
+          .hasMessageContaining(name + " has format version 3");
       assertThat(machine.stopAndCaptureImage()).usingRecursiveComparison().isEqualTo(changedImage);
     }
   }
@@ -187,7 +187,7 @@ class WriteAheadLogTest {
     machine.world.runFor(SETTLE_NS);
     machine.log.saveMetadata(1, new byte[3]);
     IntStream.rangeClosed(1, 6)
-        .forEach(index -> machine.log.append(1, new LogEntry(index, index / 2, 0, new byte[2])));
+        .forEach(index -> machine.log.append(1, null, new LogEntry(index, index / 2, 0, ByteBuffer.wrap(new byte[2]))));
     machine.log.saveSnapshot(1, new Snapshot(2, 1, new byte[2], 2), () -> {});
     machine.world.runFor(SETTLE_NS);
     Map<String, byte[]> image = machine.stopAndCaptureImage();
