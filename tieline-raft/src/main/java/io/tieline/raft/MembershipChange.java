@@ -116,7 +116,8 @@ final class MembershipChange {
     for (Replicator candidate : leader.getReplicators()) {
       List<Member> members;
       boolean targeted = target.contains(candidate.name);
-      if (targeted && !candidate.voter && candidate.isCaughtUp()) {
+      // A former member that restarts without the entry that added it again deletes its log.
+      if (targeted && !candidate.voter && candidate.isCaughtUp() && candidate.matchIndex >= current.position().index()) {
         members = withRole(current, candidate.name, MemberRole.VOTER);
       } else if (!targeted
           && candidate.voter
