@@ -106,14 +106,15 @@ final class MessageCodec {
         input.readVarLong());
   }
 
-  static Message readMessage(WireReader input) {
+  /** The entries of an append refer to the next bytes of {@code payloads}, without a copy. */
+  static Message readMessage(WireReader input, WireReader payloads) {
     int type = input.readByte();
     return switch (type) {
       case VOTE_REQUEST ->
           new VoteRequest(input.readBoolean(), LogPosition.read(input), input.readVarInt());
       case VOTE_RESPONSE ->
           new VoteResponse(input.readLong(), input.readBoolean(), input.readBoolean());
-      case APPEND -> readAppend(input);
+      case APPEND -> readAppend(input, payloads);
       case APPEND_ACCEPTED ->
           new AppendAccepted(input.readLong(), input.readLong(), input.readVarLong());
       case APPEND_REJECTED ->
@@ -151,10 +152,10 @@ final class MessageCodec {
                 writer
                     .writeVarLong(entry.term())
                     .writeByte(entry.kind())
-                    .writeVarLong(entry.getPayload().limit()).writeRaw(entry.getPayload()));
+                    .writeVarLong(entry.getPayload().limit()));
   }
 
-  private static Append readAppend(WireReader input) {
+  private static Append readAppend(WireReader input, WireReader payloads) {
     long sendTimeNs = input.readLong();
     long attempt = input.readVarLong();
     LogPosition previous = LogPosition.read(input);
@@ -167,7 +168,7 @@ final class MessageCodec {
           new LogEntry(
               previous.index() + number,
               input.readVarLong(),
-              input.readIndex(GroupLog.KIND_COUNT),input.readBuffer(input.readVarInt())));
+              input.readIndex(GroupLog.KIND_COUNT),payloads.readBuffer(input.readVarInt())));
     }
     return new Append(sendTimeNs, attempt, previous, commitIndex, replicatedIndex, entries);
   }

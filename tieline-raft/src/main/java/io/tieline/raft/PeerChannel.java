@@ -1,4 +1,7 @@
 package io.tieline.raft;
+import io.tieline.raft.storage.LogEntry;
+import io.tieline.raft.storage.LogBlock;
+import java.nio.ByteBuffer;
 
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Message.Header;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * converge on one connection, because the node with the greater name follows the other's selection.
  */
 final class PeerChannel {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final long DIAL_INTERVAL_NS = 100_000_000;
   private static final long SILENCE_TIMEOUT_NS = 200_000_000;
   private static final long UNSELECTED_IDLE_TIMEOUT_NS = 3_000_000_000L;
@@ -51,6 +54,12 @@ final class PeerChannel {
   private final PeerClock peerClock;
   private final List<Session> sessions = new ArrayList<>();
   private WireWriter frame = new WireWriter();
+
+  /** The entries' payloads follow the frame's messages, and are sent from the log's blocks. */
+  private final List<ByteBuffer> payloads = new ArrayList<>();
+
+  private final List<LogBlock> payloadBlocks = new ArrayList<>();
+  private int payloadBytes;
   private @Nullable Session selected;
   private long nextDialNs;
   private long firstUnansweredNs = Long.MAX_VALUE;
@@ -101,25 +110,46 @@ final class PeerChannel {
     }
     if (frame.getLength() == 0) {
       frame
-          .writeByte(FORMAT_VERSION)
+          .writeByte(FORMAT_VERSION).writeInt(0)
           .writeVarLong(clock.getAllowanceNs() / 1_000_000)
           .writeBoolean(network.isDiskSlow())
           .writeSignedVarLong(network.getLoop().getWallClockMs());
       network.requestFlush(this);
     }
     MessageCodec.write(frame, header, message);
-    if (frame.getLength() >= network.getLoop().varyConstant(FULL_FRAME_BYTES, 64, 2000)) {
+    if (message instanceof Message.Append append) {
+      append.entries().forEach(this::addPayload);
+    }
+    if (frame.getLength() + payloadBytes >= network.getLoop().varyConstant(FULL_FRAME_BYTES, 64, 2000)) {
       flush();
     }
   }
 
+  private void addPayload(LogEntry entry) {
+    payloads.add(entry.getPayload());
+    payloadBytes += entry.getPayload().limit();
+    LogBlock block = entry.getBlock();
+    if (block != null && !payloadBlocks.contains(block)) {
+      block.addReference();
+      payloadBlocks.add(block);
+    }
+  }
+
   void flush() {
+    List<LogBlock> blocks = List.copyOf(payloadBlocks);
+    Runnable releaser = () -> blocks.forEach(LogBlock::removeReference);
     if (frame.getLength() > 0
         && selected != null
         && selected.connection.getQueuedBytes() < MAX_QUEUE_BYTES) {
-      selected.connection.send(frame);
+      frame.setInt(Byte.BYTES, payloadBytes);
+      selected.connection.send(frame, payloads, releaser);
+    } else {
+      releaser.run();
     }
     frame.reset();
+    payloads.clear();
+    payloadBlocks.clear();
+    payloadBytes = 0;
   }
 
   ConnectionListener accept(Connection connection) {
@@ -203,6 +233,7 @@ final class PeerChannel {
     @Override
     public void onFrame(Connection source, WireReader input) {
       GroupMetadata.requireVersion("replication frame", input.readByte(), FORMAT_VERSION);
+      int payloadLength = input.readInt();
       allowanceNs = input.readVarInt() * 1_000_000L;
       diskSlow = input.readBoolean();
       peerClock.recordSample(input.readSignedVarLong());
@@ -214,9 +245,10 @@ final class PeerChannel {
               || name.compareTo(network.getNodeName()) < 0)) {
         select(this);
       }
-      while (input.hasRemaining()) {
-        Header header = MessageCodec.readHeader(input);
-        network.getListener().onMessage(PeerChannel.this, header, MessageCodec.readMessage(input));
+      WireReader messages = new WireReader(input.readBuffer((long) input.getRemaining() - payloadLength));
+      while (messages.hasRemaining()) {
+        Header header = MessageCodec.readHeader(messages);
+        network.getListener().onMessage(PeerChannel.this, header, MessageCodec.readMessage(messages, input));
       }
     }
 

@@ -1,4 +1,6 @@
 package io.tieline.runtime;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireWriter;
@@ -13,6 +15,18 @@ public interface Connection {
    * onOpen} wait for it; frames sent after the close are dropped.
    */
   void send(WireWriter frame);
+
+  /**
+   * Queues one frame that consists of a copy of {@code head}, and of {@code payloads}, each from
+   * index 0 to its limit. Their bytes must not change until {@code releaser} runs, which happens
+   * exactly once, possibly during this call.
+   */
+  default void send(WireWriter head, List<ByteBuffer> payloads, Runnable releaser) {
+    WireWriter frame = new WireWriter().writeRaw(head.toBuffer());
+    payloads.forEach(frame::writeRaw);
+    releaser.run();
+    send(frame);
+  }
 
   /**
    * Returns the bytes that the operating system has not yet accepted. Senders use it to bound their

@@ -27,10 +27,7 @@ abstract class AbstractConnection implements Connection {
 
   @Override
   public final void send(WireWriter frame) {
-    if (frame.getLength() > MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(
-          "frame has " + frame.getLength() + " bytes; the limit is " + MAX_FRAME_BYTES);
-    }
+checkFrameLength(frame.getLength());
     if (!closed) {
       enqueueFrame(frame);
     }
@@ -41,6 +38,13 @@ abstract class AbstractConnection implements Connection {
     if (!closed) {
       closed = true;
       disconnect();
+    }
+  }
+
+  static void checkFrameLength(int length) {
+    if (length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "frame has " + length + " bytes; the limit is " + MAX_FRAME_BYTES);
     }
   }
 

@@ -1,25 +1,50 @@
 package io.tieline.transport;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
-/** The arrays into which one event loop receives frames. */
+/** The off-heap buffers into which one event loop receives frames. */
 final class FrameBufferPool {
-  private static final int MIN_BUFFER_BYTES = 4 << 10;
+  private static final int READ_BUFFER_BYTES = 128 << 10;
+
+  /** Netty's allocator serves larger sizes from the operating system, with a fault per page. */
+  private static final int MAX_SMALL_BYTES = 128 << 10;
+
   private static final int MAX_FREE_COUNT = 6;
 
-  private final ArrayDeque<byte[]> freeBuffers = new ArrayDeque<>();
+  /** Every plain socket reads into this buffer, unless it is in the middle of a long frame. */
+  final ByteBuf readBuffer = Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(READ_BUFFER_BYTES));
 
-  /** Returns an array of at least {@code length} bytes; the latest released, if it is that long. */
-  byte[] acquireBuffer(int length) {
-    byte[] buffer = freeBuffers.poll();
-    return buffer != null && buffer.length >= length
-        ? buffer
-        : new byte[Integer.highestOneBit(Math.max(length, MIN_BUFFER_BYTES) - 1) << 1];
+  private final ArrayDeque<ByteBuf> freeBuffers = new ArrayDeque<>();
+
+  /** Returns an empty buffer with a capacity of at least {@code length}. */
+  ByteBuf acquireBuffer(int length) {
+    if (length <= MAX_SMALL_BYTES) {
+      return ByteBufAllocator.DEFAULT.directBuffer(length);
+    }
+    ByteBuf buffer = freeBuffers.poll();
+    if (buffer != null && buffer.capacity() >= length) {
+      return buffer.clear();
+    }
+    if (buffer != null) {
+      buffer.release();
+    }
+    return Unpooled.directBuffer(Integer.highestOneBit(length - 1) << 1);
   }
 
-  void releaseBuffer(byte[] buffer) {
-    if (freeBuffers.size() < MAX_FREE_COUNT) {
+  void releaseBuffer(ByteBuf buffer) {
+    if (buffer.capacity() > MAX_SMALL_BYTES && freeBuffers.size() < MAX_FREE_COUNT) {
       freeBuffers.push(buffer);
+    } else {
+      buffer.release();
     }
+  }
+
+  void close() {
+    freeBuffers.forEach(ByteBuf::release);
+    freeBuffers.clear();
   }
 }

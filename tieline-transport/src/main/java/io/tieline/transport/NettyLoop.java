@@ -72,6 +72,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     this.options = options;
     group = NettyTransport.createGroup("tieline-loop", 1);
     thread = group.next();
+    group.terminationFuture().addListener(result -> frameBuffers.close());
     socketFactory = new SocketFactory(this, group, timers);
     handshakePolicy = new HandshakePolicy(options, clientConnections);
   }

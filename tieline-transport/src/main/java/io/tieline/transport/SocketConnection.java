@@ -1,4 +1,6 @@
 package io.tieline.transport;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -132,7 +134,28 @@ final class SocketConnection extends AbstractConnection {
 
   @Override
   void enqueueFrame(WireWriter frame) {
-    encoder.appendFrame(frame, findWritableSocket());
+    encoder.startFrame(frame, frame.getLength(), findWritableSocket());
+    requestFlush();
+  }
+
+  @Override
+  public void send(WireWriter head, List<ByteBuffer> payloads, Runnable releaser) {
+    Channel socket = findWritableSocket();
+    if (socket == null || isClosed()) {
+      super.send(head, payloads, releaser);
+      return;
+    }
+    int length = head.getLength();
+    for (ByteBuffer payload : payloads) {
+      length += payload.limit();
+    }
+    checkFrameLength(length);
+    encoder.startFrame(head, length, socket);
+    encoder.appendPayloads(payloads, socket, releaser);
+    requestFlush();
+  }
+
+  private void requestFlush() {
     updateBufferedBytes();
     if (!flushRequested) {
       flushRequested = true;

@@ -35,6 +35,21 @@ class MembershipTest extends ThreeVoterFixture {
   }
 
   @Test
+  void returningMemberVotesOnlyOnceItsReturnIsDurable() {
+    changeVoters(List.of("a", "b", "d"));
+    cluster.waitUntil("the removal of c", c.machines::isEmpty);
+    // Slow commits make the snapshot older than the entry that names c.
+    List.of(a, b).forEach(node -> node.disk.setSyncLatency(SECOND / 40, SECOND / 40));
+    a.getMachine(GROUP).replica.changeVoters(VOTERS);
+    cluster.waitUntil(
+        "a snapshot on c", () -> !c.machines.isEmpty() && c.getStatus(GROUP).lastIndex() > 0);
+    c.disk.stallSyncs(2 * SECOND);
+    cluster.world.runFor(SECOND);
+    assertThat(a.getStatus(GROUP).learners()).containsExactly("c");
+    cluster.waitForReplication(GROUP, VOTERS);
+  }
+
+  @Test
   void oldDiskAndRemovedReplicasReviveNoSecondGroup() {
     Map<String, byte[]> image = a.disk.captureImage();
     c.kill();
