@@ -105,9 +105,6 @@ final class Follower {
       appendUnanswered = true;
     } else if (log.containsEntry(previous.index(), previous.term())) {
       appendEntries(append);
-      if (!append.entries().isEmpty()) {
-        group.context.syncGate.recordEntries(peer);
-      }
       appendUnanswered = true;
     } else {
       long hintIndex = Math.max(log.findLastPossibleMatch(previous), log.getCommitIndex());

@@ -22,7 +22,6 @@ final class HostContext {
   final TimeoutClock clock;
   final PeerNetwork network;
   final RoundPacer pacer;
-  final SyncGate syncGate;
   final NodeHealth health = new NodeHealth();
 
   final CheckpointWriter checkpoints = new CheckpointWriter();
@@ -46,7 +45,6 @@ final class HostContext {
     this.limits = limits;
     clock = new TimeoutClock(loop);
     pacer = new RoundPacer(loop);
-    syncGate = new SyncGate(loop, pacer);
     cycleTimer = loop.createTimer(this::runCycle);
     replays = new ReplayScheduler(loop);
     network = new PeerNetwork(loop, clock, nodeName, resolver, listener, this::scheduleCycle);

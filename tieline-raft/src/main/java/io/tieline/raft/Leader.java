@@ -41,10 +41,6 @@ final class Leader {
   private boolean serving;
   private long releasedIndex;
 
-  /** The last index of the round whose commit is being timed, or 0. */
-  private long timedIndex;
-
-  private long timedRoundNs;
   private long proofNs = Replica.NO_TIME;
 
   /** A confirmed time that becomes the proof once {@link #pendingProofIndex} is applied. */
@@ -150,10 +146,6 @@ final class Leader {
   void releaseEntries() {
     releasedIndex = log.getLastIndex();
     selector.onRound();
-    if (timedIndex == 0 && serving && releasedIndex > log.getCommitIndex()) {
-      timedIndex = releasedIndex;
-      timedRoundNs = context.loop.getNowNs();
-    }
     group.requestCycle();
   }
 
@@ -221,10 +213,6 @@ final class Leader {
       if (log.getCommitIndex() < configurationIndex && configurationIndex <= agreedIndex) {
         // A member passes the join barrier only when it learns of this commit.
         replicators.forEach(Replicator::requestHeartbeat);
-      }
-      if (timedIndex != 0 && agreedIndex >= timedIndex) {
-        context.pacer.recordCommitTime(context.loop.getNowNs() - timedRoundNs);
-        timedIndex = 0;
       }
       group.commitUpTo(agreedIndex);
     }

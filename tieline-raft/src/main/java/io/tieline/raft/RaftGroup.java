@@ -178,7 +178,7 @@ log.releaseEntries(log.getBaseIndex());
       follower.sendAcknowledgement();
     }
     long dueIndex = leader == null ? log.getLastIndex() : leader.getReleasedIndex();
-    if (dueIndex > log.getSyncRequestIndex() && context.syncGate.admitSync(this)) {
+    if (dueIndex > log.getSyncRequestIndex()) {
       log.syncNewEntries(syncListener);
     }
     boolean applied = applier.processCommittedEntries();

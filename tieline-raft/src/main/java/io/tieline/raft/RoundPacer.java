@@ -1,4 +1,5 @@
 package io.tieline.raft;
+import static io.tieline.runtime.EventLoop.ROUND_PERIOD_NS;
 
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
@@ -8,22 +9,9 @@ import java.util.List;
 
 /**
  * Gathers the proposals of all groups that a node leads into rounds. A round costs four frames and
- * three syncs whatever it holds, so a busy node starts one per period. An idle node starts one at
- * once.
- *
- * <p>The period is twice the recent commit time, within bounds. Slow commits mean that the machines
- * are short of CPU or that frames and syncs are expensive, and fewer rounds relieve both.
+ * three syncs whatever it holds, so a node starts at most one per period. The first proposal of a period starts it at once, together with all that was read in the same cycle.
  */
 final class RoundPacer {
-  /** See journal/round-pacing.md for the CPU and latency at other periods. */
-  private static final long MIN_PERIOD_NS = 10_000_000;
-
-  private static final long MAX_PERIOD_NS = 25_000_000;
-  private static final long PERIOD_STEP_NS = 5_000_000;
-
-  /** The inverse weight of the newest commit time in the moving average. */
-  private static final int SMOOTHING_ROUND_COUNT = 32;
-
   /** A round this large is worth its fixed cost, so it does not wait. */
   private static final int FULL_ROUND_BYTES = 512 << 10;
 
@@ -32,7 +20,6 @@ final class RoundPacer {
   private final List<Leader> waitingLeaders = new ArrayList<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private long waitingBytes;
-  private long meanCommitNs;
   private long lastRoundNs = Long.MIN_VALUE / 2;
   private long lastTaskNs = Long.MIN_VALUE / 2;
 
@@ -48,34 +35,24 @@ final class RoundPacer {
     }
     waitingBytes += byteCount;
     scheduleRound(
-        waitingBytes >= loop.varyConstant(FULL_ROUND_BYTES, 32, 512) || isIdleSince(lastRoundNs));
+        waitingBytes >= loop.varyConstant(FULL_ROUND_BYTES, 32, 512) || isInEarlierPeriod(lastRoundNs));
   }
 
   /** See {@link Replica#runBeforeNextRound}. Tasks that propose nothing are paced as well. */
   void runBeforeNextRound(Runnable task) {
     tasks.add(task);
-    scheduleRound(isIdleSince(lastRoundNs) && isIdleSince(lastTaskNs));
+    scheduleRound(isInEarlierPeriod(lastRoundNs) && isInEarlierPeriod(lastTaskNs));
   }
 
-  /** Takes the time from the start of a round to its commit. One long stall has little weight. */
-  void recordCommitTime(long durationNs) {
-    meanCommitNs +=
-        (Math.min(durationNs, 2 * MAX_PERIOD_NS) - meanCommitNs) / SMOOTHING_ROUND_COUNT;
-  }
 
-  long getPeriodNs() {
-    return Math.clamp(
-        2 * meanCommitNs / PERIOD_STEP_NS * PERIOD_STEP_NS, MIN_PERIOD_NS, MAX_PERIOD_NS);
-  }
 
-  private boolean isIdleSince(long timeNs) {
-    return loop.getNowNs() - timeNs >= 2 * getPeriodNs();
+  private boolean isInEarlierPeriod(long timeNs) {
+    return timeNs / ROUND_PERIOD_NS < loop.getNowNs() / ROUND_PERIOD_NS;
   }
 
   private void scheduleRound(boolean immediate) {
     long nowNs = loop.getNowNs();
-    long periodNs = getPeriodNs();
-    timer.scheduleBy(immediate ? nowNs : (nowNs / periodNs + 1) * periodNs);
+    timer.scheduleBy(immediate ? nowNs : (nowNs / ROUND_PERIOD_NS + 1) * ROUND_PERIOD_NS);
   }
 
   private void startRound() {

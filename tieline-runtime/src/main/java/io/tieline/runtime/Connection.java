@@ -44,6 +44,12 @@ public interface Connection {
     }
   }
 
+  /**
+   * States that incoming frames would wait for the next round anyway. A busy loop then reads them
+   * at the multiples of {@link EventLoop#ROUND_PERIOD_NS}, and does not wake up for them.
+   */
+  default void allowDeferredReads() {}
+
   /** Returns who is at the other end. Valid from {@code onOpen}. */
   Peer getPeer();
 

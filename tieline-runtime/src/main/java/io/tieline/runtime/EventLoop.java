@@ -9,6 +9,12 @@ import java.util.random.RandomGenerator;
  */
 public interface EventLoop {
   /**
+   * Periodic work is due at the multiples of this time, so that it shares one wake-up. See
+   * journal/round-pacing.md for the CPU and latency at other periods.
+   */
+  long ROUND_PERIOD_NS = 10_000_000;
+
+  /**
    * Returns the monotonic time, which is positive and constant during a callback. It was read after
    * the callback's frame arrived and before anything that the callback sends; the process may have
    * been paused since.

@@ -88,6 +88,13 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     connection.updateBufferedBytes();
   }
 
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (isActive()) {
+      connection.onReadComplete();
+    }
+  }
+
   private boolean isActive() {
     return !connection.isClosed() && !detached;
   }

@@ -1,4 +1,10 @@
 package io.tieline.transport;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoHandler;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -55,22 +61,21 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private final SocketFactory socketFactory;
   private final HandshakePolicy handshakePolicy;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private final TimerQueue timers = new TimerQueue(this::requestCycle);
+  private final TimerQueue timers = new TimerQueue();
   private final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
   private final ArrayDeque<SocketConnection> unflushedConnections = new ArrayDeque<>();
-  private final Runnable cycleTask = this::runCycle;
   private volatile @Nullable Endpoint ownEndpoint;
   private volatile boolean stopped;
   private final ClientConnections clientConnections = new ClientConnections(this);
-  private @Nullable ScheduledFuture<?> wakeUp;
-  private long wakeUpNs = Long.MAX_VALUE;
-  private boolean cyclePending;
   private long nowNs = readClockNs();
   private final FrameBufferPool frameBuffers = new FrameBufferPool();
 
+  @SuppressWarnings("NullAway.Init") // The constructor of the group calls createIoHandler.
+  private DeferredSockets deferredSockets;
+
   public NettyLoop(TransportOptions options) {
     this.options = options;
-    group = NettyTransport.createGroup("tieline-loop", 1);
+    group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("tieline-loop", true), this::createIoHandler);
     thread = group.next();
     group.terminationFuture().addListener(result -> frameBuffers.close());
     socketFactory = new SocketFactory(this, group, timers);
@@ -254,13 +259,16 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     return options;
   }
 
+  DeferredSockets getDeferredSockets() {
+return deferredSockets;
+}
+
   FrameBufferPool getFrameBuffers() {
     return frameBuffers;
   }
 
   void requestFlush(SocketConnection connection) {
     unflushedConnections.add(connection);
-    requestCycle(0);
   }
 
   /**
@@ -280,39 +288,19 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     }
   }
 
-  private void requestCycle(long deadlineNs) {
-    if (cyclePending || stopped) {
-      return;
-    }
-    if (deadlineNs <= nowNs) {
-      cyclePending = true;
-      thread.execute(cycleTask);
-    } else if (deadlineNs < wakeUpNs) {
-      scheduleWakeUp(deadlineNs);
-    }
+
+
+  private IoHandler createIoHandler(ThreadAwareExecutor executor) {
+    IoHandlerFactory factory = NettyTransport.createHandlerFactory();
+    IoHandler sockets = factory.newHandler(executor);
+    deferredSockets =
+        new DeferredSockets(sockets, Epoll.isAvailable() ? factory.newHandler(executor) : null);
+    return new LoopIoHandler(sockets, deferredSockets, this::runCycle);
   }
 
-  private void scheduleWakeUp(long deadlineNs) {
-    if (wakeUp != null) {
-      wakeUp.cancel(false);
-    }
-    wakeUpNs = deadlineNs;
-    long delayNs = deadlineNs - readClockNs() + Math.floorMod(-deadlineNs, TIMER_RESOLUTION_NS);
-    wakeUp =
-        thread.schedule(
-            () -> {
-              wakeUp = null;
-              wakeUpNs = Long.MAX_VALUE;
-              if (!cyclePending) {
-                runCycle();
-              }
-            },
-            Math.max(1, delayNs),
-            TimeUnit.NANOSECONDS);
-  }
-
-  private void runCycle() {
-    cyclePending = true;
+  /** Returns when the next cycle is due. */
+  private long runCycle() {
+    deferredSockets.pollSockets(readClockNs());
     long startNs = readClockNs();
     nowNs = startNs;
     Runnable task;
@@ -324,11 +312,10 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     while (!stopped && !unflushedConnections.isEmpty()) {
       unflushedConnections.remove().flush();
     }
-    cyclePending = false;
-    long deadlineNs = timers.getFirstDeadlineNs();
-    // A later deadline moves the wake-up too: most rounds cancel the timer of their sync gate.
-    if (!stopped && deadlineNs != wakeUpNs && deadlineNs != Long.MAX_VALUE) {
-      scheduleWakeUp(deadlineNs);
+    long deadlineNs = Math.min(timers.getFirstDeadlineNs(), deferredSockets.getNextPollNs());
+    if (stopped || deadlineNs > Long.MAX_VALUE / 2) {
+      return Long.MAX_VALUE;
     }
+    return deadlineNs <= nowNs ? nowNs : deadlineNs + Math.floorMod(-deadlineNs, TIMER_RESOLUTION_NS);
   }
 }

@@ -1,4 +1,5 @@
 package io.tieline.transport;
+import io.netty.channel.IoHandlerFactory;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -22,7 +23,11 @@ public final class NettyTransport {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        createHandlerFactory());
+  }
+
+  static IoHandlerFactory createHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   public static Class<? extends SocketChannel> getChannelClass() {

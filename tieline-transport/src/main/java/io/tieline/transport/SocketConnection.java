@@ -39,6 +39,7 @@ final class SocketConnection extends AbstractConnection {
 
   private boolean flushRequested;
   private boolean awaitingTls;
+  private boolean allowsDeferredReads;
 
   private SocketConnection(NettyLoop loop, @Nullable Endpoint target) {
     super(loop);
@@ -173,6 +174,20 @@ final class SocketConnection extends AbstractConnection {
 
   private @Nullable Channel findWritableSocket() {
     return channel != null && channel.isActive() && !awaitingTls ? channel : null;
+  }
+
+  @Override
+  public void allowDeferredReads() {
+    allowsDeferredReads = true;
+  }
+
+  void onReadComplete() {
+    Channel socket = channel;
+    if (allowsDeferredReads && socket != null && socket.isActive()) {
+      loop.runCallback(() ->
+          loop.getDeferredSockets()
+              .recordRead(socket, decoder.getIncompleteFrameBytes() > 0, loop.getNowNs()));
+    }
   }
 
   void updateBufferedBytes() {

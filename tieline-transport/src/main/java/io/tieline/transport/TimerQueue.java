@@ -1,31 +1,28 @@
 package io.tieline.transport;
 
+import io.netty.util.internal.DefaultPriorityQueue;
+import io.netty.util.internal.PriorityQueueNode;
 import io.tieline.runtime.Timer;
-import java.util.Comparator;
-import java.util.TreeSet;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The timers of one loop, ordered by deadline and then by the order of scheduling. */
 final class TimerQueue {
-  private final TreeSet<QueuedTimer> timers =
-      new TreeSet<>(
-          Comparator.<QueuedTimer>comparingLong(timer -> timer.deadlineNs)
-              .thenComparingLong(timer -> timer.sequence));
-  private final LongConsumer deadlineListener;
+  private final DefaultPriorityQueue<QueuedTimer> timers =
+      new DefaultPriorityQueue<>(
+          (first, second) ->
+              first.deadlineNs != second.deadlineNs
+                  ? Long.compare(first.deadlineNs, second.deadlineNs)
+                  : Long.compare(first.sequence, second.sequence),
+          64);
   private long nextSequence;
-
-  /** {@code deadlineListener} receives each new deadline. */
-  TimerQueue(LongConsumer deadlineListener) {
-    this.deadlineListener = deadlineListener;
-  }
 
   Timer createTimer(Runnable task) {
     return new QueuedTimer(task);
   }
 
   long getFirstDeadlineNs() {
-    return timers.isEmpty() ? Long.MAX_VALUE : timers.first().deadlineNs;
+    QueuedTimer first = timers.peek();
+    return first == null ? Long.MAX_VALUE : first.deadlineNs;
   }
 
   /** Removes the first timer and returns its task, if its deadline is at most {@code nowNs}. */
@@ -33,15 +30,16 @@ final class TimerQueue {
     if (getFirstDeadlineNs() > nowNs) {
       return null;
     }
-    QueuedTimer timer = timers.first();
-    timer.cancel();
+    QueuedTimer timer = timers.remove();
+    timer.deadlineNs = Long.MAX_VALUE;
     return timer.task;
   }
 
-  private final class QueuedTimer implements Timer {
+  private final class QueuedTimer implements Timer, PriorityQueueNode {
     final Runnable task;
     long deadlineNs = Long.MAX_VALUE;
     long sequence;
+    private int heapIndex = INDEX_NOT_IN_QUEUE;
 
     QueuedTimer(Runnable task) {
       this.task = task;
@@ -54,16 +52,25 @@ final class TimerQueue {
         deadlineNs = requestedNs;
         sequence = nextSequence++;
         timers.add(this);
-        deadlineListener.accept(requestedNs);
       }
     }
 
     @Override
     public void cancel() {
       if (deadlineNs != Long.MAX_VALUE) {
-        timers.remove(this);
+        timers.removeTyped(this);
         deadlineNs = Long.MAX_VALUE;
       }
+    }
+
+    @Override
+    public int priorityQueueIndex(DefaultPriorityQueue<?> queue) {
+      return heapIndex;
+    }
+
+    @Override
+    public void priorityQueueIndex(DefaultPriorityQueue<?> queue, int index) {
+      heapIndex = index;
     }
   }
 }

@@ -17,7 +17,7 @@ class DialThrottleTest {
   private static final long NS_PER_MS = 1_000_000;
 
   private long nowMs = 1;
-  private final TimerQueue timers = new TimerQueue(deadlineNs -> {});
+  private final TimerQueue timers = new TimerQueue();
   private final DialThrottle throttle = new DialThrottle(() -> nowMs * NS_PER_MS, timers);
   private final List<Socket> sockets = new ArrayList<>();
 

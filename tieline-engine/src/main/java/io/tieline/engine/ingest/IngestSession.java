@@ -54,6 +54,7 @@ final class IngestSession implements ConnectionListener {
     this.targets = targets;
     this.connection = connection;
     timer = loop.createTimer(this::flushReplies);
+    connection.allowDeferredReads();
   }
 
   @Override
