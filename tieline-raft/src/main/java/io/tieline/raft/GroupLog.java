@@ -1,13 +1,11 @@
 package io.tieline.raft;
-import java.nio.ByteBuffer;
-import io.tieline.runtime.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.raft.storage.LogStore;
-import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent part of a group's log, in memory, and how much of it is durable and committed.
@@ -97,7 +95,7 @@ final class GroupLog {
       truncationCount++;
       configurations.removeIf(configuration -> configuration.position().index() > lastIndex);
     }
-addEntry(store.append(groupId, prefix, entry));
+    addEntry(store.append(groupId, prefix, entry));
     firstUnsyncedIndex = syncNeeded ? Math.min(firstUnsyncedIndex, entry.index()) : entry.index();
     syncNeeded = true;
   }

@@ -1,10 +1,10 @@
 package io.tieline.raft;
-import java.nio.ByteBuffer;
 
 import io.tieline.raft.Configuration.Member;
 import io.tieline.raft.Message.Header;
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +55,7 @@ final class Leader {
     if (!electedByJoinedMajority && log.getLastIndex() > 0) {
       // It precedes the configuration, so no voter joins with a log that lacks it.
       ByteBuffer payload =
-          Discontinuity.create(context.loop.getRandom(), group)
-              .write(new WireWriter())
-              .toBuffer();
+          Discontinuity.create(context.loop.getRandom(), group).write(new WireWriter()).toBuffer();
       log.append(
           new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.DISCONTINUITY, payload));
     }

@@ -117,7 +117,10 @@ final class MembershipChange {
       List<Member> members;
       boolean targeted = target.contains(candidate.name);
       // A former member that restarts without the entry that added it again deletes its log.
-      if (targeted && !candidate.voter && candidate.isCaughtUp() && candidate.matchIndex >= current.position().index()) {
+      if (targeted
+          && !candidate.voter
+          && candidate.isCaughtUp()
+          && candidate.matchIndex >= current.position().index()) {
         members = withRole(current, candidate.name, MemberRole.VOTER);
       } else if (!targeted
           && candidate.voter

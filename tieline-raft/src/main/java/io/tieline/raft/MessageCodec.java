@@ -168,7 +168,8 @@ final class MessageCodec {
           new LogEntry(
               previous.index() + number,
               input.readVarLong(),
-              input.readIndex(GroupLog.KIND_COUNT),payloads.readBuffer(input.readVarInt())));
+              input.readIndex(GroupLog.KIND_COUNT),
+              payloads.readBuffer(input.readVarInt())));
     }
     return new Append(sendTimeNs, attempt, previous, commitIndex, replicatedIndex, entries);
   }

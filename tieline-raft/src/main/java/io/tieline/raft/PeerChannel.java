@@ -1,15 +1,15 @@
 package io.tieline.raft;
-import io.tieline.raft.storage.LogEntry;
-import io.tieline.raft.storage.LogBlock;
-import java.nio.ByteBuffer;
 
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Message.Header;
+import io.tieline.raft.storage.LogBlock;
+import io.tieline.raft.storage.LogEntry;
 import io.tieline.runtime.Connection;
 import io.tieline.runtime.ConnectionListener;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,8 @@ final class PeerChannel {
     }
     if (frame.getLength() == 0) {
       frame
-          .writeByte(FORMAT_VERSION).writeInt(0)
+          .writeByte(FORMAT_VERSION)
+          .writeInt(0)
           .writeVarLong(clock.getAllowanceNs() / 1_000_000)
           .writeBoolean(network.isDiskSlow())
           .writeSignedVarLong(network.getLoop().getWallClockMs());
@@ -120,7 +121,8 @@ final class PeerChannel {
     if (message instanceof Message.Append append) {
       append.entries().forEach(this::addPayload);
     }
-    if (frame.getLength() + payloadBytes >= network.getLoop().varyConstant(FULL_FRAME_BYTES, 64, 2000)) {
+    if (frame.getLength() + payloadBytes
+        >= network.getLoop().varyConstant(FULL_FRAME_BYTES, 64, 2000)) {
       flush();
     }
   }
@@ -245,10 +247,13 @@ final class PeerChannel {
               || name.compareTo(network.getNodeName()) < 0)) {
         select(this);
       }
-      WireReader messages = new WireReader(input.readBuffer((long) input.getRemaining() - payloadLength));
+      WireReader messages =
+          new WireReader(input.readBuffer((long) input.getRemaining() - payloadLength));
       while (messages.hasRemaining()) {
         Header header = MessageCodec.readHeader(messages);
-        network.getListener().onMessage(PeerChannel.this, header, MessageCodec.readMessage(messages, input));
+        network
+            .getListener()
+            .onMessage(PeerChannel.this, header, MessageCodec.readMessage(messages, input));
       }
     }
 

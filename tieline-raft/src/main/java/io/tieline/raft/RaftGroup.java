@@ -86,7 +86,7 @@ final class RaftGroup implements Replica {
     stepDown("the replica was removed");
     stopped = true;
     applier.getStateMachine().onRemoved();
-log.releaseEntries(log.getBaseIndex());
+    log.releaseEntries(log.getBaseIndex());
   }
 
   boolean isStopped() {

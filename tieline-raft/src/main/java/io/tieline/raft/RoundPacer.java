@@ -1,4 +1,5 @@
 package io.tieline.raft;
+
 import static io.tieline.runtime.EventLoop.ROUND_PERIOD_NS;
 
 import io.tieline.runtime.EventLoop;
@@ -9,7 +10,8 @@ import java.util.List;
 
 /**
  * Gathers the proposals of all groups that a node leads into rounds. A round costs four frames and
- * three syncs whatever it holds, so a node starts at most one per period. The first proposal of a period starts it at once, together with all that was read in the same cycle.
+ * three syncs whatever it holds, so a node starts at most one per period. The first proposal of a
+ * period starts it at once, together with all that was read in the same cycle.
  */
 final class RoundPacer {
   /** A round this large is worth its fixed cost, so it does not wait. */
@@ -35,7 +37,8 @@ final class RoundPacer {
     }
     waitingBytes += byteCount;
     scheduleRound(
-        waitingBytes >= loop.varyConstant(FULL_ROUND_BYTES, 32, 512) || isInEarlierPeriod(lastRoundNs));
+        waitingBytes >= loop.varyConstant(FULL_ROUND_BYTES, 32, 512)
+            || isInEarlierPeriod(lastRoundNs));
   }
 
   /** See {@link Replica#runBeforeNextRound}. Tasks that propose nothing are paced as well. */
@@ -43,8 +46,6 @@ final class RoundPacer {
     tasks.add(task);
     scheduleRound(isInEarlierPeriod(lastRoundNs) && isInEarlierPeriod(lastTaskNs));
   }
-
-
 
   private boolean isInEarlierPeriod(long timeNs) {
     return timeNs / ROUND_PERIOD_NS < loop.getNowNs() / ROUND_PERIOD_NS;

@@ -1,9 +1,9 @@
 package io.tieline.runtime;
-import java.nio.ByteBuffer;
-import java.util.List;
 
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 /** An ordered, reliable stream of frames, like TCP: it can stall without closing. */
 public interface Connection {

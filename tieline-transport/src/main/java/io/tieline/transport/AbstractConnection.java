@@ -27,7 +27,7 @@ abstract class AbstractConnection implements Connection {
 
   @Override
   public final void send(WireWriter frame) {
-checkFrameLength(frame.getLength());
+    checkFrameLength(frame.getLength());
     if (!closed) {
       enqueueFrame(frame);
     }

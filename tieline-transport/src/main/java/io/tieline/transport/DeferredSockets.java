@@ -1,15 +1,14 @@
 package io.tieline.transport;
-import io.netty.channel.IoHandlerContext;
 
 import static io.tieline.runtime.EventLoop.ROUND_PERIOD_NS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

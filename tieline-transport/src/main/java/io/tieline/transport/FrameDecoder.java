@@ -1,20 +1,19 @@
 package io.tieline.transport;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.tieline.runtime.wire.WireReader;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The last handler of a socket's pipeline. It splits the input into frames, each with a four-byte
- * little-endian length prefix, and passes them and the socket's events to a connection. A frame is read where the socket put it.
+ * little-endian length prefix, and passes them and the socket's events to a connection. A frame is
+ * read where the socket put it.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
   /** Once this much of a frame has arrived, its whole length is reserved. Above any handshake. */
@@ -58,7 +57,8 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
         .config()
         .setRecvByteBufAllocator(
             loop.getOptions().credentials().usesTls()
-                ? new AdaptiveRecvByteBufAllocator(2048, 2048, 128 << 10).maxMessagesPerRead(MAX_READ_COUNT)
+                ? new AdaptiveRecvByteBufAllocator(2048, 2048, 128 << 10)
+                    .maxMessagesPerRead(MAX_READ_COUNT)
                 : new InPlaceAllocator().maxMessagesPerRead(MAX_READ_COUNT));
   }
 
@@ -123,7 +123,8 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     int count = Math.min(input.readableBytes(), frameLength - received.readableBytes());
     int receivedBytes = received.readableBytes() + count;
     ByteBuf frame = received;
-    if (received == Unpooled.EMPTY_BUFFER || received.capacity() < computeReservedBytes(receivedBytes)) {
+    if (received == Unpooled.EMPTY_BUFFER
+        || received.capacity() < computeReservedBytes(receivedBytes)) {
       int capacity = Math.max(computeReservedBytes(receivedBytes), 2 * received.capacity());
       frame = loop.getFrameBuffers().acquireBuffer(capacity).writeBytes(received);
       loop.getFrameBuffers().releaseBuffer(received);

@@ -1,13 +1,13 @@
 package io.tieline.transport;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
-import java.nio.ByteBuffer;
-import java.util.List;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the outgoing frames of one connection, with their length prefixes, into few writes. */

@@ -1,13 +1,12 @@
 package io.tieline.transport;
-import io.netty.util.concurrent.ThreadAwareExecutor;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.IoHandler;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.ScheduledFuture;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadAwareExecutor;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.Connection;
 import io.tieline.runtime.ConnectionAcceptor;
@@ -75,7 +74,9 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
 
   public NettyLoop(TransportOptions options) {
     this.options = options;
-    group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("tieline-loop", true), this::createIoHandler);
+    group =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("tieline-loop", true), this::createIoHandler);
     thread = group.next();
     group.terminationFuture().addListener(result -> frameBuffers.close());
     socketFactory = new SocketFactory(this, group, timers);
@@ -260,8 +261,8 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   }
 
   DeferredSockets getDeferredSockets() {
-return deferredSockets;
-}
+    return deferredSockets;
+  }
 
   FrameBufferPool getFrameBuffers() {
     return frameBuffers;
@@ -287,8 +288,6 @@ return deferredSockets;
       options.failureHandler().accept(failure);
     }
   }
-
-
 
   private IoHandler createIoHandler(ThreadAwareExecutor executor) {
     IoHandlerFactory factory = NettyTransport.createHandlerFactory();
@@ -316,6 +315,8 @@ return deferredSockets;
     if (stopped || deadlineNs > Long.MAX_VALUE / 2) {
       return Long.MAX_VALUE;
     }
-    return deadlineNs <= nowNs ? nowNs : deadlineNs + Math.floorMod(-deadlineNs, TIMER_RESOLUTION_NS);
+    return deadlineNs <= nowNs
+        ? nowNs
+        : deadlineNs + Math.floorMod(-deadlineNs, TIMER_RESOLUTION_NS);
   }
 }

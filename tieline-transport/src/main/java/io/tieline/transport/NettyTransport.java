@@ -1,7 +1,7 @@
 package io.tieline.transport;
-import io.netty.channel.IoHandlerFactory;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -21,9 +21,7 @@ public final class NettyTransport {
   /** Creates a group of daemon threads. */
   public static EventLoopGroup createGroup(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount,
-        new DefaultThreadFactory(threadName, true),
-        createHandlerFactory());
+        threadCount, new DefaultThreadFactory(threadName, true), createHandlerFactory());
   }
 
   static IoHandlerFactory createHandlerFactory() {

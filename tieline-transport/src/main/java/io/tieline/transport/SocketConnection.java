@@ -1,6 +1,4 @@
 package io.tieline.transport;
-import java.nio.ByteBuffer;
-import java.util.List;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -14,6 +12,8 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

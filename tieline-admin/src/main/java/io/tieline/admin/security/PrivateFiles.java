@@ -1,10 +1,10 @@
 package io.tieline.admin.security;
-import java.nio.file.OpenOption;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -26,9 +26,10 @@ public final class PrivateFiles {
   private PrivateFiles() {}
 
   /** Opens {@code file} for writing. A new one has mode 0600, whatever the umask is. */
-  public static FileChannel openForWriting(Path file, OpenOption... extraOptions) throws IOException {
+  public static FileChannel openForWriting(Path file, OpenOption... extraOptions)
+      throws IOException {
     Set<OpenOption> options = new HashSet<>(Set.of(extraOptions));
-options.addAll(Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+    options.addAll(Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     return hasPosixPermissions(file)
         ? FileChannel.open(
             file,

@@ -1,13 +1,15 @@
 package io.tieline.raft.storage;
-import java.util.Collections;
-import java.util.List;
 
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
+import io.tieline.runtime.disk.AlignedBuffer;
 import io.tieline.runtime.disk.Disk;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 
 /**
@@ -35,6 +37,7 @@ final class BlockPool {
   private final SequencedSet<LogBlock> usedBlocks = new LinkedHashSet<>();
 
   private final ArrayDeque<LogBlock> freeBlocks = new ArrayDeque<>();
+  private boolean allocatingSpare;
 
   BlockPool(EventLoop loop, Disk disk) {
     this.loop = loop;
@@ -70,7 +73,10 @@ final class BlockPool {
 
   private void runMaintenance() {
     evacuateSparseBlock();
-    while (!freeBlocks.isEmpty()) {
+    if (freeBlocks.isEmpty() && !allocatingSpare) {
+      allocateSpare();
+    }
+    while (freeBlocks.size() > 1) {
       long expiryNs = freeBlocks.getFirst().releaseTimeNs + FREE_BLOCK_LIFETIME_NS;
       if (expiryNs > loop.getNowNs()) {
         maintenanceTimer.scheduleBy(expiryNs);
@@ -78,6 +84,19 @@ final class BlockPool {
       }
       freeBlocks.removeFirst().deallocator.run();
     }
+  }
+
+  /** The page faults of a new block can take tens of milliseconds in a virtual machine. */
+  private void allocateSpare() {
+    allocatingSpare = true;
+    List<AlignedBuffer> result = new ArrayList<>();
+    disk.submit(
+        Disk.JobQueue.BACKGROUND,
+        files -> result.add(disk.allocateBuffer(blockBytes)),
+        () -> {
+          allocatingSpare = false;
+          releaseBlock(new LogBlock(this, result.getFirst()));
+        });
   }
 
   /** Moves one block's entries per callback, which bounds the copy to a quarter of a block. */

@@ -1,9 +1,8 @@
 package io.tieline.raft.storage;
-import java.nio.ByteBuffer;
-import io.tieline.runtime.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
+import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Durable state of all groups on a node, in one write-ahead log with group commit. Writes become

@@ -12,11 +12,11 @@ import java.util.function.Consumer;
 
 /**
  * Group commit. Records collect in one batch while the other batch is on its way to the disk, and
- * each batch takes one fdatasync. A record is copied once, into the {@link LogBlock} from which it is written.
+ * each batch takes one fdatasync. A record is copied once, into the {@link LogBlock} from which it
+ * is written.
  */
 final class LogWriter {
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
-
 
   /** A reusable commit. The disk's thread owns it from its submission to its callback. */
   private static final class Batch implements Consumer<FileOperations> {
@@ -26,7 +26,6 @@ final class LogWriter {
     long position;
     int headerOffset;
     long firstSyncNs;
-
 
     @Override
     public void accept(FileOperations files) {
@@ -168,9 +167,8 @@ final class LogWriter {
     putBytes(batchPrefix, 0);
   }
 
-
   private Batch closeBatch() {
-closeRange();
+    closeRange();
     Batch batch = openBatch;
     openBatch = submittedBatch;
     submittedBatch = batch;

@@ -40,8 +40,8 @@ final class SegmentFormat {
 
   /** Fills in the length and checksum of the batch that extends to the end of {@code output}. */
   static void endBatch(CommitBuffer output, int batchOffset) {
-    output
-        .setInt(batchOffset + Integer.BYTES, output.getLength() - batchOffset - BATCH_HEADER_BYTES);
+    output.setInt(
+        batchOffset + Integer.BYTES, output.getLength() - batchOffset - BATCH_HEADER_BYTES);
     output.setInt(batchOffset, output.computeChecksum(batchOffset + Integer.BYTES));
   }
 
@@ -50,7 +50,12 @@ final class SegmentFormat {
   }
 
   static void writeEntryHeader(
-      WireWriter output, int groupId, long generation, long previousTerm, LogEntry entry, int payloadBytes) {
+      WireWriter output,
+      int groupId,
+      long generation,
+      long previousTerm,
+      LogEntry entry,
+      int payloadBytes) {
     output.writeByte(ENTRY_RECORD).writeInt(groupId).writeVarLong(generation);
     output.writeVarLong(previousTerm).writeVarLong(entry.index()).writeVarLong(entry.term());
     output.writeByte(entry.kind()).writeVarLong(payloadBytes);

@@ -1,6 +1,6 @@
 package io.tieline.raft.storage;
-import io.tieline.runtime.disk.AlignedBuffer;
 
+import io.tieline.runtime.disk.AlignedBuffer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.Disk.JobQueue;
 import io.tieline.runtime.disk.FileOperations;

@@ -1,9 +1,9 @@
 package io.tieline.raft.storage;
-import java.nio.ByteBuffer;
 
 import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -109,8 +109,8 @@ final class SegmentReader {
   private static void readRecord(WireReader input, RecordHandler handler) {
     int type = input.readByte();
     if (type == SegmentFormat.PADDING) {
-return;
-}
+      return;
+    }
     int groupId = input.readInt();
     switch (type) {
       case SegmentFormat.STATE_RECORD -> handler.onState(groupId, GroupState.read(input));
@@ -120,7 +120,10 @@ return;
               input.readVarLong(),
               input.readVarLong(),
               new LogEntry(
-                  input.readVarLong(), input.readVarLong(), input.readByte(), ByteBuffer.wrap(input.readBytes())));
+                  input.readVarLong(),
+                  input.readVarLong(),
+                  input.readByte(),
+                  ByteBuffer.wrap(input.readBytes())));
       default -> throw new MalformedDataException("unknown record type " + type);
     }
   }

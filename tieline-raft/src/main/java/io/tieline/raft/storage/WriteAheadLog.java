@@ -1,16 +1,16 @@
 package io.tieline.raft.storage;
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.Disk.JobQueue;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link LogStore} of a node: one sequence of segment files for all groups, and one snapshot
@@ -153,7 +153,7 @@ public final class WriteAheadLog implements LogStore {
     GroupIndex group = getGroup(groupId);
     group.state = new GroupState(group.state.revision() + 1, generation, metadata);
     SegmentFormat.writeState(record.reset(), groupId, group.state);
-writer.addRecord(record);
+    writer.addRecord(record);
   }
 
   private void writeCheckpoint(WireWriter output) {

@@ -1,6 +1,6 @@
 package io.tieline.runtime.disk;
-import java.nio.ByteBuffer;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +19,8 @@ public interface FileOperations {
   void writeFile(String name, long position, byte[] data, int offset, int length);
 
   /**
-   * Writes {@code data} from index 0 to its limit, bypassing the page cache if possible. Its address
-   * and limit, and {@code position}, must be multiples of {@link Disk#getAlignmentBytes}.
+   * Writes {@code data} from index 0 to its limit, bypassing the page cache if possible. Its
+   * address and limit, and {@code position}, must be multiples of {@link Disk#getAlignmentBytes}.
    */
   default void writeAligned(String name, long position, ByteBuffer data) {
     byte[] copy = new byte[data.limit()];

@@ -1,6 +1,6 @@
 package io.tieline.server.disk;
-import com.sun.nio.file.ExtendedOpenOption;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.disk.StorageException;
@@ -31,7 +31,7 @@ final class DirectoryOperations implements FileOperations {
   private long unsyncedBytes;
 
   DirectoryOperations(Path directory, boolean directIo) {
-this.directIo = directIo;
+    this.directIo = directIo;
     this.directory = directory;
   }
 
@@ -152,8 +152,11 @@ this.directIo = directIo;
     if (openChannel == null || !openName.equals(name) || openedForDirectIo != direct) {
       closeFile();
       Path file = directory.resolve(name);
-openChannel = direct ? PrivateFiles.openForWriting(file, ExtendedOpenOption.DIRECT) : PrivateFiles.openForWriting(file);
-openedForDirectIo = direct;
+      openChannel =
+          direct
+              ? PrivateFiles.openForWriting(file, ExtendedOpenOption.DIRECT)
+              : PrivateFiles.openForWriting(file);
+      openedForDirectIo = direct;
       openName = name;
     }
     return openChannel;

@@ -1,16 +1,14 @@
 package io.tieline.server.disk;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.tieline.runtime.disk.AlignedBuffer;
-import java.nio.ByteBuffer;
-import java.lang.ref.Cleaner;
-import java.lang.foreign.Arena;
 
 import io.tieline.admin.security.PrivateFiles;
+import io.tieline.runtime.disk.AlignedBuffer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.disk.StorageException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.ref.Cleaner;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -22,6 +20,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Disk} with one thread per queue. A failed job is rethrown on the event loop, which stops
@@ -103,7 +103,8 @@ public final class FileDisk implements Disk, AutoCloseable {
       files.writeAligned(PROBE_FILE, 0, zeros.bytes());
       return true;
     } catch (StorageException | UnsupportedOperationException exception) {
-      LOGGER.info("writing the log through the page cache, because {} refuses direct I/O", directory);
+      LOGGER.info(
+          "writing the log through the page cache, because {} refuses direct I/O", directory);
       return false;
     } finally {
       zeros.deallocator().run();

@@ -1,10 +1,10 @@
 package io.tieline.testkit.runtime;
-import io.tieline.runtime.disk.AlignedBuffer;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 
+import io.tieline.runtime.disk.AlignedBuffer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.FileOperations;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -20,7 +20,8 @@ class RoundPacingTest {
 
     // Each round is one frame to each of two followers; heartbeats add a few.
     assertThat(countFramesPerSecond(leader, PathConditions.LOCAL)).isBetween(200L, 230L);
-    assertThat(countFramesPerSecond(leader, PathConditions.withDelay(8 * MS))).isBetween(200L, 230L);
+    assertThat(countFramesPerSecond(leader, PathConditions.withDelay(8 * MS)))
+        .isBetween(200L, 230L);
   }
 
   @Test

@@ -1,5 +1,4 @@
 package io.tieline.testkit.storage;
-import java.nio.ByteBuffer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.tieline.raft.storage.RecoveredGroup;
 import io.tieline.raft.storage.Snapshot;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -121,7 +121,10 @@ final class LogWorkload {
     EntryId id = new EntryId(lastEntry.index() + 1, term);
     predecessors.put(id, lastEntry);
     setLastEntry(id);
-    store.append(groupId, null, new LogEntry(id.index(), term, 1, ByteBuffer.wrap(createPayload(id)))).releasePayload();
+    store
+        .append(
+            groupId, null, new LogEntry(id.index(), term, 1, ByteBuffer.wrap(createPayload(id))))
+        .releasePayload();
   }
 
   private EntryId findUncommittedAncestor() {

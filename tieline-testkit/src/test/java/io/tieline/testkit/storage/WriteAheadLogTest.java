@@ -187,7 +187,9 @@ class WriteAheadLogTest {
     machine.world.runFor(SETTLE_NS);
     machine.log.saveMetadata(1, new byte[3]);
     IntStream.rangeClosed(1, 6)
-        .forEach(index -> machine.log.append(1, null, new LogEntry(index, index / 2, 0, ByteBuffer.wrap(new byte[2]))));
+        .forEach(index ->
+            machine.log.append(
+                1, null, new LogEntry(index, index / 2, 0, ByteBuffer.wrap(new byte[2]))));
     machine.log.saveSnapshot(1, new Snapshot(2, 1, new byte[2], 2), () -> {});
     machine.world.runFor(SETTLE_NS);
     Map<String, byte[]> image = machine.stopAndCaptureImage();
