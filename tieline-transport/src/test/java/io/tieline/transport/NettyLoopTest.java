@@ -15,10 +15,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -179,6 +185,47 @@ class NettyLoopTest {
       throws IOException {
     socket.getOutputStream().write(new WireWriter().writeInt(frameLength).toByteArray());
     socket.getOutputStream().write(new byte[zeroCount]);
+  }
+
+  @Test
+  void echoesFramesThatAreSplitAnywhereWhileReadsAreDeferred() throws Exception {
+    AtomicInteger unreleasedCount = new AtomicInteger();
+    ConnectionListener echo =
+        new ConnectionListener() {
+          @Override
+          public void onFrame(Connection connection, WireReader frame) {
+            connection.allowDeferredReads();
+            ByteBuffer copy = ByteBuffer.allocateDirect(frame.getRemaining());
+            copy.put(frame.readBuffer(frame.getRemaining())).flip();
+            unreleasedCount.incrementAndGet();
+            connection.send(new WireWriter(), List.of(copy), unreleasedCount::decrementAndGet);
+          }
+
+          @Override
+          public void onClose(Connection connection, String reason) {}
+        };
+    node.submit(Executors.callable(() -> node.listen(Service.CONTROL, accepted -> echo))).get();
+    SplittableRandom random = new SplittableRandom(1);
+    try (Socket socket = openClientSocket()) {
+      socket.setTcpNoDelay(true);
+      for (int round = 0; round < 100; round++) {
+        WireWriter frames = new WireWriter();
+        for (int count = 0; count < 5; count++) {
+          byte[] frame = new byte[random.nextInt(1 << random.nextInt(20))];
+          random.nextBytes(frame);
+          frames.writeInt(frame.length).writeRaw(frame, 0, frame.length);
+        }
+        for (int offset = 0, length; offset < frames.getLength(); offset += length) {
+          length =
+              Math.min(frames.getLength() - offset, 1 + random.nextInt(1 << random.nextInt(19)));
+          socket.getOutputStream().write(frames.getArray(), offset, length);
+        }
+        byte[] echoed = socket.getInputStream().readNBytes(frames.getLength());
+        assertThat(Arrays.mismatch(echoed, frames.toByteArray())).isEqualTo(-1);
+      }
+    }
+    assertThat(node.submit(unreleasedCount::get).get()).isZero();
+    assertThat(events).isEmpty();
   }
 
   @Test

@@ -89,6 +89,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /** The memory is also freed once the buffer is unreachable. */
   @Override
+  @SuppressWarnings("MustBeClosedChecker") // The deallocator closes the arena.
   public AlignedBuffer allocateBuffer(int byteCount) {
     Arena arena = Arena.ofShared();
     ByteBuffer bytes = arena.allocate(byteCount, ALIGNMENT_BYTES).asByteBuffer();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tieline.raft.storage.AtomicFile;
+import io.tieline.raft.storage.LogBlock;
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.raft.storage.RecoveredGroup;
 import io.tieline.raft.storage.Snapshot;
@@ -20,9 +21,11 @@ import io.tieline.testkit.runtime.SimulatedWorld;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -135,6 +138,26 @@ class WriteAheadLogTest {
     assertThat(groups.get(0).entries().getLast().index()).isEqualTo(3000);
     assertThat(groups.get(1).entries()).hasSize(1);
     assertThat(machine.warnings).isEmpty();
+  }
+
+  @Test
+  void fewOldEntriesKeepTheirPayloadsAndRetainFewBlocks() {
+    Machine machine = new Machine(1);
+    machine.log.recover();
+    List<LogEntry> oldEntries = new ArrayList<>();
+    Set<LogBlock> blocks = new HashSet<>();
+    for (int index = 1; index <= 500; index++) {
+      ByteBuffer payload = new WireWriter().writeInt(index).toBuffer();
+      oldEntries.add(machine.log.append(1, null, new LogEntry(index, 1, 0, payload)));
+      LogEntry large =
+          machine.log.append(2, null, new LogEntry(index, 1, 0, ByteBuffer.allocate(300)));
+      blocks.add(large.getBlock());
+      machine.log.sync(large::releasePayload);
+      machine.world.runFor(SETTLE_NS);
+    }
+
+    assertThat(blocks).hasSizeLessThan(8);
+    assertThat(oldEntries).allMatch(entry -> entry.openPayload().readInt() == entry.index());
   }
 
   @Test
