@@ -1,5 +1,8 @@
 package io.tieline.testkit.topology;
 
+import io.tieline.protocol.cluster.Directory;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -97,4 +100,38 @@ final class MovedMeterFeedAgeTest {
     }
     assertThat(fixture.getSnapshot("c", "transformer/T0").getField("meter_count")).isEqualTo(2);
   }
+
+  @Test
+  void aFollowerThatMissedTheMoveDoesNotDenyHavingTheMeter() {
+    SimulatedNode follower = fixture.cluster.listNodes("b").getLast();
+    List<String> otherNodes = fixture.cluster.listNodes().stream().filter(node -> node != follower).map(SimulatedNode::getName).toList();
+    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(otherNodes, List.of(follower.getName())));
+    fixture.world.runFor(2_000 * MS);
+    fixture.draft.transformers[0] = 4;
+    TopologyEditor editor = fixture.createEditor("a");
+    var unused = editor.applyPlan(fixture.planDraft(editor));
+    fixture.world.runFor(5_000 * MS);
+
+    List<Integer> absentSiteIndexes = new ArrayList<>();
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    follower.getNode().getDirectory().locate(0, List.of("M0"), new Directory.LocationListener() {
+      @Override
+      public void onLocation(int idIndex, long location) {
+        result.complete(location);
+      }
+
+      @Override
+      public boolean needsAbsence(int idIndex, int siteIndex) {
+        return true;
+      }
+
+      @Override
+      public void onAbsent(int idIndex, int siteIndex) {
+        absentSiteIndexes.add(siteIndex);
+      }
+    });
+    assertThat(fixture.cluster.waitForResult(result)).isEqualTo(Directory.UNREACHABLE);
+    assertThat(absentSiteIndexes).isEmpty();
+  }
+
 }
