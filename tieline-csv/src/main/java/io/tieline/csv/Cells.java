@@ -12,9 +12,6 @@ final class Cells {
 
   private static final int MAX_CELL_COUNT = 16_384;
   private static final long NO_VALUE = -1;
-  private static final long[] POWERS_OF_TEN = {
-    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
-  };
 
   private final char separator;
   private final CsvReader.CsvReaderBuilder strictParser;
@@ -61,10 +58,8 @@ final class Cells {
       do {
         long word = Words.readWord(line, end);
         digitCount = Math.min(limit - end, Words.countDigits(word));
-        if (digitCount > 0) {
-          value = value * POWERS_OF_TEN[digitCount] + Words.parseDigits(word, digitCount);
-          end += digitCount;
-        }
+        value = Words.appendDigits(value, word, digitCount);
+        end += digitCount;
       } while (digitCount == Long.BYTES);
       if (end > start
           && end - start <= Numbers.MAX_SAFE_DIGIT_COUNT
@@ -217,9 +212,12 @@ final class Cells {
     return allBits >= 0 ? length : -1;
   }
 
+  /** Returns the value of a cell that has only digits; otherwise a negative number. */
+  long findPlainInteger(int index) {
+    return values[index];
+  }
+
   long getInteger(int index, String name) {
-    return values[index] != NO_VALUE
-        ? values[index]
-        : Numbers.parseInteger(name, text, bounds[2 * index], bounds[2 * index + 1]);
+    return Numbers.parseInteger(name, text, bounds[2 * index], bounds[2 * index + 1]);
   }
 }

@@ -185,6 +185,16 @@ public final class CsvTable {
     return cells.getInteger(cellIndexes[columnIndex], names.get(columnIndex));
   }
 
+  /**
+   * Returns the value of a cell that has only digits, at no cost; for any other cell, a negative
+   * number.
+   */
+  public long findPlainInteger(int columnIndex) {
+    return rowError != null || cellIndexes[columnIndex] < 0
+        ? -1
+        : cells.findPlainInteger(cellIndexes[columnIndex]);
+  }
+
   /** Returns the cell as a decimal number; an empty cell is an error. */
   public BigDecimal getDecimal(int columnIndex) {
     return Numbers.parseDecimal(names.get(columnIndex), getText(columnIndex));

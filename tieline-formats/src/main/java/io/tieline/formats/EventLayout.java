@@ -4,12 +4,11 @@ import io.tieline.api.EventField;
 import io.tieline.api.EventSchema;
 import io.tieline.csv.ColumnNames;
 import io.tieline.protocol.ingest.EventValidator;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import tools.jackson.core.sym.PropertyNameMatcher;
-import tools.jackson.core.util.Named;
 
 /**
  * What readers derive from a schema. That costs more than parsing one event, so the readers of many
@@ -25,8 +24,8 @@ public final class EventLayout {
   /** The index of each value by its name and its normalized name; the id's is the value count. */
   final Map<String, Integer> keyIndexes = new HashMap<>();
 
-  /** Finds the index of a key that is spelled as in the schema, without decoding it. */
-  final PropertyNameMatcher keyMatcher;
+  /** By the same index, each name as a JSON key: quoted, and followed by a colon. */
+  final byte[][] jsonKeys;
 
   public EventLayout(EventSchema schema) {
     this.schema = schema;
@@ -38,12 +37,10 @@ public final class EventLayout {
             .toList();
     valueNames.forEach(name -> keyIndexes.put(name, keyIndexes.size()));
     keyIndexes.put(schema.idField(), valueNames.size());
-    keyMatcher =
-        JsonEventReader.FACTORY.constructNameMatcher(
-            Stream.concat(valueNames.stream(), Stream.of(schema.idField()))
-                .map(Named::fromString)
-                .toList(),
-            false);
+    jsonKeys =
+        Stream.concat(valueNames.stream(), Stream.of(schema.idField()))
+            .map(name -> ('"' + name + "\":").getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
     Map.copyOf(keyIndexes)
         .forEach((name, index) -> keyIndexes.putIfAbsent(ColumnNames.normalizeName(name), index));
   }

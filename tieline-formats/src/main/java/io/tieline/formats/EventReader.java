@@ -55,9 +55,7 @@ public abstract class EventReader {
    * @throws MalformedInputException if the rest of the input cannot be read
    */
   public final boolean readEvent() throws IOException {
-    idLength = 0;
-    error = null;
-    Arrays.fill(values, ActorSchema.NULL);
+    clearEvent();
     if (!parseEvent()) {
       return false;
     }
@@ -77,6 +75,12 @@ public abstract class EventReader {
    */
   abstract boolean parseEvent() throws IOException;
 
+  final void clearEvent() {
+    idLength = 0;
+    error = null;
+    Arrays.fill(values, ActorSchema.NULL);
+  }
+
   final void setId(String id) {
     String violation = id.isEmpty() ? null : findIdViolation(id);
     if (violation != null) {
@@ -89,15 +93,15 @@ public abstract class EventReader {
   }
 
   /** Like {@link #setId(String)}, without allocation for an ASCII id. */
-  final void setId(char[] text, int offset, int length) {
+  final void setId(byte[] text, int offset, int length) {
     int count = 0;
-    for (; count < Math.min(length, idBytes.length) && text[offset + count] < 0x80; count++) {
-      idBytes[count] = (byte) text[offset + count];
+    for (; count < Math.min(length, idBytes.length) && text[offset + count] >= 0; count++) {
+      idBytes[count] = text[offset + count];
     }
     if (count == length) {
       idLength = length;
     } else {
-      setId(new String(text, offset, length));
+      setId(new String(text, offset, length, StandardCharsets.UTF_8));
     }
   }
 

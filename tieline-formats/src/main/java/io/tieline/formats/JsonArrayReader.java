@@ -1,57 +1,70 @@
 package io.tieline.formats;
 
+import java.io.IOException;
 import java.io.InputStream;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
 
 /**
  * Reads the elements of one JSON array. After a syntax error no element can be found, so it ends
  * the input.
  */
 final class JsonArrayReader extends JsonEventReader {
-  private final JsonParser parser;
+  private boolean started;
+  private boolean finished;
 
-  JsonArrayReader(InputStream input, EventLayout layout) {
-    super(layout);
-    try {
-      parser = FACTORY.createParser(ObjectReadContext.empty(), input);
-      if (parser.nextToken() != JsonToken.START_ARRAY) {
-        throw new MalformedInputException(
-            "expected a JSON array of objects; one object per line is JSON Lines (application/x-ndjson)");
-      }
-    } catch (JacksonException exception) {
-      throw new MalformedInputException(describeSyntaxError(exception));
+  JsonArrayReader(InputStream input, EventLayout layout) throws IOException {
+    super(new JsonScanner(input, true), layout);
+    skipWhitespace();
+    if (!scanner.skipToken('[')) {
+      throw new MalformedInputException(
+          "expected a JSON array of objects; one object per line is JSON Lines (application/x-ndjson)");
     }
   }
 
   @Override
-  boolean parseEvent() {
-    try {
-      JsonToken token = parser.nextToken();
-      if (token == null || token == JsonToken.END_ARRAY) {
-        if (parser.nextToken() != null) {
-          throw createError("unexpected content after the JSON array");
-        }
-        parser.close();
-        return false;
-      }
-      lineNumber = parser.currentTokenLocation().getLineNr();
-      parseObject(parser);
-      return true;
-    } catch (JacksonException exception) {
-      throw createError(describeSyntaxError(exception));
+  boolean parseEvent() throws IOException {
+    skipWhitespace();
+    if (finished || (started ? !scanner.skipToken(',') : scanner.peekToken() == ']')) {
+      finishArray();
+      return false;
     }
+    started = true;
+    scanner.markElement();
+    boolean valid;
+    while (true) {
+      scanner.peekToken();
+      lineNumber = scanner.lineNumber;
+      valid = parseObject();
+      if (!scanner.tryRestart()) {
+        break;
+      }
+      clearEvent();
+    }
+    if (!valid) {
+      throw createError(scanner.describeError());
+    }
+    return true;
+  }
+
+  private void finishArray() throws IOException {
+    if (!finished && !scanner.skipCloser(']')) {
+      throw createError(scanner.describeError());
+    }
+    finished = true;
+    skipWhitespace();
+    if (!scanner.isAtLimit()) {
+      throw createError("unexpected content after the JSON array");
+    }
+  }
+
+  private void skipWhitespace() throws IOException {
+    scanner.markElement();
+    do {
+      scanner.peekToken();
+    } while (scanner.tryRestart());
   }
 
   private MalformedInputException createError(String cause) {
     return new MalformedInputException(
-        "line "
-            + parser.currentLocation().getLineNr()
-            + ", column "
-            + parser.currentLocation().getColumnNr()
-            + ": "
-            + cause);
+        "line " + scanner.lineNumber + ", column " + scanner.getColumnNumber() + ": " + cause);
   }
 }

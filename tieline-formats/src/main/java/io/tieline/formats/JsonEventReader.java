@@ -2,74 +2,93 @@ package io.tieline.formats;
 
 import io.tieline.csv.ColumnNames;
 import io.tieline.csv.CsvException;
-import io.tieline.runtime.ControlCharacters;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.sym.PropertyNameMatcher;
 
 /** Reads an event from a JSON object. Unknown keys are ignored, and null means absent. */
 abstract class JsonEventReader extends EventReader {
-  static final JsonFactory FACTORY = new JsonFactory();
   private static final BigDecimal MIN_VALUE = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_VALUE = BigDecimal.valueOf(Long.MAX_VALUE);
 
-  private final PropertyNameMatcher keyMatcher;
-  private final Map<String, Integer> keyIndexes;
+  /** Converting a number takes quadratic time. */
+  private static final int MAX_NUMBER_LENGTH = 1_000;
+
+  final JsonScanner scanner;
+
+  private final EventLayout layout;
+
+  /** By a key's position in the previous object: its index. Most objects have the same order. */
+  private final int[] expectedKeyIndexes;
 
   /** Caches {@link #findKeyIndex} for the keys that are not spelled as in the schema. */
   private final Map<String, Integer> otherKeyIndexes = new HashMap<>();
 
-  JsonEventReader(EventLayout layout) {
+  JsonEventReader(JsonScanner scanner, EventLayout layout) {
     super(layout);
-    keyMatcher = layout.keyMatcher;
-    keyIndexes = layout.keyIndexes;
+    this.scanner = scanner;
+    this.layout = layout;
+    expectedKeyIndexes = new int[layout.jsonKeys.length + 1];
   }
 
-  /** Consumes the JSON value that starts at the parser's current token. */
-  final void parseObject(JsonParser parser) {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
-      rejectEvent("expected a JSON object, got " + CsvException.quoteText(parser.getString()));
-      parser.skipChildren();
-      return;
+  /** Consumes one JSON value, and returns false at a syntax error. */
+  final boolean parseObject() {
+    if (!scanner.skipToken('{')) {
+      int start = scanner.position;
+      boolean valid = scanner.skipValue(0);
+      if (valid) {
+        rejectEvent(
+            "expected a JSON object, got " + CsvException.quoteText(scanner.decodeToken(start)));
+      }
+      return valid;
+    }
+    if (scanner.skipToken('}')) {
+      return true;
     }
     long seenKeys = 0;
-    for (int match;
-        (match = parser.nextNameMatch(keyMatcher)) != PropertyNameMatcher.MATCH_END_OBJECT;
-        parser.skipChildren()) {
-      String key = parser.currentName();
-      JsonToken token = parser.nextToken();
-      int index = match >= 0 ? match : findKeyIndex(key);
+    do {
+      int index = skipSchemaKey(Long.bitCount(seenKeys));
       if (index < 0) {
-        continue;
+        String key = scanner.readKey();
+        if (key == null) {
+          return false;
+        }
+        index = findKeyIndex(key);
       }
-      if ((seenKeys & 1L << index) != 0) {
-        rejectEvent("the key " + key + " appears twice");
+      if (index >= 0) {
+        if ((seenKeys & 1L << index) != 0) {
+          rejectEvent("the key " + getName(index) + " appears twice");
+        }
+        seenKeys |= 1L << index;
       }
-      seenKeys |= 1L << index;
-      if (token == JsonToken.VALUE_NULL) {
-        continue;
+      if (!(index < 0 ? scanner.skipValue(1) : parseValue(index))) {
+        return false;
       }
-      if (index < valueNames.size()) {
-        parseValue(parser, index);
-      } else if (token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT) {
-        setId(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
-      } else {
-        rejectEvent(key + " must be a string, got " + CsvException.quoteText(parser.getString()));
+    } while (scanner.skipToken(','));
+    return scanner.skipCloser('}');
+  }
+
+  /** Skips a key that is spelled as in the schema, and returns its index; otherwise -1. */
+  private int skipSchemaKey(int keyPosition) {
+    scanner.peekToken();
+    if (scanner.skipBytes(layout.jsonKeys[expectedKeyIndexes[keyPosition]])) {
+      return expectedKeyIndexes[keyPosition];
+    }
+    for (int index = 0; index < layout.jsonKeys.length; index++) {
+      if (scanner.skipBytes(layout.jsonKeys[index])) {
+        expectedKeyIndexes[keyPosition] = index;
+        return index;
       }
     }
+    return -1;
   }
 
   /** Returns the index of the value that {@code key} names, or -1. */
   private int findKeyIndex(String key) {
-    Integer index = keyIndexes.get(key);
+    Integer index = layout.keyIndexes.get(key);
     if (index == null && (index = otherKeyIndexes.get(key)) == null) {
-      index = keyIndexes.getOrDefault(ColumnNames.normalizeName(key), -1);
+      index = layout.keyIndexes.getOrDefault(ColumnNames.normalizeName(key), -1);
       if (otherKeyIndexes.size() < MAX_IGNORED_NAME_COUNT) {
         otherKeyIndexes.put(key, index);
       }
@@ -80,28 +99,52 @@ abstract class JsonEventReader extends EventReader {
     return index;
   }
 
-  private void parseValue(JsonParser parser, int index) {
-    JsonToken token = parser.currentToken();
-    if (token == JsonToken.VALUE_NUMBER_INT
-        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
-      setValue(index, parser.getLongValue());
-      return;
+  private String getName(int index) {
+    return index < valueNames.size() ? valueNames.get(index) : schema.idField();
+  }
+
+  private boolean parseValue(int index) {
+    byte first = scanner.peekToken();
+    int start = scanner.position;
+    boolean isId = index == layout.jsonKeys.length - 1;
+    boolean isNumber = first == '-' || (first >= '0' && first <= '9');
+    if (!(isNumber ? scanner.skipNumber() : scanner.skipValue(1))) {
+      return false;
     }
-    String text = parser.getString();
-    if (!token.isNumeric()) {
-      rejectEvent(
-          valueNames.get(index)
-              + " must be a number, got "
-              + (token == JsonToken.VALUE_STRING ? "the string " : "")
-              + CsvException.quoteText(text));
-      return;
+    if (!isId && isNumber && scanner.isSmallInteger) {
+      setValue(index, scanner.integer);
+    } else if (isId && first == '"' && !scanner.hasEscapes) {
+      setId(scanner.text, start + 1, scanner.position - start - 2);
+    } else if (first != 'n' && isId) {
+      convertId(first == '"', scanner.decodeToken(start));
+    } else if (first != 'n') {
+      convertValue(index, isNumber, first == '"', scanner.decodeToken(start));
     }
-    OptionalLong value = parseInteger(text);
+    return true;
+  }
+
+  private void convertId(boolean isString, String text) {
+    if (isString
+        || text.chars().allMatch(character -> character == '-' || Character.isDigit(character))) {
+      setId(text);
+    } else {
+      rejectEvent(schema.idField() + " must be a string, got " + CsvException.quoteText(text));
+    }
+  }
+
+  private void convertValue(int index, boolean isNumber, boolean isString, String text) {
+    OptionalLong value =
+        isNumber && text.length() <= MAX_NUMBER_LENGTH ? parseInteger(text) : OptionalLong.empty();
     if (value.isPresent()) {
       setValue(index, value.getAsLong());
+    } else if (isNumber) {
+      rejectEvent(getName(index) + " " + CsvException.quoteText(text) + " is not a 64-bit integer");
     } else {
       rejectEvent(
-          valueNames.get(index) + " " + CsvException.quoteText(text) + " is not a 64-bit integer");
+          getName(index)
+              + " must be a number, got "
+              + (isString ? "the string " : "")
+              + CsvException.quoteText(text));
     }
   }
 
@@ -117,16 +160,5 @@ abstract class JsonEventReader extends EventReader {
     } catch (ArithmeticException | NumberFormatException exception) {
       return OptionalLong.empty();
     }
-  }
-
-  /** Returns the parser's message without its references to the parser's own settings. */
-  static String describeSyntaxError(JacksonException exception) {
-    return "invalid JSON: "
-        + ControlCharacters.replaceAll(
-            exception
-                .getOriginalMessage()
-                .replaceFirst(
-                    "(?s)( \\(start marker| \\(for \\w+ starting|: enable `| \\(not recognized).*",
-                    ""));
   }
 }

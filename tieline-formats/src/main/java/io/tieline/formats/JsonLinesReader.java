@@ -1,59 +1,50 @@
 package io.tieline.formats;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.ObjectReadContext;
 
-/**
- * Reads one object from each line that is not blank. Each line has its own parser, so a syntax
- * error ends only that line.
- */
+/** Reads one object from each line that is not blank. A syntax error ends only its line. */
 final class JsonLinesReader extends JsonEventReader {
-  /** Later syntax errors are found without Jackson, and lose their details. */
-  private static final int MAX_DETAILED_ERROR_COUNT = 1_000;
-
-  private final BufferedReader reader;
-  private int syntaxErrorCount;
-
-  JsonLinesReader(InputStream input, EventLayout layout) {
-    super(layout);
-    reader = new BufferedReader(new InputStreamReader(input, StandardCharsets.UTF_8));
+  JsonLinesReader(InputStream input, EventLayout layout) throws IOException {
+    super(new JsonScanner(input, false), layout);
   }
 
   @Override
   boolean parseEvent() throws IOException {
-    for (String line; (line = reader.readLine()) != null; ) {
-      if (++lineNumber == 1 && line.startsWith("\ufffd") && line.indexOf('\0') >= 0) {
-        throw new MalformedInputException("line 1: the input is not UTF-8 text");
-      }
-      String text = line.startsWith("\ufeff") ? line.substring(1) : line;
-      if (!text.isBlank()) {
-        parseLine(text);
-        return true;
+    while (true) {
+      scanner.markElement();
+      lineNumber = scanner.lineNumber;
+      boolean hasContent = parseLine();
+      boolean hasLineBreak = scanner.skipLineBreak();
+      // A line that ends with LF is complete, and does not wait for further input.
+      if (!(hasLineBreak && scanner.text[scanner.position - 1] == '\n') && scanner.tryRestart()) {
+        clearEvent();
+      } else if (hasContent || !hasLineBreak) {
+        return hasContent;
       }
     }
-    return false;
   }
 
-  private void parseLine(String line) {
-    if (syntaxErrorCount >= MAX_DETAILED_ERROR_COUNT && !JsonSyntax.isValid(line)) {
-      rejectEvent("invalid JSON");
-      return;
+  /** Consumes a line up to its end, and returns false if it is blank. */
+  private boolean parseLine() {
+    if (scanner.peekToken() != '{') {
+      scanner.skipByteOrderMark();
     }
-    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), line)) {
-      parser.nextToken();
-      parseObject(parser);
-      if (parser.nextToken() != null) {
-        rejectEvent("the line has more than one JSON value");
-      }
-    } catch (JacksonException exception) {
-      syntaxErrorCount++;
-      rejectEvent(describeSyntaxError(exception));
+    if (isAtLineEnd()) {
+      return false;
     }
+    if (!parseObject()) {
+      clearEvent();
+      rejectEvent(scanner.describeError());
+    } else if (!isAtLineEnd()) {
+      rejectEvent("the line has more than one JSON value");
+    }
+    scanner.skipToLineEnd();
+    return true;
+  }
+
+  private boolean isAtLineEnd() {
+    byte next = scanner.peekToken();
+    return next == '\n' || next == '\r' || scanner.isAtLimit();
   }
 }

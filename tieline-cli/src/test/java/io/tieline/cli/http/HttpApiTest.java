@@ -113,7 +113,8 @@ class HttpApiTest {
     assertThat(reply.get("duplicate_count").asInt() + reply.get("saved_count").asInt()).isOne();
     JsonNode errors = reply.get("errors");
     assertThat(errors.size()).isEqualTo(12_001);
-    assertThat(errors.get(9_999).get("message").asString()).isEqualTo("invalid JSON");
+    assertThat(errors.get(9_999).get("message").asString())
+        .startsWith("invalid JSON: expected a key");
     assertThat(errors.get(12_000).toString())
         .isEqualTo(
             "{\"index\":12000,\"result\":\"rejected\",\"reason\":\"invalid_field\",\"line\":12001}");

@@ -97,6 +97,7 @@ final class IngestResponse {
                   });
       written.future().onComplete(ignored -> request.vertx().cancelTimer(timerId));
     }
+    validIndex = errorCount == 0 ? events.getCount() : 0;
     writeChunk();
     return written.future();
   }

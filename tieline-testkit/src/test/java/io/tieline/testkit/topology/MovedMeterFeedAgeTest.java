@@ -1,20 +1,20 @@
 package io.tieline.testkit.topology;
 
-import io.tieline.protocol.cluster.Directory;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.simulation.cluster.SimulatedNetwork;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,8 +104,15 @@ final class MovedMeterFeedAgeTest {
   @Test
   void aFollowerThatMissedTheMoveDoesNotDenyHavingTheMeter() {
     SimulatedNode follower = fixture.cluster.listNodes("b").getLast();
-    List<String> otherNodes = fixture.cluster.listNodes().stream().filter(node -> node != follower).map(SimulatedNode::getName).toList();
-    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(otherNodes, List.of(follower.getName())));
+    List<String> otherNodes =
+        fixture.cluster.listNodes().stream()
+            .filter(node -> node != follower)
+            .map(SimulatedNode::getName)
+            .toList();
+    fixture
+        .cluster
+        .getNetwork()
+        .block(SimulatedNetwork.selectPaths(otherNodes, List.of(follower.getName())));
     fixture.world.runFor(2_000 * MS);
     fixture.draft.transformers[0] = 4;
     TopologyEditor editor = fixture.createEditor("a");
@@ -114,24 +121,29 @@ final class MovedMeterFeedAgeTest {
 
     List<Integer> absentSiteIndexes = new ArrayList<>();
     CompletableFuture<Long> result = new CompletableFuture<>();
-    follower.getNode().getDirectory().locate(0, List.of("M0"), new Directory.LocationListener() {
-      @Override
-      public void onLocation(int idIndex, long location) {
-        result.complete(location);
-      }
+    follower
+        .getNode()
+        .getDirectory()
+        .locate(
+            0,
+            List.of("M0"),
+            new Directory.LocationListener() {
+              @Override
+              public void onLocation(int idIndex, long location) {
+                result.complete(location);
+              }
 
-      @Override
-      public boolean needsAbsence(int idIndex, int siteIndex) {
-        return true;
-      }
+              @Override
+              public boolean needsAbsence(int idIndex, int siteIndex) {
+                return true;
+              }
 
-      @Override
-      public void onAbsent(int idIndex, int siteIndex) {
-        absentSiteIndexes.add(siteIndex);
-      }
-    });
+              @Override
+              public void onAbsent(int idIndex, int siteIndex) {
+                absentSiteIndexes.add(siteIndex);
+              }
+            });
     assertThat(fixture.cluster.waitForResult(result)).isEqualTo(Directory.UNREACHABLE);
     assertThat(absentSiteIndexes).isEmpty();
   }
-
 }
