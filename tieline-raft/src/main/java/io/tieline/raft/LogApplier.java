@@ -47,7 +47,8 @@ final class LogApplier {
   /** The checkpoint with which the running sample will be compared. */
   private @Nullable Checkpoint sampleEnd;
 
-  private int stateBytes;
+  private boolean defersCommands;
+ private int stateBytes;
   private long commandBytesSinceCheckpoint;
   private long lastCheckpointNs;
   private long pendingChunkBytes;
@@ -159,7 +160,9 @@ final class LogApplier {
     if (entry.kind() == GroupLog.COMMAND) {
       commandBytesSinceCheckpoint += byteCount;
       intervalCommandBytes += byteCount;
-      if (!getStateMachine().deferCommand(entry.openPayload())) {
+      if (getStateMachine().deferCommand(entry.openPayload())) {
+ defersCommands = true;
+} else {
         requiredIndex = Math.max(requiredIndex, index);
       }
       return;
@@ -211,13 +214,19 @@ final class LogApplier {
         && !group.snapshots.isInstalling();
   }
 
-  void runReplayStep() {
+  /** Returns whether other steps may run beside this replica's. Only a takeover is worth that. */
+  boolean replaysInParallel() {
+    return defersCommands && group.mayLeadSoon();
+  }
+
+  /** Restores, applies a bounded run of entries, or compares. {@code buffer} is empty. */
+ void runReplayStep(WireWriter buffer) {
     if (sampleEnd != null && Math.max(appliedIndex, getRequiredIndex()) > sampleEnd.index()) {
       endSample();
     }
     Checkpoint restorePoint = findRestorePoint();
     if (restorePoint != null) {
-      WireWriter state = restorePoint.copyState(log, context.replays.buffer.reset());
+      WireWriter state = restorePoint.copyState(log, buffer);
       appliedIndex = restorePoint.index();
       getStateMachine()
           .restoreCheckpoint(appliedIndex, new WireReader(state.getArray(), 0, state.getLength()));
@@ -226,7 +235,7 @@ final class LogApplier {
     } else if (appliedIndex < sampleEnd.index()) {
       applyEntries(sampleEnd.index());
     } else {
-      compareSample(sampleEnd);
+      compareSample(sampleEnd, buffer);
       endSample();
     }
   }
@@ -249,12 +258,12 @@ final class LogApplier {
   }
 
   /** Compares the applied state with the leader's, and continues from the leader's. */
-  private void compareSample(Checkpoint expected) {
+  private void compareSample(Checkpoint expected, WireWriter buffer) {
     if (!getStateMachine().prepareSnapshot()) {
       return;
     }
     int length = expected.length();
-    WireWriter states = expected.copyState(log, context.replays.buffer.reset());
+    WireWriter states = expected.copyState(log, buffer);
     getStateMachine().writeSnapshot(states);
     byte[] bytes = states.getArray();
     int offset = Arrays.mismatch(bytes, 0, length, bytes, length, states.getLength());

@@ -3,7 +3,8 @@ package io.tieline.raft;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -27,7 +28,7 @@ final class ReplayScheduler {
           .thenComparingLong(group -> group.applier.getReplayBytes());
 
   /** Holds a checkpoint during one step. */
-  final WireWriter buffer = new WireWriter(0);
+  private final WireWriter buffer = new WireWriter(0);
 
   private final EventLoop loop;
   private final Timer timer;
@@ -64,13 +65,23 @@ final class ReplayScheduler {
   private void runStep() {
     // Otherwise one late heartbeat causes so much work that this node's followers replay too.
     groups.removeIf(group -> group.isStopped() || !group.applier.needsReplay());
-    if (!groups.isEmpty()) {
-      RaftGroup group = Collections.min(groups, ORDER);
-      group.applier.runReplayStep();
-      if (!group.applier.needsReplay()) {
+    List<RaftGroup> selected = new ArrayList<>(groups);
+    selected.sort(ORDER);
+    List<Runnable> steps = new ArrayList<>();
+    for (RaftGroup group : selected) {
+      if (steps.isEmpty() || (group.applier.replaysInParallel() && selected.getFirst().applier.replaysInParallel() && steps.size() < loop.getParallelism())) {
+        WireWriter stepBuffer = steps.isEmpty() ? buffer.reset() : new WireWriter(0);
+        steps.add(() -> group.applier.runReplayStep(stepBuffer));
+      }
+    }
+    loop.runInParallel(steps);
+    for (RaftGroup group : selected) {
+      if (group.applier.needsReplay()) {
+        timer.scheduleBy(loop.getNowNs());
+      } else {
+        groups.remove(group);
         group.requestCycle();
       }
-      timer.scheduleBy(loop.getNowNs());
     }
   }
 }

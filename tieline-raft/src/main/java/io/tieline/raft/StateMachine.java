@@ -3,7 +3,13 @@ package io.tieline.raft;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 
-/** The replicated state of one group. Calls never happen inside a {@link Replica} method. */
+/**
+ * The replicated state of one group. Calls never happen inside a {@link Replica} method.
+ *
+ * <p>Unless {@link Replica#isLeader} holds, {@link #apply}, {@link #applyDiscontinuity} and {@link
+ * #restoreCheckpoint} of a state machine that {@linkplain #deferCommand defers commands} may run in
+ * parallel with those of other groups, so they must then change nothing outside the group.
+ */
 public interface StateMachine {
   /**
    * Applies a committed command, deterministically. Indexes increase and may skip. {@code command}

@@ -1,6 +1,7 @@
 package io.tieline.runtime;
 
 import io.tieline.protocol.runtime.Endpoint;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -56,6 +57,19 @@ public interface EventLoop {
   /** Returns the CPU time that this loop has used, or 0 if that is unknown. */
   default long getBusyNs() {
     return 0;
+  }
+
+  /** Returns how many tasks {@link #runInParallel} should get at once. */
+  default int getParallelism() {
+    return varyConstant(1, 2, 4);
+  }
+
+  /**
+   * Runs {@code tasks}, possibly on other threads, and blocks the loop until all have ended. A task
+   * may change only state that no other task uses, and so no timer or connection.
+   */
+  default void runInParallel(List<Runnable> tasks) {
+    tasks.forEach(Runnable::run);
   }
 
   /** Creates a timer that is not scheduled. */

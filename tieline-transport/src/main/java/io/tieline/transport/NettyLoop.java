@@ -31,6 +31,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -193,6 +194,16 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   @Override
   public long getBusyNs() {
     return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+  }
+
+  @Override
+  public int getParallelism() {
+    return WorkerPool.PARALLELISM;
+  }
+
+  @Override
+  public void runInParallel(List<Runnable> tasks) {
+    WorkerPool.runTasks(tasks);
   }
 
   @Override

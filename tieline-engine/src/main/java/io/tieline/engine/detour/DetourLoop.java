@@ -9,6 +9,7 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.SleepDetector;
 import io.tieline.runtime.Timer;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** A node's event loop, whose dials take the path that a {@link DetourRouter} selects. */
@@ -51,6 +52,16 @@ record DetourLoop(EventLoop loop, DetourRouter router) implements EventLoop {
   @Override
   public int getFrameLimitBytes() {
     return loop.getFrameLimitBytes();
+  }
+
+  @Override
+  public int getParallelism() {
+    return loop.getParallelism();
+  }
+
+  @Override
+  public void runInParallel(List<Runnable> tasks) {
+    loop.runInParallel(tasks);
   }
 
   @Override

@@ -191,7 +191,9 @@ final class ApplicationRunner {
                 + Arrays.stream(frames).limit(LOGGED_FRAME_COUNT).toList());
     closeActivator();
     // The caller can be the owner, which must not be closed inside its own method.
-    failureTimer.scheduleBy(loop.getNowNs());
+    if (replica.isLeader()) {
+failureTimer.scheduleBy(loop.getNowNs());
+}
     host.failureListener.accept(failure);
   }
 }

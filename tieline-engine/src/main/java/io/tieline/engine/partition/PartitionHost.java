@@ -52,7 +52,6 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
 
   private final EventLoop loop;
   private final Application application;
-  private final EventColumns scratch = new EventColumns();
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final List<IntConsumer> ownershipListeners = new ArrayList<>();
   private @Nullable RowTables rowTables;
@@ -269,7 +268,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Creates the state machine of a data partition's replica. */
   public StateMachine createStateMachine(Replica replica) {
     Partition partition =
-        new Partition(this, loop, replica, new PartitionState(application, scratch));
+        new Partition(this, loop, replica, new PartitionState(application, new EventColumns()));
     partitions.put(replica.getGroupId(), partition);
     return partition;
   }

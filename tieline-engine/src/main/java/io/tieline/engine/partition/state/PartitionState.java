@@ -51,7 +51,6 @@ public final class PartitionState {
 
   private @Nullable ActorGraph graph;
 
-  /** {@code scratch} may be shared by all partitions of an event loop. */
   public PartitionState(Application application, EventColumns scratch) {
     this.application = application;
     this.scratch = scratch;
