@@ -63,6 +63,14 @@ public final class SequenceTracker {
     expectedHandleCount = handleCount;
   }
 
+  /** Gives an empty tracker the large arrays of {@code replaced}, which becomes invalid. */
+  public void takeMemory(SequenceTracker replaced) {
+    summaries.takeMemory(replaced.summaries);
+    rings.takeMemory(replaced.rings);
+    headers.setExpectedHandleCount(summaries.getCapacity());
+    pages.setExpectedHandleCount(summaries.getCapacity());
+  }
+
   private void raiseHandleLimit(int handleCount) {
     handleLimit = Math.max(handleLimit, handleCount);
     int capacity = summaries.getCapacity();

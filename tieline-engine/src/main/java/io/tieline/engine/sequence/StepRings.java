@@ -35,6 +35,11 @@ final class StepRings {
     return words.length / WORD_COUNT;
   }
 
+  void takeMemory(StepRings replaced) {
+    words = replaced.words;
+    Arrays.fill(words, 0);
+  }
+
   void setCapacity(int handleCount) {
     words = Arrays.copyOf(words, getOffset(handleCount));
   }

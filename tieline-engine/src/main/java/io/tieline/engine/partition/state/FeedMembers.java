@@ -18,9 +18,11 @@ final class FeedMembers {
   /** The two neighbors of each source in its list. */
   private int[] links = new int[0];
 
+  private int expectedSourceCount;
+
   void addSource(int feedId, int handle) {
     heads = ensureLength(heads, feedId + 1);
-    links = ensureLength(links, 2 * handle + 2);
+    links = ensureLength(links, 2 * Math.max(handle + 1, expectedSourceCount));
     int next = heads[feedId];
     links[2 * handle + NEXT] = next;
     links[2 * handle + PREVIOUS] = NONE;
@@ -56,7 +58,9 @@ final class FeedMembers {
     return sortedHandles;
   }
 
-  void clear() {
+  /** Empties every list, and lets the links of {@code sourceCount} sources be allocated at once. */
+  void clear(int sourceCount) {
+    expectedSourceCount = sourceCount;
     Arrays.fill(heads, NONE);
   }
 

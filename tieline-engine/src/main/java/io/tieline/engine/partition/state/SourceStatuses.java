@@ -57,7 +57,7 @@ final class SourceStatuses {
   /** Rebuilds the count of active sources and the feeds' lists of sources. */
   void indexSources() {
     activeCount = 0;
-    graph.getFeeds().members.clear();
+    graph.getFeeds().members.clear(sources.getCount());
     for (int handle = 0; handle < sources.getCount(); handle++) {
       activeCount += sources.isSilent(handle) ? 0 : 1;
       if (sources.getFeedId(handle) != FeedTable.NO_FEED) {

@@ -299,6 +299,7 @@ public final class SourceTable {
     count = stored.count();
     if (stored.stride() == stride && replaced.stride == stride && replaced.count == count) {
       rows = replaced.rows;
+      sequences.takeMemory(replaced.sequences);
     }
     ensureCapacity(count);
     stored.readRows(input, rows, stride);
