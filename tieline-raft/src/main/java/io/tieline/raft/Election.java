@@ -37,6 +37,7 @@ final class Election {
   /** The uptime after which the JIT compiler has compiled a node's frequent code. */
   private static final long WARM_UP_S = 120;
 
+  private static final int MIN_PREPARATION_UPTIME_S = 30;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
   private enum Phase {
@@ -142,8 +143,14 @@ final class Election {
     }
   }
 
+  /**
+   * Returns whether to replay ahead of an election. A replay delays this voter's responses, which
+   * the winner needs. So it ends when the election starts, and a cold process never starts one.
+   */
   boolean isElectionLikely() {
-    return leader == null || isSilentFor(leader, PREPARATION_TIMEOUT_NS);
+    return leader != null
+        && isSilentFor(leader, PREPARATION_TIMEOUT_NS)
+        && getUptimeS() >= context.loop.varyConstant(MIN_PREPARATION_UPTIME_S, 0, 1);
   }
 
   private boolean isSilentFor(PeerChannel currentLeader, long timeoutNs) {

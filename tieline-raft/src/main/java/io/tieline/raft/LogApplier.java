@@ -242,13 +242,12 @@ final class LogApplier {
 
   /** Applies a bounded run of the entries up to {@code lastIndex}. */
   private void applyEntries(long lastIndex) {
-    long startIndex = appliedIndex;
-    int maxBytes = group.mayLeadSoon() ? MAX_STEP_BYTES : MAX_FOLLOWER_STEP_BYTES;
-    while (appliedIndex < lastIndex
-        && log.getBytesBetween(startIndex, appliedIndex)
-            < context.loop.varyConstant(maxBytes, 100, 2000)) {
+    long remainingBytes =
+        context.loop.varyConstant(group.mayLeadSoon() ? MAX_STEP_BYTES : MAX_FOLLOWER_STEP_BYTES, 100, 2000);
+    while (appliedIndex < lastIndex && remainingBytes > 0) {
       LogEntry entry = log.getEntry(++appliedIndex);
       if (entry.kind() == GroupLog.COMMAND) {
+        remainingBytes -= log.getBytesBetween(appliedIndex - 1, appliedIndex);
         getStateMachine().apply(entry.index(), entry.openPayload());
       } else if (entry.kind() == GroupLog.DISCONTINUITY) {
         getStateMachine()
