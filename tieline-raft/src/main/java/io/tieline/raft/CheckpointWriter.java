@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
  * journal/checkpoints.md.
  */
 final class CheckpointWriter {
-  /** A checkpoint is due after this time, if the commands since have half of its size. */
+  /** A checkpoint is due once per interval, if the commands since have half of its size. */
   private static final int INTERVAL_MS = 3_000;
 
   /** It is due earlier if they have this multiple of its size. */
-  private static final int MAX_COMMAND_RATIO = 6;
+  private static final int MAX_COMMAND_RATIO = 10;
 
-  private static final int NS_PER_BYTE = 32;
+  /** Spreads the groups' intervals evenly, so that a takeover replays half of one on average. */
+  private static final double PHASE_PER_GROUP_ID = 0.618_034;
+
+  /** The end of an interval does not count if it comes this soon after a checkpoint. */
+ private static final double MIN_INTERVAL_FRACTION = 0.5;
+
+ private static final int NS_PER_BYTE = 32;
   private static final int MAX_PENDING_CHUNK_COUNT = 8;
   private static final int MIN_CHUNK_BYTES = 256;
 
@@ -61,8 +67,13 @@ final class CheckpointWriter {
       return false;
     }
     return commandBytes >= MAX_COMMAND_RATIO * Math.max(minCommandBytes, stateBytes)
-        || group.context.loop.getNowNs() - applier.getLastCheckpointNs()
-            >= group.context.loop.varyConstant(INTERVAL_MS, 50, 1_000) * 1_000_000L;
+        || computeIntervalNumber(group, group.context.loop.getNowNs(), 0)
+            > computeIntervalNumber(group, applier.getLastCheckpointNs(), MIN_INTERVAL_FRACTION);
+  }
+
+  private static long computeIntervalNumber(RaftGroup group, long timeNs, double addedFraction) {
+    double intervalNs = group.context.loop.varyConstant(INTERVAL_MS, 50, 1_000) * 1e6;
+    return (long) (timeNs / intervalNs + addedFraction + group.getGroupId() * PHASE_PER_GROUP_ID);
   }
 
   private void proposeChunks(RaftGroup group) {

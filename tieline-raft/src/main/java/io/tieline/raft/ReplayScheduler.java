@@ -19,7 +19,7 @@ final class ReplayScheduler {
    * A node replays one part in 2 to the power of this. Its first samples are closer together, so
    * that the code of a takeover is compiled soon after the start.
    */
-  private static final int MAX_SAMPLE_SHIFT = 5;
+  private static final int MAX_SAMPLE_SHIFT = 6;
 
   /** Replicas that may have to serve come first, and of those the one that can serve soonest. */
   private static final Comparator<RaftGroup> ORDER =

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotManager {
   private static final int FORMAT_VERSION = 1;
 
-  /** A snapshot of 2.5 MB is due at most every 20 s, which bounds its share of the CPU. */
-  private static final long INTERVAL_NS_PER_BYTE = 8_000;
+  /** A snapshot of 2 MB is due at most every 30 s, which bounds its share of the CPU. */
+  private static final long INTERVAL_NS_PER_BYTE = 15_000;
 
   /** At this multiple of its threshold, the log is too long and that interval ends. */
-  private static final int MAX_THRESHOLD_FACTOR = 4;
+  private static final int MAX_THRESHOLD_FACTOR = 8;
 
   private static final long MAX_STOPPED_LOG_BYTES = 64 << 20;
 
