@@ -12,19 +12,21 @@ import org.jspecify.annotations.Nullable;
  * journal/checkpoints.md.
  */
 final class CheckpointWriter {
-  /** A checkpoint is due once per interval, if the commands since have half of its size. */
+  /** A checkpoint is due once per interval, if {@link #MAX_CHECKPOINT_RATIO} allows. */
   private static final int INTERVAL_MS = 3_000;
 
-  /** It is due earlier if they have this multiple of its size. */
+  /** It is due earlier if the commands since have this multiple of its size. */
   private static final int MAX_COMMAND_RATIO = 10;
 
   /** Spreads the groups' intervals evenly, so that a takeover replays half of one on average. */
   private static final double PHASE_PER_GROUP_ID = 0.618_034;
 
   /** The end of an interval does not count if it comes this soon after a checkpoint. */
- private static final double MIN_INTERVAL_FRACTION = 0.5;
+  private static final double MIN_INTERVAL_FRACTION = 0.5;
 
- private static final int NS_PER_BYTE = 32;
+  /** Checkpoints take at most this many bytes of log for each byte of commands. */
+  private static final int MAX_CHECKPOINT_RATIO = 2;
+
   private static final int MAX_PENDING_CHUNK_COUNT = 8;
   private static final int MIN_CHUNK_BYTES = 256;
 
@@ -35,7 +37,13 @@ final class CheckpointWriter {
   private long stateIndex;
   private int loggedBytes;
   private long lastChunkIndex;
-  private long lastChunkNs;
+
+  /** The commands that all groups have committed since the last chunk was proposed. */
+  private long recentCommandBytes;
+
+  void addCommandBytes(long byteCount) {
+    recentCommandBytes += byteCount;
+  }
 
   /** Call this after the leader of {@code group} has applied entries. */
   void onLeaderProgress(RaftGroup group) {
@@ -51,7 +59,7 @@ final class CheckpointWriter {
       stateIndex = group.applier.getAppliedIndex();
       loggedBytes = 0;
       lastChunkIndex = 0;
-      lastChunkNs = group.context.loop.getNowNs();
+      recentCommandBytes = 0;
     }
     if (activeGroup == group && group.log.getCommitIndex() >= lastChunkIndex) {
       proposeChunks(group);
@@ -63,7 +71,7 @@ final class CheckpointWriter {
     long commandBytes = applier.getCommandBytesSinceCheckpoint();
     long stateBytes = applier.getStateBytes();
     long minCommandBytes = group.context.limits.getCheckpointLogBytes();
-    if (commandBytes < Math.max(minCommandBytes, stateBytes / 2)) {
+    if (commandBytes < Math.max(minCommandBytes, stateBytes / MAX_CHECKPOINT_RATIO)) {
       return false;
     }
     return commandBytes >= MAX_COMMAND_RATIO * Math.max(minCommandBytes, stateBytes)
@@ -76,12 +84,15 @@ final class CheckpointWriter {
     return (long) (timeNs / intervalNs + addedFraction + group.getGroupId() * PHASE_PER_GROUP_ID);
   }
 
+  /** A pace in bytes per second would give the most chunks to the slowest commits. */
   private void proposeChunks(RaftGroup group) {
-    long nowNs = group.context.loop.getNowNs();
     int chunkBytes = Math.max(MIN_CHUNK_BYTES, group.context.limits.messageBytes());
     int chunkCount =
-        Math.clamp((nowNs - lastChunkNs) / NS_PER_BYTE / chunkBytes, 1, MAX_PENDING_CHUNK_COUNT);
-    lastChunkNs = nowNs;
+        Math.clamp(
+            Math.ceilDiv(MAX_CHECKPOINT_RATIO * recentCommandBytes, chunkBytes),
+            1,
+            MAX_PENDING_CHUNK_COUNT);
+    recentCommandBytes = 0;
     for (; chunkCount > 0 && activeGroup != null; chunkCount--) {
       int length = Math.min(chunkBytes, state.getLength() - loggedBytes);
       lastChunkIndex =

@@ -48,7 +48,7 @@ final class LogApplier {
   private @Nullable Checkpoint sampleEnd;
 
   private boolean defersCommands;
- private int stateBytes;
+  private int stateBytes;
   private long commandBytesSinceCheckpoint;
   private long lastCheckpointNs;
   private long pendingChunkBytes;
@@ -160,9 +160,12 @@ final class LogApplier {
     if (entry.kind() == GroupLog.COMMAND) {
       commandBytesSinceCheckpoint += byteCount;
       intervalCommandBytes += byteCount;
+      if (group.isLeader()) {
+        context.checkpoints.addCommandBytes(byteCount);
+      }
       if (getStateMachine().deferCommand(entry.openPayload())) {
- defersCommands = true;
-} else {
+        defersCommands = true;
+      } else {
         requiredIndex = Math.max(requiredIndex, index);
       }
       return;
@@ -220,7 +223,7 @@ final class LogApplier {
   }
 
   /** Restores, applies a bounded run of entries, or compares. {@code buffer} is empty. */
- void runReplayStep(WireWriter buffer) {
+  void runReplayStep(WireWriter buffer) {
     if (sampleEnd != null && Math.max(appliedIndex, getRequiredIndex()) > sampleEnd.index()) {
       endSample();
     }
@@ -243,7 +246,8 @@ final class LogApplier {
   /** Applies a bounded run of the entries up to {@code lastIndex}. */
   private void applyEntries(long lastIndex) {
     long remainingBytes =
-        context.loop.varyConstant(group.mayLeadSoon() ? MAX_STEP_BYTES : MAX_FOLLOWER_STEP_BYTES, 100, 2000);
+        context.loop.varyConstant(
+            group.mayLeadSoon() ? MAX_STEP_BYTES : MAX_FOLLOWER_STEP_BYTES, 100, 2000);
     while (appliedIndex < lastIndex && remainingBytes > 0) {
       LogEntry entry = log.getEntry(++appliedIndex);
       if (entry.kind() == GroupLog.COMMAND) {

@@ -4,9 +4,9 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -69,7 +69,10 @@ final class ReplayScheduler {
     selected.sort(ORDER);
     List<Runnable> steps = new ArrayList<>();
     for (RaftGroup group : selected) {
-      if (steps.isEmpty() || (group.applier.replaysInParallel() && selected.getFirst().applier.replaysInParallel() && steps.size() < loop.getParallelism())) {
+      if (steps.isEmpty()
+          || (group.applier.replaysInParallel()
+              && selected.getFirst().applier.replaysInParallel()
+              && steps.size() < loop.getParallelism())) {
         WireWriter stepBuffer = steps.isEmpty() ? buffer.reset() : new WireWriter(0);
         steps.add(() -> group.applier.runReplayStep(stepBuffer));
       }

@@ -192,8 +192,8 @@ final class ApplicationRunner {
     closeActivator();
     // The caller can be the owner, which must not be closed inside its own method.
     if (replica.isLeader()) {
-failureTimer.scheduleBy(loop.getNowNs());
-}
+      failureTimer.scheduleBy(loop.getNowNs());
+    }
     host.failureListener.accept(failure);
   }
 }

@@ -68,8 +68,8 @@ class CheckpointTest {
 
   @Test
   void replayEndsWhenTheLeaderIsHeardAgain() {
- // A new process does not replay ahead of an election.
- cluster.world.runFor(30_000 * MS);
+    // A new process does not replay ahead of an election.
+    cluster.world.runFor(30_000 * MS);
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       cluster.createGroup(groupId, VOTERS);
       cluster.waitForReplication(groupId, VOTERS);
