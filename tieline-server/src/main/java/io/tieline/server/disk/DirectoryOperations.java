@@ -1,6 +1,6 @@
 package io.tieline.server.disk;
+import java.nio.file.OpenOption;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.disk.StorageException;
@@ -154,12 +154,22 @@ final class DirectoryOperations implements FileOperations {
       Path file = directory.resolve(name);
       openChannel =
           direct
-              ? PrivateFiles.openForWriting(file, ExtendedOpenOption.DIRECT)
+              ? PrivateFiles.openForWriting(file, findDirectOption())
               : PrivateFiles.openForWriting(file);
       openedForDirectIo = direct;
       openName = name;
     }
     return openChannel;
+  }
+
+  /** The option is in the optional module jdk.unsupported. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException exception) {
+      throw new UnsupportedOperationException("this Java runtime has no direct I/O", exception);
+    }
   }
 
   private StorageException createFailure(String operation, String name, IOException cause) {

@@ -66,9 +66,6 @@ public final class SimulatedLoop implements EventLoop, EventLog, Clocks {
     this.random = random;
     clockOriginNs = random.nextLong(1_000_000_000L, 1_000_000_000_000L);
     hasBootClock = clockOriginNs % 2 == 0;
-    if (world.clocksInPhase) {
-      clockOriginNs = world.getTimeNs() + 1_000_000_000L;
-    }
     trueOriginNs = world.getTimeNs();
     sleepDetector = new SleepDetector(this);
   }

@@ -34,9 +34,6 @@ public final class SimulatedWorld {
 
   static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
 
-  /** Whether processes that start get equal monotonic clocks, instead of random ones. */
-  public boolean clocksInPhase;
-
   private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
 
   int frameLimitBytes = Connection.MAX_FRAME_BYTES;
