@@ -138,6 +138,7 @@ final class GroupLog {
       slots[slotIndex] = null;
       base = new LogPosition(slot.entry().term(), slot.entry().index());
       baseOffset = slot.endOffset();
+      slot.entry().releasePayload();
       if (slot.entry().kind() == CONFIGURATION) {
         configurations.removeFirst();
       }

@@ -1,5 +1,4 @@
 package io.tieline.server.disk;
-import java.nio.file.OpenOption;
 
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.runtime.disk.FileOperations;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;

@@ -22,6 +22,7 @@ public final class SimulatedDisk {
   private final int segmentBytes;
   private SimulatedDirectory directory = new SimulatedDirectory();
   private long logCommitCount;
+  private long allocatedBytes;
   private long minSyncNs = 200_000;
   private long maxSyncNs = 1_500_000;
   private long stallEndNs;
@@ -66,7 +67,13 @@ public final class SimulatedDisk {
       @Override
       public AlignedBuffer allocateBuffer(int byteCount) {
         byte[] bytes = new byte[byteCount];
-        return new AlignedBuffer(ByteBuffer.wrap(bytes), () -> Arrays.fill(bytes, (byte) -1));
+        allocatedBytes += byteCount;
+        return new AlignedBuffer(
+            ByteBuffer.wrap(bytes),
+            () -> {
+              allocatedBytes -= byteCount;
+              Arrays.fill(bytes, (byte) -1);
+            });
       }
     };
   }
@@ -138,6 +145,11 @@ public final class SimulatedDisk {
     directory.deleteFile(name);
     directory.syncDirectory();
     return name;
+  }
+
+  /** Returns the memory from {@link Disk#allocateBuffer} that was not freed. */
+  public long getAllocatedBytes() {
+    return allocatedBytes;
   }
 
   public long getUsedBytes() {

@@ -35,6 +35,20 @@ class RoundPacingTest {
     assertThat(cluster.getNode("a").disk.getLogCommitCount() - startCount).isBetween(99L, 105L);
   }
 
+  @Test
+  void everyReplicaReusesItsLogMemory() {
+    TestCluster small = new TestCluster(1, 3, TestCluster.SMALL_LIMITS);
+    small.createGroup(GROUP, List.of("a", "b", "c"));
+
+    // About 1 MB of commands.
+    for (int number = 0; number < 10_000; number++) {
+      small.waitForLeader(GROUP).getMachine(GROUP).proposeCommand();
+      small.world.runFor(2 * MS);
+    }
+
+    assertThat(small.nodes).allMatch(node -> node.disk.getAllocatedBytes() < 100_000);
+  }
+
   private void proposeToEachGroup(int count) {
     for (int number = 0; number < count; number++) {
       for (int group = 0; group < 3; group++) {
