@@ -240,7 +240,8 @@ final class Leader {
         retainedBytes = (long) SNAPSHOT_RETENTION_FACTOR * context.limits.retainedLogBytes();
       }
     }
-    group.trimLog(getReplicatedIndex(), retainedBytes);
+    // A checkpoint must not displace the commands that a slightly lagging member needs.
+    group.trimLog(getReplicatedIndex(), retainedBytes + group.applier.getStateBytes());
   }
 
   void stop() {

@@ -52,6 +52,7 @@ final class LogApplier {
   private long commandBytesSinceCheckpoint;
   private long lastCheckpointNs;
   private long pendingChunkBytes;
+  private long ownCommandNs = Replica.NO_TIME;
   private long intervalCommandBytes;
   private long intervalStartNs;
 
@@ -115,6 +116,11 @@ final class LogApplier {
 
   long getCommandBytesSinceCheckpoint() {
     return commandBytesSinceCheckpoint;
+  }
+
+  /** Returns when this leader last applied a command of its term, or {@link Replica#NO_TIME}. */
+  long getOwnCommandNs() {
+    return ownCommandNs;
   }
 
   long getLastCheckpointNs() {
@@ -252,6 +258,7 @@ final class LogApplier {
       LogEntry entry = log.getEntry(++appliedIndex);
       if (entry.kind() == GroupLog.COMMAND) {
         remainingBytes -= log.getBytesBetween(appliedIndex - 1, appliedIndex);
+        ownCommandNs = group.isLeader() ? context.loop.getNowNs() : Replica.NO_TIME;
         getStateMachine().apply(entry.index(), entry.openPayload());
       } else if (entry.kind() == GroupLog.DISCONTINUITY) {
         getStateMachine()
@@ -290,6 +297,7 @@ final class LogApplier {
 
   void onElected() {
     pendingChunkBytes = 0;
+    ownCommandNs = Replica.NO_TIME;
     lastCheckpointNs = context.loop.getNowNs();
     endSample();
   }

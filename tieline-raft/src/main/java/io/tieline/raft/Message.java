@@ -58,7 +58,16 @@ sealed interface Message {
   record AppendRejected(long requesterIncarnation, long sendTimeNs, long attempt, LogPosition hint)
       implements Response {}
 
-  record SnapshotChunk(long attempt, LogPosition position, int totalBytes, int offset, byte[] bytes)
+  /**
+   * {@code commandAgeNs} is the age of the snapshot's last command; -1 unless the sender wrote it.
+   */
+  record SnapshotChunk(
+      long attempt,
+      LogPosition position,
+      int totalBytes,
+      int offset,
+      byte[] bytes,
+      long commandAgeNs)
       implements Message {}
 
   record SnapshotProgress(long requesterIncarnation, long attempt, int receivedBytes)

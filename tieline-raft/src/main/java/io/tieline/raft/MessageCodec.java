@@ -69,7 +69,7 @@ final class MessageCodec {
       case SnapshotChunk chunk -> {
         chunk.position().write(output.writeByte(SNAPSHOT_CHUNK).writeVarLong(chunk.attempt()));
         output.writeVarLong(chunk.totalBytes()).writeVarLong(chunk.offset());
-        output.writeBytes(chunk.bytes());
+        output.writeBytes(chunk.bytes()).writeSignedVarLong(chunk.commandAgeNs());
       }
       case SnapshotProgress response ->
           startResponse(output, SNAPSHOT_PROGRESS, response)
@@ -181,7 +181,8 @@ final class MessageCodec {
             LogPosition.read(input),
             input.readVarInt(),
             input.readVarInt(),
-            input.readBytes());
+            input.readBytes(),
+            input.readSignedVarLong());
     if (chunk.bytes().length > chunk.totalBytes() - chunk.offset()) {
       throw new MalformedDataException(
           "snapshot chunk at offset "

@@ -270,6 +270,13 @@ final class RaftGroup implements Replica {
     return leader != null || election.isElectionLikely() || takeover.isActive();
   }
 
+  /**
+   * Returns when this leader wrote its last applied command, at the latest; or {@link #NO_TIME}.
+   */
+  long getAppliedCommandNs() {
+    return leader == null ? NO_TIME : Math.min(leader.lastCommandNs, applier.getOwnCommandNs());
+  }
+
   /** Returns the committed configuration if it shows that the sender of a request was removed. */
   @Nullable Configuration findExcludingConfiguration(String senderName, Header header) {
     if (log.getConfiguration().hasMember(senderName)) {

@@ -149,10 +149,17 @@ final class SnapshotManager {
         });
   }
 
-  /** Makes {@code snapshot} durable, then replaces the log and the state with it. */
-  void installSnapshot(Snapshot snapshot) {
+  /**
+   * Makes {@code snapshot} durable, then replaces the log and the state with it. Its last command
+   * was written at {@code commandNs}.
+   */
+  void installSnapshot(Snapshot snapshot, long commandNs) {
     replaceLog(
-        snapshot, state -> applier.getStateMachine().restoreSnapshot(snapshot.index(), state));
+        snapshot,
+        state -> {
+          applier.getStateMachine().restoreSnapshot(snapshot.index(), state);
+          group.follower.setLeaderContactNs(commandNs);
+        });
   }
 
   /**
@@ -167,9 +174,9 @@ final class SnapshotManager {
         () -> {
           installing = false;
           if (!group.isStopped()) {
+            group.follower.setLeaderContactNs(Replica.NO_TIME);
             callback.accept(resetLog(snapshot));
             recordSnapshot(snapshot.length());
-            group.follower.setLeaderContactNs(Replica.NO_TIME);
             group.commitUpTo(snapshot.index());
             group.logInfo("installed a snapshot at index " + snapshot.index());
           }

@@ -52,7 +52,10 @@ final class SnapshotReceiver {
     if (receivedBytes == buffer.length) {
       data = null;
       group.snapshots.installSnapshot(
-          new Snapshot(position.index(), position.term(), buffer, buffer.length));
+          new Snapshot(position.index(), position.term(), buffer, buffer.length),
+          chunk.commandAgeNs() < 0
+              ? Replica.NO_TIME
+              : group.context.loop.getNowNs() - chunk.commandAgeNs());
     }
   }
 }

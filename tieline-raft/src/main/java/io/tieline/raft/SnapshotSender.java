@@ -16,6 +16,7 @@ final class SnapshotSender {
   private final long attempt;
   private final Snapshot snapshot;
   private final LogPosition position;
+  private final long commandNs;
   private int sentBytes;
   private int acknowledgedBytes;
   private long lastProgressNs;
@@ -25,6 +26,7 @@ final class SnapshotSender {
     this.peer = peer;
     this.attempt = attempt;
     this.snapshot = snapshot;
+    commandNs = group.getAppliedCommandNs();
     position = new LogPosition(snapshot.term(), snapshot.index());
     lastProgressNs = group.context.clock.getTimeNs();
     group.logInfo("sending a snapshot of " + snapshot.length() + " bytes to " + peer.getName());
@@ -48,6 +50,8 @@ final class SnapshotSender {
       sentBytes = acknowledgedBytes;
       lastProgressNs = nowNs;
     }
+    long commandAgeNs =
+        commandNs == Replica.NO_TIME ? -1 : group.context.loop.getNowNs() - commandNs;
     ReplicationLimits limits = group.context.limits;
     while (sentBytes < snapshot.length()
         && sentBytes - acknowledgedBytes < limits.windowBytes()
@@ -55,7 +59,9 @@ final class SnapshotSender {
       int endOffset = sentBytes + Math.min(limits.messageBytes(), snapshot.length() - sentBytes);
       byte[] bytes = Arrays.copyOfRange(snapshot.data(), sentBytes, endOffset);
       group.send(
-          peer, new Message.SnapshotChunk(attempt, position, snapshot.length(), sentBytes, bytes));
+          peer,
+          new Message.SnapshotChunk(
+              attempt, position, snapshot.length(), sentBytes, bytes, commandAgeNs));
       sentBytes = endOffset;
     }
   }

@@ -24,6 +24,19 @@ class FailoverTest extends ThreeVoterFixture {
   }
 
   @Test
+  void snapshotTellsItsReceiverWhenTheLastCommandWasWritten() {
+    b.kill();
+    cluster.commitCommands(GROUP, 100);
+    long commandNs = cluster.world.getTimeNs();
+    cluster.world.runFor(2 * TestCluster.SECOND);
+    b.start();
+    cluster.waitForReplication(GROUP, VOTERS);
+    assertThat(b.getMachine(GROUP).appliedCommandCount).isLessThan(100);
+    assertThat(b.toTrueTimeNs(b.getMachine(GROUP).replica.getPreviousLeaderContactNs()))
+        .isBetween(commandNs - 50 * MS, commandNs + 5 * MS);
+  }
+
+  @Test
   void formerLeaderCountsItsLastCommandAsAContact() {
     b.getLoop().pause();
     c.getLoop().pause();
