@@ -12,6 +12,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,6 +204,7 @@ final class PeerChannel {
     @SuppressWarnings("NullAway.Init") // The connection is created with its listener.
     private Connection connection;
 
+    private final LongConsumer clockSampler = peerClock.createSampler();
     private boolean dialling;
     private long lastReceiveNs = clock.getTimeNs();
 
@@ -238,7 +240,7 @@ final class PeerChannel {
       int payloadLength = input.readInt();
       allowanceNs = input.readVarInt() * 1_000_000L;
       diskSlow = input.readBoolean();
-      peerClock.recordSample(input.readSignedVarLong());
+      clockSampler.accept(input.readSignedVarLong());
       lastReceiveNs = clock.getTimeNs();
       firstUnansweredNs = Long.MAX_VALUE;
       if (selected != this

@@ -1,6 +1,7 @@
 package io.tieline.raft;
 
 import io.tieline.runtime.EventLoop;
+import java.util.function.LongConsumer;
 
 /**
  * Estimates another node's wall clock from the timestamps of its frames.
@@ -26,11 +27,27 @@ final class PeerClock {
     this.timeoutClock = timeoutClock;
   }
 
-  void recordSample(long peerWallClockMs) {
+  /**
+   * Returns the consumer of a new connection's timestamps. Only within one connection do frames
+   * arrive in order, so that a lower timestamp shows a step of the clock.
+   */
+  LongConsumer createSampler() {
+    return new LongConsumer() {
+      private long connectionHighestMs = highestWallClockMs;
+
+      @Override
+      public void accept(long peerWallClockMs) {
+        connectionHighestMs = Math.max(connectionHighestMs, peerWallClockMs);
+        recordSample(peerWallClockMs, peerWallClockMs < connectionHighestMs);
+      }
+    };
+  }
+
+  private void recordSample(long peerWallClockMs, boolean setBack) {
     long nowNs = timeoutClock.getTimeNs();
     highestWallClockMs = Math.max(highestWallClockMs, peerWallClockMs);
     long elapsedNs = nowNs - windowStartNs;
-    if (elapsedNs >= (peerWallClockMs < highestWallClockMs ? WINDOW_AFTER_STEP_NS : WINDOW_NS)) {
+    if (elapsedNs >= (setBack ? WINDOW_AFTER_STEP_NS : WINDOW_NS)) {
       windowStartNs = nowNs;
       previousOffsetMs = elapsedNs < 2 * WINDOW_NS ? offsetMs : Replica.NO_TIME;
       offsetMs = Replica.NO_TIME;

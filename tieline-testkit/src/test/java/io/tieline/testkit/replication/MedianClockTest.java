@@ -5,6 +5,7 @@ import static io.tieline.testkit.replication.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tieline.testkit.runtime.PathConditions;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,16 @@ class MedianClockTest extends ThreeVoterFixture {
     cluster.nodes.forEach(node -> node.getLoop().resume());
 
     assertMedianStaysCorrect(a);
+  }
+
+  @Test
+  void framesOfAReplacedConnectionDoNotLowerTheMedian() {
+    a.getLoop().stepWallClock(-120_000);
+    cluster.world.setConditions((from, to) ->
+        from == c.getLoop() ? new PathConditions(0, 0, 0.3, 0) : PathConditions.LOCAL);
+    for (int count = 0; count < 20; count++) {
+      assertMedianStaysCorrect(a);
+    }
   }
 
   private void assertMedianStaysCorrect(TestNode node) {
