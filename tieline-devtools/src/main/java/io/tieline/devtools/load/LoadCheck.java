@@ -49,7 +49,9 @@ public final class LoadCheck {
   private final List<String> sites;
   private final List<Transformer> transformers;
   private final List<ActorAddress> transformerAddresses;
-  private Map<ActorAddress, Long> initialReadingCounts = Map.of();
+
+  /** By transformer, the readings that are not from this load. */
+  private final Map<ActorAddress, Long> otherReadingCounts = new HashMap<>();
 
   /** {@code timeout} is how long each step waits for the copies to match. */
   public LoadCheck(ClusterAccess cluster, LoadOptions options, Duration timeout) {
@@ -83,8 +85,13 @@ public final class LoadCheck {
                 + " transformers differ, such as "
                 + mismatches.getFirst());
       }
-      initialReadingCounts = checker.readField(transformerAddresses, READING_COUNT);
+      otherReadingCounts.putAll(checker.readField(transformerAddresses, READING_COUNT));
     }
+  }
+
+  /** Expects {@code readingCount} late readings of another writer below {@code transformer}. */
+  public void addOtherReadings(Transformer transformer, long readingCount) {
+    otherReadingCounts.merge(ExpectedViews.createAddress(transformer), readingCount, Long::sum);
   }
 
   /** Stops {@code driver} and compares the views with what it sent. */
@@ -97,14 +104,14 @@ public final class LoadCheck {
     Map<ActorAddress, Map<String, Long>> expected = new LinkedHashMap<>();
     driver.listStates().forEach(states -> expected.putAll(ExpectedViews.computeLeaves(states)));
     checkSavedCount(driver, mismatches);
-    if (!initialReadingCounts.isEmpty()) {
+    if (!otherReadingCounts.isEmpty()) {
       expected.forEach((address, fields) ->
           fields.computeIfPresent(
               READING_COUNT,
               (name, count) ->
                   address.type().equals(GridTypes.METER)
                       ? null
-                      : count + initialReadingCounts.getOrDefault(address, 0L)));
+                      : count + otherReadingCounts.getOrDefault(address, 0L)));
     }
     Map<ActorAddress, Map<String, Long>> ancestors = sumAncestors(expected);
     boolean wholeGrid = options.shard().count() == 1;

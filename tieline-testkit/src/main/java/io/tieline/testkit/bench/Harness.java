@@ -222,6 +222,10 @@ public final class Harness implements AutoCloseable {
     return topology;
   }
 
+  public LoadCheck getCheck() {
+    return check;
+  }
+
   public LoadDriver getDriver() {
     return driver;
   }

@@ -28,6 +28,7 @@ public interface Scenario {
     scenarios.put("partition", new PartitionScenario());
     scenarios.put("slow-subscriber", new SlowSubscriberScenario());
     scenarios.put("startup", new StartupScenario());
+    scenarios.put("backfill", new BackfillScenario());
     scenarios.put("overload", new OverloadScenario());
     scenarios.put("catch-up", new CatchUpScenario());
     scenarios.put("topology", new TopologyScenario());
