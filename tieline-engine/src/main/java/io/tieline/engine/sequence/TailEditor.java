@@ -209,8 +209,8 @@ final class TailEditor {
     boolean exact = RingControl.hasExactRun(control);
     if (RingControl.isSample(control)
         || stepMs < maxStepMs
-        || (exact
-            && (stepMs % maxStepMs != 0 || rings.getStep(handle, OLDEST_INDEX - 1) != maxStepMs))
+        || (exact && stepMs % maxStepMs != 0)
+        || Math.min(rings.getStep(handle, 0), rings.getStep(handle, OLDEST_INDEX - 1)) > maxStepMs
         || !summaries.hasFlag(handle, SummaryTable.APPENDABLE)) {
       return false;
     }
