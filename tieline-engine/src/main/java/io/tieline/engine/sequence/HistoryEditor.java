@@ -18,8 +18,7 @@ final class HistoryEditor {
   /** The tail of the active history. */
   private final StepList tail = new StepList();
 
-  private final StepList page = new StepList();
-  private final StepList inactiveTail = new StepList();
+  private final StepList otherSteps = new StepList();
   private long wallClockMs;
   private boolean backfill;
   private int stamp;
@@ -42,15 +41,23 @@ final class HistoryEditor {
       long[] row, int offset, int handle, long generation, long sequence, long timestampMs) {
     source.loadHeader(handle);
     SequenceOutcome outcome;
+    boolean inPages = false;
     if (source.getCount() == 0) {
       source.addHistory(generation, sequence, timestampMs);
       tail.reset(sequence);
       outcome = SequenceOutcome.NEWEST;
     } else {
-      tails.loadTail(row, offset, handle, source.getActiveHistory(), tail);
+      TailTable.loadHead(row, offset, source.getActiveHistory());
+      inPages = isInPages(source.findHistory(generation, sequence), sequence);
+      if (!inPages) {
+        tails.loadTail(row, offset, handle, source.getActiveHistory(), tail);
+      }
       outcome = recordInSource(generation, sequence, timestampMs);
     }
-    if (outcome == SequenceOutcome.NEWEST || outcome == SequenceOutcome.LATE) {
+    if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
+      return outcome;
+    }
+    if (!inPages) {
       History active = source.getActiveHistory();
       tails.storeTail(
           row,
@@ -60,9 +67,16 @@ final class HistoryEditor {
           tail,
           sequence >= tail.getFirst() ? timestampMs : active.getHeadTimestampMs());
       moveToPages(source.getActiveIndex(), tail);
-      source.storeHeader();
     }
+    source.storeHeader();
     return outcome;
+  }
+
+  /** {@code index} is that of the history of {@code sequence}, or -1. */
+  private boolean isInPages(int index, long sequence) {
+    return index >= 0
+        && sequence < source.getHistory(index).tailStart
+        && source.getHistory(index).pageCount > 0;
   }
 
   private SequenceOutcome recordInSource(long generation, long sequence, long timestampMs) {
@@ -104,11 +118,14 @@ final class HistoryEditor {
       int index, long sequence, long timestampMs, boolean followsConflict) {
     History history = source.getHistory(index);
     pages.selectHistory(index);
-    boolean inTail =
-        index == source.getActiveIndex()
-            && (sequence >= history.tailStart || history.pageCount == 0);
-    StepList steps = inTail ? tail : page;
-    int pageIndex = inTail ? 0 : pages.readPageOf(sequence, page);
+    boolean inPages = isInPages(index, sequence);
+    boolean inTail = !inPages && index == source.getActiveIndex();
+    StepList steps = inTail ? tail : otherSteps;
+    if (inPages) {
+      pages.readEntriesAround(sequence, steps);
+    } else if (!inTail) {
+      steps.reset(history.tailStart);
+    }
     Membership membership = steps.findSequence(sequence);
     if (membership == Membership.SAVED) {
       Range range = history.bounds.getRange(history.bounds.findRange(sequence));
@@ -133,8 +150,10 @@ final class HistoryEditor {
     }
     steps.insertSequence(sequence, sequence == timestampMs ? StepList.EXACT : StepList.LONG_GAP);
     history.addEvent(sequence, timestampMs);
-    if (!inTail) {
-      pages.writePage(pageIndex, page, stamp);
+    if (inPages) {
+      pages.replaceFoundEntries(steps, stamp);
+    } else if (!inTail) {
+      pages.appendSteps(steps, stamp);
     }
     return SequenceOutcome.LATE;
   }
@@ -151,9 +170,9 @@ final class HistoryEditor {
     }
     int index = foundIndex < 0 ? source.addHistory(generation, sequence, timestampMs) : foundIndex;
     if (found != null) {
-      inactiveTail.reset(found.tailStart);
-      appendHead(found, inactiveTail, sequence, timestampMs);
-      moveToPages(index, inactiveTail);
+      otherSteps.reset(found.tailStart);
+      appendHead(found, otherSteps, sequence, timestampMs);
+      moveToPages(index, otherSteps);
     }
     if (outcome == SequenceOutcome.NEWEST) {
       moveToPages(source.getActiveIndex(), tail);
@@ -179,7 +198,7 @@ final class HistoryEditor {
   /** Appends {@code steps} to the pages of a history, whose tail then starts at their end. */
   private void moveToPages(int index, StepList steps) {
     pages.selectHistory(index);
-    pages.appendSteps(steps, page, stamp);
+    pages.appendSteps(steps, stamp);
     source.getHistory(index).tailStart = steps.getLast();
   }
 

@@ -8,8 +8,8 @@ import java.nio.ByteOrder;
 
 /**
  * A flyweight over the pages of one history, which hold its steps below the tail in ascending
- * order. A page ends at the sequence at which the next one starts. A look-up is a binary search,
- * and a change decodes and encodes one page, whatever the history's length.
+ * order. A page ends at the sequence at which the next one starts. A look-up searches the pages,
+ * and a change rewrites one of them, whatever the history's length.
  */
 final class PageList {
   static final int PAGE_BYTES = 64;
@@ -26,11 +26,25 @@ final class PageList {
   static final int ENTRIES = 13;
   private static final int MAX_ENTRY_LENGTH = PAGE_BYTES - ENTRIES;
 
+  /** A split fills each part to at most this, which leaves room for more late events. */
+  private static final int SPLIT_ENTRY_LENGTH = MAX_ENTRY_LENGTH * 2 / 3;
+
+  /** A search interpolates this many times, which saves cache misses, and then bisects. */
+  private static final int INTERPOLATION_COUNT = 4;
+
   private final RecordStore pages;
   private final SourceHeader source;
   private final WireWriter encoded = new WireWriter();
+  private final EntryCursor cursor = new EntryCursor();
+  private final StepList scratch = new StepList();
   private int historyIndex;
   private int firstIndex;
+
+  /** Where the entries are that {@link #readEntriesAround} decoded. */
+  private int foundPageIndex;
+
+  private int foundStartOffset;
+  private int foundEndOffset;
 
   PageList(RecordStore pages, SourceHeader source) {
     this.pages = pages;
@@ -52,28 +66,84 @@ final class PageList {
   }
 
   /**
-   * Decodes the last page that does not start above {@code sequence}, or else the first one, and
-   * returns its index. Without pages, {@code steps} gets only the tail's start, and {@link
-   * #writePage} adds the page.
+   * Decodes the entry that holds {@code sequence}, or else the first one, and its neighbours in the
+   * same page. There must be a page.
    */
-  int readPageOf(long sequence, StepList steps) {
-    if (getCount() == 0) {
-      steps.reset(source.getHistory(historyIndex).tailStart);
-      return 0;
-    }
+  void readEntriesAround(long sequence, StepList steps) {
     byte[] array = getArray();
-    int offset = getOffset(0);
+    foundPageIndex = findPage(array, getOffset(0), sequence);
+    int offset = getOffset(foundPageIndex);
+    int endOffset = offset + ENTRIES + array[offset + ENTRY_LENGTH];
+    long entryStart = readFirstSequence(array, offset);
+    long first = entryStart;
+    foundStartOffset = offset + ENTRIES;
+    cursor.offset = foundStartOffset;
+    while (true) {
+      int entryOffset = cursor.offset;
+      long entryEnd = entryStart + cursor.readEntry(array);
+      if (entryEnd >= sequence || cursor.offset >= endOffset) {
+        break;
+      }
+      foundStartOffset = entryOffset;
+      first = entryStart;
+      entryStart = entryEnd;
+    }
+    if (cursor.offset < endOffset) {
+      cursor.readEntry(array);
+    }
+    foundEndOffset = cursor.offset;
+    steps.reset(first);
+    decodeEntries(array, foundStartOffset, foundEndOffset, steps);
+  }
+
+  /** Returns the index of the last page that does not start above {@code sequence}, or 0. */
+  private int findPage(byte[] array, int offset, long sequence) {
+    History history = source.getHistory(historyIndex);
+    long lowSequence = history.bounds.getRange(0).first;
+    long endSequence = history.tailStart;
     int low = 0;
-    for (int high = getCount() - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      if (readFirstSequence(array, offset + middle * PAGE_BYTES) <= sequence) {
+    for (int end = getCount(), probeCount = 0; end - low > 1; probeCount++) {
+      double share =
+          probeCount < INTERPOLATION_COUNT
+              ? (double) (sequence - lowSequence) / (endSequence - lowSequence)
+              : 0.5;
+      int middle = low + Math.clamp((long) (share * (end - low)), 1, end - low - 1);
+      long first = readFirstSequence(array, offset + middle * PAGE_BYTES);
+      if (first <= sequence) {
         low = middle;
+        lowSequence = first;
       } else {
-        high = middle - 1;
+        end = middle;
+        endSequence = first;
       }
     }
-    readPages(low, 1, steps);
     return low;
+  }
+
+  /** Replaces what {@link #readEntriesAround} has just decoded by {@code steps}. */
+  void replaceFoundEntries(StepList steps, int stamp) {
+    byte[] array = getArray();
+    int offset = getOffset(foundPageIndex);
+    int endOffset = offset + ENTRIES + array[offset + ENTRY_LENGTH];
+    long first = Math.min(steps.getFirst(), readFirstSequence(array, offset));
+    encodeEntries(steps, 0, Integer.MAX_VALUE);
+    encoded.writeRaw(array, foundEndOffset, endOffset - foundEndOffset);
+    if (foundStartOffset + encoded.getLength() <= offset + PAGE_BYTES) {
+      LONG.set(array, offset, first);
+      storeEncodedEntries(array, offset, foundStartOffset, stamp);
+    } else {
+      scratch.reset(first);
+      decodeEntries(array, offset + ENTRIES, foundStartOffset, scratch);
+      decodeEntries(encoded.getArray(), 0, encoded.getLength(), scratch);
+      writeEntries(foundPageIndex, scratch, SPLIT_ENTRY_LENGTH, stamp);
+    }
+  }
+
+  private void decodeEntries(byte[] array, int startOffset, int endOffset, StepList steps) {
+    for (cursor.offset = startOffset; cursor.offset < endOffset; ) {
+      cursor.readEntry(array);
+      steps.appendSteps(cursor.kind, cursor.step, cursor.repeatCount);
+    }
   }
 
   /** Returns whether the entries of a page and of the next one fit in one page. */
@@ -89,16 +159,12 @@ final class PageList {
     int offset = getOffset(index);
     steps.reset(readFirstSequence(array, offset));
     for (int endOffset = offset + count * PAGE_BYTES; offset < endOffset; offset += PAGE_BYTES) {
-      steps.decodeEntries(new WireReader(array, offset + ENTRIES, array[offset + ENTRY_LENGTH]));
+      decodeEntries(array, offset + ENTRIES, offset + ENTRIES + array[offset + ENTRY_LENGTH], steps);
     }
   }
 
-  /**
-   * Adds {@code steps}, which start where the last page ends.
-   *
-   * @param scratch is overwritten
-   */
-  void appendSteps(StepList steps, StepList scratch, int stamp) {
+  /** Adds {@code steps}, which start where the last page ends. */
+  void appendSteps(StepList steps, int stamp) {
     if (steps.getCount() == 0) {
       return;
     }
@@ -107,7 +173,7 @@ final class PageList {
       writeEntries(0, steps, MAX_ENTRY_LENGTH, stamp);
       return;
     }
-    if (!appendInPlace(steps, scratch, stamp)) {
+    if (!appendInPlace(steps, stamp)) {
       readPages(getCount() - 1, 1, scratch);
       scratch.appendList(steps);
       writeEntries(getCount() - 1, scratch, MAX_ENTRY_LENGTH, stamp);
@@ -118,13 +184,16 @@ final class PageList {
    * Decodes only the last entry, with which {@code steps} may merge. Returns false if the page is
    * full.
    */
-  private boolean appendInPlace(StepList steps, StepList scratch, int stamp) {
+  private boolean appendInPlace(StepList steps, int stamp) {
     byte[] array = getArray();
     int offset = getOffset(getCount() - 1);
     int endOffset = offset + ENTRIES + array[offset + ENTRY_LENGTH];
-    int entryOffset = StepList.findLastEntry(array, offset + ENTRIES, endOffset);
+    int entryOffset = offset + ENTRIES;
+    for (cursor.offset = entryOffset; cursor.offset < endOffset; cursor.readEntry(array)) {
+      entryOffset = cursor.offset;
+    }
     scratch.reset(0);
-    scratch.decodeEntries(new WireReader(array, entryOffset, endOffset - entryOffset));
+    decodeEntries(array, entryOffset, endOffset, scratch);
     scratch.appendList(steps);
     if (encodeEntries(scratch, 0, offset + PAGE_BYTES - entryOffset) < scratch.getCount()) {
       return false;
@@ -142,11 +211,11 @@ final class PageList {
   boolean appendGap(int handle, long runSpan, int runStep, int gapStep, int stamp) {
     encoded.reset();
     if (runSpan > 0 && runStep == 0) {
-      StepList.encodeEntry(StepList.UNKNOWN, runSpan, 1, encoded);
+      EntryCursor.writeEntry(StepList.UNKNOWN, runSpan, 1, encoded);
     } else if (runSpan > 0) {
-      StepList.encodeEntry(StepList.EXACT, runStep, runSpan / runStep, encoded);
+      EntryCursor.writeEntry(StepList.EXACT, runStep, runSpan / runStep, encoded);
     }
-    StepList.encodeEntry(StepList.EXACT, gapStep, 1, encoded);
+    EntryCursor.writeEntry(StepList.EXACT, gapStep, 1, encoded);
     byte[] array = pages.getArray(handle);
     int offset = pages.getOffset(handle) + pages.getLength(handle) - PAGE_BYTES;
     if (array[offset + ENTRY_LENGTH] + encoded.getLength() > MAX_ENTRY_LENGTH) {
@@ -156,15 +225,12 @@ final class PageList {
     return true;
   }
 
-  /** Replaces a page by {@code steps}. If they do not fit, it is split with room in each part. */
+  /** Replaces a page by {@code steps}. If they do not fit, it is split. */
   void writePage(int index, StepList steps, int stamp) {
-    if (getCount() == 0) {
-      insertPage(0);
-    }
     if (encodeEntries(steps, 0, MAX_ENTRY_LENGTH) == steps.getCount()) {
       storeEncodedPage(index, steps.getFirst(), stamp);
     } else {
-      writeEntries(index, steps, MAX_ENTRY_LENGTH * 2 / 3, stamp);
+      writeEntries(index, steps, SPLIT_ENTRY_LENGTH, stamp);
     }
   }
 

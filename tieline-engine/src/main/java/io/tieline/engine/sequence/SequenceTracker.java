@@ -45,6 +45,7 @@ public final class SequenceTracker {
   private int expectedHandleCount;
   private long wallClockMs;
   private boolean version1Batch;
+  private boolean backfillBatch;
 
   /** Keeps the compiler from removing the loads of {@link #loadSources}. */
   @SuppressWarnings("UnusedVariable")
@@ -90,6 +91,7 @@ public final class SequenceTracker {
    */
   public void startBatch(long batchWallClockMs, boolean backfill) {
     version1Batch = false;
+    backfillBatch = backfill;
     wallClockMs = batchWallClockMs;
     tails.setWallClockMs(batchWallClockMs);
     tailEditor.setWallClockMs(batchWallClockMs);
@@ -181,10 +183,17 @@ public final class SequenceTracker {
 
   /**
    * Brings what common events need beyond their rows into the cache, so that the misses overlap.
-   * Handles may be invalid. It does nothing in a partition that has only seen counters.
+   * Handles may be invalid. For backfill, it also loads what locates the histories.
    */
   public void loadSources(long[] handles, int count) {
-    loadedSum = rings.sampleRings(handles, count);
+    long sum = rings.sampleRings(handles, count);
+    for (int index = 0; backfillBatch && index < count; index++) {
+      if (handles[index] >= 0 && handles[index] < handleLimit) {
+        int handle = (int) handles[index];
+        sum += summaries.getTailStart(handle) + headers.getLength(handle) + pages.getLength(handle);
+      }
+    }
+    loadedSum = sum;
   }
 
   /** Writes what the tracker holds of one source. The caller also moves its row values. */

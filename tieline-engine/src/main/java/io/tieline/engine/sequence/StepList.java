@@ -21,14 +21,6 @@ final class StepList {
   /** The history no longer says which sequences inside the step were saved. */
   static final int UNKNOWN = 2;
 
-  /** Only in the encoding: an {@link #EXACT} step that a repeat count follows. */
-  private static final int REPEATED = 3;
-
-  private static final int KIND_BITS = 2;
-  private static final int KIND_MASK = (1 << KIND_BITS) - 1;
-  private static final int FIRST_BYTE_STEP_BITS = 5;
-  private static final int CONTINUATION_BIT = 0x80;
-
   /** The most entries into which {@link #insertSequence} splits one. */
   private static final int MAX_SPLIT_COUNT = 4;
 
@@ -223,52 +215,8 @@ final class StepList {
     }
   }
 
-  /** Appends the entries that {@link #encodeEntry} wrote, up to the end of {@code input}. */
-  void decodeEntries(WireReader input) {
-    while (input.hasRemaining()) {
-      int firstByte = input.readByte();
-      int kind = firstByte & KIND_MASK;
-      long step = (firstByte & ~CONTINUATION_BIT) >> KIND_BITS;
-      if (firstByte >= CONTINUATION_BIT) {
-        step |= input.readVarLong() << FIRST_BYTE_STEP_BITS;
-      }
-      appendSteps(
-          kind == REPEATED ? EXACT : kind, step, kind == REPEATED ? input.readVarLong() : 1);
-    }
-  }
-
-  /**
-   * Returns the offset of the last of the entries that are encoded from {@code offset} to {@code
-   * endOffset}.
-   */
-  static int findLastEntry(byte[] array, int offset, int endOffset) {
-    int entryOffset = offset;
-    for (int position = offset; position < endOffset; ) {
-      entryOffset = position;
-      int varintCount = (array[position] & KIND_MASK) == REPEATED ? 2 : 1;
-      while (varintCount > 0) {
-        varintCount -= array[position++] >= 0 ? 1 : 0;
-      }
-    }
-    return entryOffset;
-  }
-
   void encodeEntry(int index, WireWriter output) {
-    encodeEntry(kinds[index], steps[index], repeatCounts[index], output);
-  }
-
-  /** Writes the varint {@code step * 4 + kind}, which may have 65 bits, and any repeat count. */
-  static void encodeEntry(int kind, long step, long repeatCount, WireWriter output) {
-    int firstByte = (int) step << KIND_BITS | (repeatCount > 1 ? REPEATED : kind);
-    long highBits = step >>> FIRST_BYTE_STEP_BITS;
-    if (highBits == 0) {
-      output.writeByte(firstByte);
-    } else {
-      output.writeByte(firstByte | CONTINUATION_BIT).writeVarLong(highBits);
-    }
-    if (repeatCount > 1) {
-      output.writeVarLong(repeatCount);
-    }
+    EntryCursor.writeEntry(kinds[index], steps[index], repeatCounts[index], output);
   }
 
   private void ensureCapacity(int entryCount) {

@@ -71,11 +71,15 @@ final class TailTable {
     return row[offset + CONTROL] < 0 ? row[offset + HEAD_TIMESTAMP_MS] : row[offset + CONTROL] - 1;
   }
 
-  /** Sets the generation and head of the active {@code history}, and decodes its tail. */
-  void loadTail(long[] row, int offset, int handle, History history, StepList tail) {
-    long control = row[offset + CONTROL];
+  /** Sets the generation and head of the active {@code history}. */
+  static void loadHead(long[] row, int offset, History history) {
     history.generation = row[offset + GENERATION];
     history.setHead(getHeadSequence(row, offset), row[offset + HEAD_TIMESTAMP_MS]);
+  }
+
+  /** Decodes the tail of the active {@code history}, whose head is loaded. */
+  void loadTail(long[] row, int offset, int handle, History history, StepList tail) {
+    long control = row[offset + CONTROL];
     tail.reset(history.tailStart);
     long runSpan = history.getHeadSequence() - history.tailStart;
     if (control >= 0) {

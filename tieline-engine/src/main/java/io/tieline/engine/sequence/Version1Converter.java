@@ -13,7 +13,6 @@ final class Version1Converter {
   private final SourceHeader source;
   private final PageList pages;
   private final StepList steps = new StepList();
-  private final StepList scratch = new StepList();
 
   Version1Converter(TailTable tails, SourceHeader source, PageList pages) {
     this.tails = tails;
@@ -38,7 +37,7 @@ final class Version1Converter {
         history.timestampSequences |= timeDomain;
         history.bounds.reset(steps.getFirst(), steps.getLast(), 0, state.maxTimestampMs());
         pages.selectHistory(index);
-        pages.appendSteps(steps, scratch, GapRetention.createStamp(wallClockMs));
+        pages.appendSteps(steps, GapRetention.createStamp(wallClockMs));
         if (source.findHistory(current.number(), headSequence) == index) {
           source.setActiveIndex(index);
           steps.reset(headSequence);
