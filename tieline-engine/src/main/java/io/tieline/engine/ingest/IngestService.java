@@ -11,9 +11,10 @@ public final class IngestService {
 
   public IngestService(EventLoop loop, IngestTargets targets) {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
+    BackfillPacer backfillPacer = new BackfillPacer(loop);
     loop.listen(
         Service.INGEST,
-        connection -> new IngestSession(loop, targets, connection, eventCounts, pacer));
+        connection -> new IngestSession(loop, targets, connection, eventCounts, pacer, backfillPacer));
   }
 
   /** Returns the number of events to which this node gave {@code result}. */

@@ -38,6 +38,7 @@ final class IngestSession implements ConnectionListener {
   private final long[] eventCounts;
   private final Int2ObjectHashMap<EditVersions> announcedVersions = new Int2ObjectHashMap<>();
   private final BatchPacer pacer;
+  private final BackfillPacer backfillPacer;
   private int announcedIntervalMs;
   private int pendingCount;
   private @Nullable BatchReply lastBatch;
@@ -47,7 +48,8 @@ final class IngestSession implements ConnectionListener {
       IngestTargets targets,
       Connection connection,
       long[] eventCounts,
-      BatchPacer pacer) {
+      BatchPacer pacer, BackfillPacer backfillPacer) {
+    this.backfillPacer = backfillPacer;
     this.pacer = pacer;
     this.loop = loop;
     this.eventCounts = eventCounts;
@@ -111,7 +113,11 @@ final class IngestSession implements ConnectionListener {
       reply.onRefused(EventResult.OVERLOADED);
     } else {
       timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
-      target.submit(feed, backfill, batch, reply);
+      if (backfill) {
+        backfillPacer.submitBatch(target, feed, batch, eventCount, reply);
+      } else {
+        target.submit(feed, false, batch, reply);
+      }
     }
   }
 

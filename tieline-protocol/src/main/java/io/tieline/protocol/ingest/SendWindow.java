@@ -12,7 +12,7 @@ import io.tieline.runtime.EventLoop;
  */
 final class SendWindow {
   /** Two of these may be unanswered, which bounds how long backfill delays a current batch. */
-  static final int MAX_BACKFILL_BATCH_EVENTS = 4096;
+  static final int MAX_BACKFILL_BATCH_EVENTS = 2048;
 
   private static final int MAX_UNANSWERED_EVENTS_BEFORE_ROUND = 8192;
   private static final long MAX_GROWTH_LATENCY_NS = 400_000_000L;

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IngestRouterTest {
@@ -134,6 +135,24 @@ class IngestRouterTest {
     local.refusesBackfill = false;
     backfill.writeFor(1000);
     assertThat(backfill.writes).allMatch(write -> write.result == SAVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2000, 200000, 300000", "30, 1000, 160000, 240000", "90, 1000, 100000, 130000"})
+  void pacesBackfillByTheOwnersIdleTime(
+      int otherLoadPercent, long nsPerEvent, int minEventsPerS, int maxEventsPerS) {
+    ScriptedGateway backfill = new ScriptedGateway(cluster, router, "", true);
+    int startCount = 0;
+    for (int elapsedMs = 0; elapsedMs < 1500; elapsedMs++) {
+      while (router.getBufferedCount() < 10_000) {
+        backfill.writeEvent("a" + backfill.writes.size() % 100);
+      }
+      int savedCount = local.savedEvents.size();
+      startCount = elapsedMs == 500 ? savedCount : startCount;
+      cluster.world.runFor(MS);
+      cluster.getNode("a-1").addBusyTime(MS * otherLoadPercent / 100 + (local.savedEvents.size() - savedCount) * nsPerEvent);
+    }
+    assertThat(local.savedEvents.size() - startCount).isBetween(minEventsPerS, maxEventsPerS);
   }
 
   @Test
