@@ -89,7 +89,7 @@ final class EventOrder {
     boolean followsFirstEvent = index == 0 && !backfill && timestampMs > maxSuccessorMs;
     return newest
         || followsFirstEvent
-        || precedesFutureRange(timestampMs, upper)
+        || precedesFutureRange(history, timestampMs, upper)
         || hasUnsetClock(sequence, timestampMs, lower);
   }
 
@@ -164,7 +164,7 @@ final class EventOrder {
       contradiction =
           !precedesClockStep
               && (timestampMs > active.getHeadTimestampMs()
-                  || precedesFutureRange(timestampMs, lowest));
+                  || precedesFutureRange(active, timestampMs, lowest));
     } else if (followsOtherDomain(active, history, sequence, timestampMs)) {
       return SequenceOutcome.NEWEST;
     } else {
@@ -204,7 +204,7 @@ final class EventOrder {
   private boolean followsSingleFutureEvent(History active, History history, long timestampMs) {
     Range lowest = active.bounds.getRange(0);
     return lowest.first == active.getHeadSequence()
-        && precedesFutureRange(timestampMs, lowest)
+        && precedesFutureRange(active, timestampMs, lowest)
         && history.deactivatedMs != 0
         && timestampMs > history.deactivatedMs;
   }
@@ -235,10 +235,13 @@ final class EventOrder {
 
   /**
    * Returns whether a current event is older than {@code range} only because that is far in the
-   * future.
+   * future. Once the clock of {@code history} is correct again, its head shows the event's order.
    */
-  private boolean precedesFutureRange(long timestampMs, Range range) {
-    return isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS) && isFarInFuture(range);
+  private boolean precedesFutureRange(History history, long timestampMs, Range range) {
+    long headTimestampMs = history.getHeadTimestampMs();
+    return isCurrent(timestampMs, MAX_CURRENT_OFFSET_MS)
+        && isFarInFuture(range)
+        && (timestampMs > headTimestampMs || headTimestampMs - wallClockMs > MAX_CURRENT_OFFSET_MS);
   }
 
   /**

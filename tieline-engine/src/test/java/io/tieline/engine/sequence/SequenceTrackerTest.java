@@ -343,6 +343,18 @@ class SequenceTrackerTest {
     assertCurrentReadings(11, 12, 0, NEWEST);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 25000", "1, 0"})
+  void savesALateReadingBelowAFutureTimestampOnceTheClockIsCorrectAgain(
+      long generation, long clockErrorMs) {
+    assertCurrentReadings(1, 2, clockErrorMs, NEWEST);
+    long delayedMs = advanceClock() + clockErrorMs;
+    assertThat(recordEvent(generation, 9, advanceClock() + YEAR_MS)).isEqualTo(NEWEST);
+    assertThat(recordEvent(generation, 10, advanceClock() + clockErrorMs)).isEqualTo(NEWEST);
+    assertThat(recordEvent(0, 3, delayedMs)).isEqualTo(LATE);
+    assertCurrentReadings(4, 4, clockErrorMs, CONFLICT);
+  }
+
   @Test
   void showsReadingsAfterTheClockSteppedBackInALongOutage() {
     assertCurrentReadings(1, 5, 0, NEWEST);
