@@ -14,7 +14,8 @@ public final class IngestService {
     BackfillPacer backfillPacer = new BackfillPacer(loop);
     loop.listen(
         Service.INGEST,
-        connection -> new IngestSession(loop, targets, connection, eventCounts, pacer, backfillPacer));
+        connection ->
+            new IngestSession(loop, targets, connection, eventCounts, pacer, backfillPacer));
   }
 
   /** Returns the number of events to which this node gave {@code result}. */

@@ -48,7 +48,8 @@ final class IngestSession implements ConnectionListener {
       IngestTargets targets,
       Connection connection,
       long[] eventCounts,
-      BatchPacer pacer, BackfillPacer backfillPacer) {
+      BatchPacer pacer,
+      BackfillPacer backfillPacer) {
     this.backfillPacer = backfillPacer;
     this.pacer = pacer;
     this.loop = loop;

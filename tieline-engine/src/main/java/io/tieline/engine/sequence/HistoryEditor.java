@@ -139,7 +139,9 @@ final class HistoryEditor {
     long step = missing ? steps.getFoundStep() : 0;
     boolean contradiction =
         order.contradictsHistory(history, sequence, timestampMs, step)
-            || order.continuesCounter(source.getActiveHistory(), history, sequence, timestampMs);
+            || (missing
+                && order.continuesCounter(
+                    source.getActiveHistory(), history, sequence, timestampMs));
     if (followsConflict
         ? contradiction || !backfill
         : contradiction && !order.isLateWithWrongTimestamp(history, sequence, timestampMs, step)) {

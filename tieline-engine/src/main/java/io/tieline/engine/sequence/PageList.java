@@ -1,6 +1,5 @@
 package io.tieline.engine.sequence;
 
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -159,7 +158,8 @@ final class PageList {
     int offset = getOffset(index);
     steps.reset(readFirstSequence(array, offset));
     for (int endOffset = offset + count * PAGE_BYTES; offset < endOffset; offset += PAGE_BYTES) {
-      decodeEntries(array, offset + ENTRIES, offset + ENTRIES + array[offset + ENTRY_LENGTH], steps);
+      decodeEntries(
+          array, offset + ENTRIES, offset + ENTRIES + array[offset + ENTRY_LENGTH], steps);
     }
   }
 

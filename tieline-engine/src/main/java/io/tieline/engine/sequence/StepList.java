@@ -1,6 +1,5 @@
 package io.tieline.engine.sequence;
 
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 

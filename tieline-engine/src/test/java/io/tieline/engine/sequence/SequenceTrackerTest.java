@@ -266,6 +266,16 @@ class SequenceTrackerTest {
   }
 
   @Test
+  void reportsAForgottenTimestampAsExpiredEvenIfItContinuesTheCounter() {
+    for (int index = 1; index <= 100; index++) {
+      recordTimestamp(advanceClock() - index * index % 97);
+    }
+    assertCurrentReadings(1, 1, 0, NEWEST);
+    assertThat(recordEvent(0, 2, START_MS + 90_000)).isEqualTo(NEWEST);
+    assertThat(recordTimestamp(START_MS + 2000 * 50 - 50 * 50 % 97)).isEqualTo(EXPIRED);
+  }
+
+  @Test
   void ordersCountersAndTimestampsByTime() {
     assertThat(recordTimestamp(advanceClock())).isEqualTo(NEWEST);
     assertThat(recordEvent(0, 1, START_MS - HOUR_MS)).isEqualTo(LATE);

@@ -150,7 +150,10 @@ class IngestRouterTest {
       int savedCount = local.savedEvents.size();
       startCount = elapsedMs == 500 ? savedCount : startCount;
       cluster.world.runFor(MS);
-      cluster.getNode("a-1").addBusyTime(MS * otherLoadPercent / 100 + (local.savedEvents.size() - savedCount) * nsPerEvent);
+      cluster
+          .getNode("a-1")
+          .addBusyTime(
+              MS * otherLoadPercent / 100 + (local.savedEvents.size() - savedCount) * nsPerEvent);
     }
     assertThat(local.savedEvents.size() - startCount).isBetween(minEventsPerS, maxEventsPerS);
   }

@@ -1,19 +1,16 @@
 package io.tieline.testkit.bench.scenario;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.api.ActorAddress;
 import io.tieline.client.EventWriter;
 import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
 import io.tieline.grid.actors.GridTypes;
-import io.tieline.grid.topology.Topology;
-import io.tieline.protocol.ingest.EventResult;
+import io.tieline.grid.topology.Transformer;
 import io.tieline.testkit.bench.BenchOptions;
 import io.tieline.testkit.bench.Harness;
-import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.Measurement;
+import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.Window;
-import io.tieline.grid.topology.Transformer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,12 +53,11 @@ final class BackfillScenario implements Scenario {
         List<String> meterIds = selectMeters(harness, site);
         SplittableRandom random = new SplittableRandom(options.shape().seed() + writers.size());
         expectedCount += (long) meterIds.size() * READINGS_PER_METER;
-        writers.add(
-            () -> {
-              try (TielineClient client = harness.getAccess().connect(site)) {
-                return writeBackfill(openWriter(client, acknowledgedCount), meterIds, endMs, random);
-              }
-            });
+        writers.add(() -> {
+          try (TielineClient client = harness.getAccess().connect(site)) {
+            return writeBackfill(openWriter(client, acknowledgedCount), meterIds, endMs, random);
+          }
+        });
       }
       Measurement healthy = harness.measureWindow(options.duration());
       options.progress().accept("backfilling " + expectedCount + " readings");
@@ -74,7 +70,10 @@ final class BackfillScenario implements Scenario {
       }
       Measurement measurement = window.close(Harness.MARKER_TIMEOUT);
       if (acknowledgedCount.sum() != expectedCount) {
-        errors.add(acknowledgedCount + " backfilled readings were acknowledged; expected " + expectedCount);
+        errors.add(
+            acknowledgedCount
+                + " backfilled readings were acknowledged; expected "
+                + expectedCount);
       }
       return harness
           .finish(measurement)
@@ -99,7 +98,8 @@ final class BackfillScenario implements Scenario {
     return selectedIds;
   }
 
-  private static EventWriter openWriter(TielineClient client, LongAdder acknowledgedCount) throws InterruptedException {
+  private static EventWriter openWriter(TielineClient client, LongAdder acknowledgedCount)
+      throws InterruptedException {
     return client.openWriter(
         WriterOptions.forType(GridTypes.METER)
             .withBackfill(true)
