@@ -63,6 +63,7 @@ public final class KafkaSource implements Source {
 
   private final Options options;
   private final MessageSink sink;
+private final LossReplayer replayer;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
 
   /**
@@ -83,6 +84,7 @@ public final class KafkaSource implements Source {
   public KafkaSource(Options options, MessageSink sink) {
     this.options = options;
     this.sink = sink;
+replayer = new LossReplayer(sink, this::createReplayConsumer);
   }
 
   @Override
@@ -97,8 +99,7 @@ public final class KafkaSource implements Source {
   }
 
   private void copyTopic() throws IOException, InterruptedException {
-    Map<String, Object> properties = new HashMap<>(options.properties());
-    properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, options.bootstrapServers());
+    Map<String, Object> properties = createCommonProperties();
     KafkaConsumer<byte[], byte[]> consumer = createConsumer(properties);
     Admin admin = Admin.create(properties);
     try {
@@ -118,7 +119,7 @@ public final class KafkaSource implements Source {
       LOGGER.warn(
           "the last offsets are not committed, so the next start reads those records again");
     } finally {
-      admin.close(Duration.ZERO);
+      admin.close(Duration.ZERO); replayer.close();
       consumer.close(CloseOptions.timeout(STOP_TIMEOUT));
     }
   }
@@ -141,7 +142,13 @@ public final class KafkaSource implements Source {
         properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  private void checkPartitions(KafkaConsumer<byte[], byte[]> consumer) {
+  private Map<String, Object> createCommonProperties() {
+Map<String, Object> properties = new HashMap<>(options.properties()); properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, options.bootstrapServers()); return properties; }
+
+private KafkaConsumer<byte[], byte[]> createReplayConsumer() {
+Map<String, Object> properties = createCommonProperties(); properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest"); return createConsumer(properties); }
+
+private void checkPartitions(KafkaConsumer<byte[], byte[]> consumer) {
     int count = consumer.partitionsFor(options.topic(), START_TIMEOUT).size();
     if (count == 0
         || options.partitions().stream().anyMatch(number -> number < 0 || number >= count)) {
@@ -180,7 +187,9 @@ public final class KafkaSource implements Source {
       if (formerPartitions.contains(partition)) {
         continue;
       }
-      if (offset != null && !recreated && described.acceptsOffset(offset)) {
+      boolean continues = offset != null && !recreated && described.acceptsOffset(offset);
+replayer.addPartition(partition, continues ? offset : null);
+if (continues) {
         consumer.seek(partition, offset);
       } else if (offset != null || recreated) {
         LOGGER.warn(
@@ -233,6 +242,7 @@ public final class KafkaSource implements Source {
       }
       if (accepting && topic != null) {
         monitor.advanceFeed(topic, positions);
+replayer.replayRecords(positions);
       }
     }
   }
@@ -284,7 +294,7 @@ public final class KafkaSource implements Source {
   private Map<TopicPartition, OffsetAndMetadata> findSafeOffsets() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(nextOffsets);
     unansweredRuns.reversed().values().forEach(run -> offsets.put(run.partition(), run.offset()));
-    offsets.replaceAll((partition, offset) -> Objects.requireNonNull(topic).tagOffset(offset));
+    offsets.replaceAll((partition, offset) -> replayer.markOffset(partition, Objects.requireNonNull(topic).tagOffset(offset)));
     return offsets;
   }
 

@@ -1,5 +1,8 @@
 package io.tieline.connectors;
 
+import java.util.function.Consumer;
+import java.util.List;
+import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.client.EventWriter;
@@ -53,6 +56,7 @@ public final class MessageSink implements AutoCloseable {
   private final EventLayout layout;
   private final EventFormat format;
   private final ClusterSettings settings;
+private final TielineClient client;
   private final EventWriter writer;
   private final EventWriter backfillWriter;
   private final BacklogGaps backlogGaps = new BacklogGaps();
@@ -77,7 +81,8 @@ public final class MessageSink implements AutoCloseable {
    */
   public MessageSink(TielineClient client, String type, EventFormat format, String feed)
       throws InterruptedException {
-    settings = client.getMap().getSettings();
+    this.client = client;
+settings = client.getMap().getSettings();
     ActorSchema sourceType = settings.selectSourceType(type);
     schema = Objects.requireNonNull(sourceType.events());
     layout = new EventLayout(schema);
@@ -91,7 +96,10 @@ public final class MessageSink implements AutoCloseable {
     return settings;
   }
 
-  public SourceCounts getCounts() {
+  /** Returns the latest intervals whose acknowledged events some site has lost. */
+List<SiteEpoch.Loss> listLosses() { return client.getMap().getSites().stream().flatMap(site -> site.epoch().losses().stream()).toList(); }
+
+public SourceCounts getCounts() {
     return new SourceCounts(
         messageCount.get(),
         savedCount.get(),
@@ -105,8 +113,12 @@ public final class MessageSink implements AutoCloseable {
    * in the log.
    */
   void writeMessage(byte[] payload, boolean current, Delivery delivery, Supplier<String> origin)
-      throws IOException, InterruptedException {
-    messageCount.incrementAndGet();
+      throws IOException, InterruptedException { messageCount.incrementAndGet(); writeEvents(payload, current, delivery, origin, this::reportGap); }
+
+/** Writes a message again, as backfill. A replay has no order among partitions, so its gaps mean nothing. */
+void replayMessage(byte[] payload, Delivery delivery, Supplier<String> origin) throws IOException, InterruptedException { writeEvents(payload, false, delivery, origin, event -> {}); }
+
+private void writeEvents(byte[] payload, boolean current, Delivery delivery, Supplier<String> origin, Consumer<PendingEvent> observer) throws IOException, InterruptedException {
     byte[] text = format == EventFormat.JSON ? wrapInArray(payload) : payload;
     try {
       EventReader reader = format.openReader(new ByteArrayInputStream(text), layout);
@@ -124,8 +136,7 @@ public final class MessageSink implements AutoCloseable {
                   current,
                   delivery,
                   origin);
-          reportGap(event);
-          writeEvent(event);
+          observer.accept(event); writeEvent(event);
         } else {
           recordRejection(origin, "line " + reader.getLineNumber() + ": " + error);
         }

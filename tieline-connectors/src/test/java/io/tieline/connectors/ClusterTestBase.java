@@ -1,5 +1,12 @@
 package io.tieline.connectors;
 
+import java.util.Objects;
+import io.tieline.admin.AdminSession;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.admin.ClusterStatus;
+import java.util.Map;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tieline.api.ActorAddress;
@@ -45,12 +52,11 @@ abstract class ClusterTestBase {
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
-            LocalClusterOptions.create(GridApplication.NAME, List.of("a"))
-                .withEmulatedInSite(false),
+            LocalClusterOptions.create(GridApplication.NAME, listSites()).withNodesPerSite(listSites().size() == 1 ? 3 : 1).withEmulatedInSite(false),
             GridGraph.build(topology));
     client =
         TielineClient.connect(
-            ClientOptions.forUrls(List.of(cluster.getNodes().getFirst().httpUrl())));
+            ClientOptions.forUrls(List.of(cluster.getNodes().getLast().httpUrl())));
   }
 
   @AfterEach
@@ -60,7 +66,31 @@ abstract class ClusterTestBase {
     }
   }
 
-  View getTransformer() throws Exception {
+  /** Returns the sites, of which the first has the transformer. Each of several sites has one node. */
+List<String> listSites() { return List.of("a"); }
+
+/** Waits until the standby has all that site a has now, and lets it make no further one. */
+void freezeStandby() throws Exception {
+  try (AdminSession session = new AdminSession(cluster.getCredentials(), TIMEOUT)) {
+    ClusterMap map = client.getMap();
+    long startNs = System.nanoTime();
+session.runOperation(admin -> admin.changeSettings(map, map.getSites().getLast(), Map.of("standby_interval_ms", "100")));
+waitUntil(() -> {
+ long elapsedMs = (System.nanoTime() - startNs) / 1_000_000;
+ ClusterStatus status = session.runOperation(admin -> ClusterStatus.collect(admin, map));
+ assertThat(Objects.requireNonNull(status.sites().getFirst().standby()).lagMs()).isLessThan(elapsedMs); });
+    session.runOperation(admin -> admin.changeSettings(map, map.getSites().getLast(), Map.of("standby_interval_ms", "3600000")));
+  }
+}
+
+void destroyAndTakeOverSite() throws Exception {
+  cluster.getNode("a-1").toProcess().kill();
+  try (AdminSession session = new AdminSession(cluster.getCredentials(), TIMEOUT)) {
+    session.runOperation(admin -> new SiteTakeover(admin, client.getMap(), "a", null).takeOverSite());
+  }
+}
+
+View getTransformer() throws Exception {
     return client.get(TRANSFORMER);
   }
 

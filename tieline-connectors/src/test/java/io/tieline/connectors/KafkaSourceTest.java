@@ -160,8 +160,7 @@ class KafkaSourceTest extends SourceTestBase {
     publishReadings();
     RunningSource source = new RunningSource(this::createSource);
     waitForReadings();
-    checkOpenTransaction();
-    source.stop();
+    checkOpenTransaction(); checkReplayAfterTakeover(source); source.stop();
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
       checkOffsetOfAnotherCluster(admin);
       checkAddedPartition(admin);
@@ -169,7 +168,22 @@ class KafkaSourceTest extends SourceTestBase {
     }
   }
 
-  private void checkOpenTransaction() throws Exception {
+  @Override List<String> listSites() { return List.of("a", "b"); }
+
+private void checkReplayAfterTakeover(RunningSource source) throws Exception {
+  freezeStandby();
+  publishReadings();
+  publishReadings();
+  waitForReadings();
+  long savedCount = source.sink.getCounts().savedCount();
+
+  destroyAndTakeOverSite();
+  publishReadings();
+  waitForReadings();
+  waitUntil(() -> assertThat(source.sink.getCounts().savedCount()).as("lost events are saved a second time").isGreaterThanOrEqualTo(savedCount + 6));
+}
+
+private void checkOpenTransaction() throws Exception {
     waitUntilFresh();
     try (KafkaProducer<String, String> transactional =
         new KafkaProducer<>(

@@ -1,0 +1,46 @@
+package io.tieline.connectors;
+
+import java.util.List;
+import io.tieline.protocol.cluster.SiteEpoch;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+final class OffsetHistoryTest {
+  private static final SiteEpoch.Loss LOSS = new SiteEpoch.Loss(990_000, 1_200_000);
+
+  /** Has one record acknowledged in each second up to Unix second 1,000. */
+  private static OffsetHistory createHistory() {
+    OffsetHistory history = new OffsetHistory("", List.of());
+    for (int second = 0; second <= 1_000; second++) {
+      history.addMark(1_000L * second, second);
+    }
+    return history;
+  }
+
+  @Test
+  void replaysEachLossOnceFromBeforeItsStart() {
+    OffsetHistory history = createHistory();
+    assertThat(history.startReplay(List.of(LOSS))).hasValue(980);
+    assertThat(history.startReplay(List.of(LOSS))).isEmpty();
+  }
+
+  @Test
+  void aLaterProcessRepeatsOnlyAnUnfinishedReplay() {
+    OffsetHistory history = createHistory();
+    assertThat(history.startReplay(List.of(LOSS))).isPresent();
+    assertThat(new OffsetHistory(history.formatMetadata(1_000_000), List.of(LOSS)).startReplay(List.of(LOSS))).hasValue(700);
+
+    history.finishReplay();
+    assertThat(new OffsetHistory(history.formatMetadata(1_000_000), List.of(LOSS)).startReplay(List.of(LOSS))).isEmpty();
+  }
+
+  @Test
+  void aLossBeforeTheCommittedMarkIsReplayedFromTheFirstRecord() {
+    List<SiteEpoch.Loss> losses = List.of(new SiteEpoch.Loss(500_000, 1_200_000));
+    assertThat(new OffsetHistory(createHistory().formatMetadata(1_000_000), losses).startReplay(losses)).hasValue(0);
+  }
+
+  @Test
+  void aNewGroupReplaysNoEarlierLoss() {
+    assertThat(new OffsetHistory("", List.of(LOSS)).startReplay(List.of(LOSS))).isEmpty();
+  }
+}
