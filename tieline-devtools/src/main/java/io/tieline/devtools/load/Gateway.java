@@ -56,6 +56,7 @@ final class Gateway implements AutoCloseable {
   private final long wallClockOffsetMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
   private long nextSampleBits;
   private long tick;
+private final ReplayBuffer replayBuffer = new ReplayBuffer();
 
   Gateway(
       ClusterAccess cluster,
@@ -109,6 +110,7 @@ final class Gateway implements AutoCloseable {
       throws InterruptedException {
     long readingTick = numbered ? timestampMs - wallClockOffsetMs : tick;
     long tag = ReadingTag.createTag(meter, sequence, readingTick);
+replayBuffer.addTag(tag);
     if (readingTick == tick) {
       tag |= nextSampleBits;
       nextSampleBits = 0;
@@ -139,6 +141,7 @@ final class Gateway implements AutoCloseable {
     long allowedCount = Math.min(maxCount, sink.getBackfillCapacity());
     for (long count = 0; count < allowedCount; count++) {
       long tag = counters.pollRefusedTag();
+if (tag == ResultCounters.NO_TAG) { tag = replayBuffer.pollTag(); }
       if (tag == ResultCounters.NO_TAG) {
         return count > 0;
       }
@@ -251,7 +254,9 @@ final class Gateway implements AutoCloseable {
     return false;
   }
 
-  MeterStates getStates() {
+  ReplayBuffer getReplayBuffer() { return replayBuffer; }
+
+MeterStates getStates() {
     return states;
   }
 

@@ -156,7 +156,7 @@ public final class LoadCheck {
             .asLongStream()
             .sum();
     long savedCount = driver.countResults(EventResult.SAVED);
-    if (savedCount > distinctCount) {
+    if (savedCount > distinctCount + driver.countReplayedReadings()) {
       mismatches.add(
           savedCount
               + " readings were reported as saved, but only "

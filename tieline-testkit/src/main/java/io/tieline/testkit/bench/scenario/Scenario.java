@@ -26,7 +26,8 @@ public interface Scenario {
     scenarios.put("faults", new FaultScenario(List.of()));
     scenarios.put("fan-in", new FanInScenario());
     scenarios.put("partition", new PartitionScenario());
-    scenarios.put("slow-subscriber", new SlowSubscriberScenario());
+    scenarios.put("site-loss", new SiteLossScenario());
+scenarios.put("slow-subscriber", new SlowSubscriberScenario());
     scenarios.put("startup", new StartupScenario());
     scenarios.put("backfill", new BackfillScenario());
     scenarios.put("overload", new OverloadScenario());
