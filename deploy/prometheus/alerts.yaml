@@ -90,6 +90,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} reaches another site only through a third. GET /v1/sites shows the cut."
+      - alert: TielineStandbyBehind
+        expr: min by (owner_site) (tieline_standby_lag_seconds) > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby of {{ $labels.owner_site }} is over a minute behind. A takeover would lose that much."
       - alert: TielineDiskStalled
         expr: tieline_log_sync_delay_seconds > 1
         labels: {severity: critical}

@@ -47,3 +47,16 @@ tests:
           - exp_labels: {severity: warning, site: a, result: invalid_field}
             exp_annotations:
               summary: "Events in a are rejected as invalid_field, and are not saved."
+  - name: the newest copy of a site decides its lag
+    interval: 1m
+    input_series:
+      - {series: 'tieline_standby_lag_seconds{node="b-2", owner_site="a"}', values: 5+60x5}
+      - {series: 'tieline_standby_lag_seconds{node="c-2", owner_site="b"}', values: 5+60x5}
+      - {series: 'tieline_standby_lag_seconds{node="c-3", owner_site="b"}', values: 5+0x5}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: TielineStandbyBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, owner_site: a}
+            exp_annotations:
+              summary: "The standby of a is over a minute behind. A takeover would lose that much."

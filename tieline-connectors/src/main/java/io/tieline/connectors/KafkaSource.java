@@ -63,7 +63,7 @@ public final class KafkaSource implements Source {
 
   private final Options options;
   private final MessageSink sink;
-private final LossReplayer replayer;
+  private final LossReplayer replayer;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
 
   /**
@@ -84,7 +84,7 @@ private final LossReplayer replayer;
   public KafkaSource(Options options, MessageSink sink) {
     this.options = options;
     this.sink = sink;
-replayer = new LossReplayer(sink, this::createReplayConsumer);
+    replayer = new LossReplayer(sink, this::createReplayConsumer);
   }
 
   @Override
@@ -119,7 +119,8 @@ replayer = new LossReplayer(sink, this::createReplayConsumer);
       LOGGER.warn(
           "the last offsets are not committed, so the next start reads those records again");
     } finally {
-      admin.close(Duration.ZERO); replayer.close();
+      admin.close(Duration.ZERO);
+      replayer.close();
       consumer.close(CloseOptions.timeout(STOP_TIMEOUT));
     }
   }
@@ -143,12 +144,18 @@ replayer = new LossReplayer(sink, this::createReplayConsumer);
   }
 
   private Map<String, Object> createCommonProperties() {
-Map<String, Object> properties = new HashMap<>(options.properties()); properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, options.bootstrapServers()); return properties; }
+    Map<String, Object> properties = new HashMap<>(options.properties());
+    properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, options.bootstrapServers());
+    return properties;
+  }
 
-private KafkaConsumer<byte[], byte[]> createReplayConsumer() {
-Map<String, Object> properties = createCommonProperties(); properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest"); return createConsumer(properties); }
+  private KafkaConsumer<byte[], byte[]> createReplayConsumer() {
+    Map<String, Object> properties = createCommonProperties();
+    properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    return createConsumer(properties);
+  }
 
-private void checkPartitions(KafkaConsumer<byte[], byte[]> consumer) {
+  private void checkPartitions(KafkaConsumer<byte[], byte[]> consumer) {
     int count = consumer.partitionsFor(options.topic(), START_TIMEOUT).size();
     if (count == 0
         || options.partitions().stream().anyMatch(number -> number < 0 || number >= count)) {
@@ -188,8 +195,8 @@ private void checkPartitions(KafkaConsumer<byte[], byte[]> consumer) {
         continue;
       }
       boolean continues = offset != null && !recreated && described.acceptsOffset(offset);
-replayer.addPartition(partition, continues ? offset : null);
-if (continues) {
+      replayer.addPartition(partition, continues ? offset : null);
+      if (continues) {
         consumer.seek(partition, offset);
       } else if (offset != null || recreated) {
         LOGGER.warn(
@@ -242,7 +249,7 @@ if (continues) {
       }
       if (accepting && topic != null) {
         monitor.advanceFeed(topic, positions);
-replayer.replayRecords(positions);
+        replayer.replayRecords(positions);
       }
     }
   }
@@ -294,7 +301,8 @@ replayer.replayRecords(positions);
   private Map<TopicPartition, OffsetAndMetadata> findSafeOffsets() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(nextOffsets);
     unansweredRuns.reversed().values().forEach(run -> offsets.put(run.partition(), run.offset()));
-    offsets.replaceAll((partition, offset) -> replayer.markOffset(partition, Objects.requireNonNull(topic).tagOffset(offset)));
+    offsets.replaceAll((partition, offset) ->
+        replayer.markOffset(partition, Objects.requireNonNull(topic).tagOffset(offset)));
     return offsets;
   }
 

@@ -27,7 +27,9 @@ record KafkaTopic(String offsetTag, List<TopicPartition> partitions) {
 
   /** An offset without metadata was set by an operator, and is accepted as well. */
   boolean acceptsOffset(@Nullable OffsetAndMetadata offset) {
-    return offset != null && (offset.metadata().isEmpty() || OffsetHistory.removeHistory(offset.metadata()).equals(offsetTag));
+    return offset != null
+        && (offset.metadata().isEmpty()
+            || OffsetHistory.removeHistory(offset.metadata()).equals(offsetTag));
   }
 
   OffsetAndMetadata tagOffset(OffsetAndMetadata offset) {

@@ -1,8 +1,5 @@
 package io.tieline.connectors;
 
-import java.util.function.Consumer;
-import java.util.List;
-import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.client.EventWriter;
@@ -14,12 +11,14 @@ import io.tieline.formats.EventLayout;
 import io.tieline.formats.EventReader;
 import io.tieline.formats.MalformedInputException;
 import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.runtime.ControlCharacters;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +56,7 @@ public final class MessageSink implements AutoCloseable {
   private final EventLayout layout;
   private final EventFormat format;
   private final ClusterSettings settings;
-private final TielineClient client;
+  private final TielineClient client;
   private final EventWriter writer;
   private final EventWriter backfillWriter;
   private final BacklogGaps backlogGaps = new BacklogGaps();
@@ -82,7 +82,7 @@ private final TielineClient client;
   public MessageSink(TielineClient client, String type, EventFormat format, String feed)
       throws InterruptedException {
     this.client = client;
-settings = client.getMap().getSettings();
+    settings = client.getMap().getSettings();
     ActorSchema sourceType = settings.selectSourceType(type);
     schema = Objects.requireNonNull(sourceType.events());
     layout = new EventLayout(schema);
@@ -97,9 +97,13 @@ settings = client.getMap().getSettings();
   }
 
   /** Returns the latest intervals whose acknowledged events some site has lost. */
-List<SiteEpoch.Loss> listLosses() { return client.getMap().getSites().stream().flatMap(site -> site.epoch().losses().stream()).toList(); }
+  List<SiteEpoch.Loss> listLosses() {
+    return client.getMap().getSites().stream()
+        .flatMap(site -> site.epoch().losses().stream())
+        .toList();
+  }
 
-public SourceCounts getCounts() {
+  public SourceCounts getCounts() {
     return new SourceCounts(
         messageCount.get(),
         savedCount.get(),
@@ -113,12 +117,27 @@ public SourceCounts getCounts() {
    * in the log.
    */
   void writeMessage(byte[] payload, boolean current, Delivery delivery, Supplier<String> origin)
-      throws IOException, InterruptedException { messageCount.incrementAndGet(); writeEvents(payload, current, delivery, origin, this::reportGap); }
+      throws IOException, InterruptedException {
+    messageCount.incrementAndGet();
+    writeEvents(payload, current, delivery, origin, this::reportGap);
+  }
 
-/** Writes a message again, as backfill. A replay has no order among partitions, so its gaps mean nothing. */
-void replayMessage(byte[] payload, Delivery delivery, Supplier<String> origin) throws IOException, InterruptedException { writeEvents(payload, false, delivery, origin, event -> {}); }
+  /**
+   * Writes a message again, as backfill. A replay has no order among partitions, so its gaps mean
+   * nothing.
+   */
+  void replayMessage(byte[] payload, Delivery delivery, Supplier<String> origin)
+      throws IOException, InterruptedException {
+    writeEvents(payload, false, delivery, origin, event -> {});
+  }
 
-private void writeEvents(byte[] payload, boolean current, Delivery delivery, Supplier<String> origin, Consumer<PendingEvent> observer) throws IOException, InterruptedException {
+  private void writeEvents(
+      byte[] payload,
+      boolean current,
+      Delivery delivery,
+      Supplier<String> origin,
+      Consumer<PendingEvent> observer)
+      throws IOException, InterruptedException {
     byte[] text = format == EventFormat.JSON ? wrapInArray(payload) : payload;
     try {
       EventReader reader = format.openReader(new ByteArrayInputStream(text), layout);
@@ -136,7 +155,8 @@ private void writeEvents(byte[] payload, boolean current, Delivery delivery, Sup
                   current,
                   delivery,
                   origin);
-          observer.accept(event); writeEvent(event);
+          observer.accept(event);
+          writeEvent(event);
         } else {
           recordRejection(origin, "line " + reader.getLineNumber() + ": " + error);
         }

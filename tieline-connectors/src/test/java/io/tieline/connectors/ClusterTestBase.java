@@ -1,14 +1,9 @@
 package io.tieline.connectors;
 
-import java.util.Objects;
-import io.tieline.admin.AdminSession;
-import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.admin.ClusterStatus;
-import java.util.Map;
-import io.tieline.engine.standby.operation.SiteTakeover;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tieline.admin.AdminSession;
 import io.tieline.api.ActorAddress;
 import io.tieline.client.ClientOptions;
 import io.tieline.client.TielineClient;
@@ -16,14 +11,19 @@ import io.tieline.client.View;
 import io.tieline.devtools.local.LocalCluster;
 import io.tieline.devtools.local.LocalClusterOptions;
 import io.tieline.devtools.local.LocalNode;
+import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.formats.EventFormat;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.Topology;
 import io.tieline.grid.topology.Transformer;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.ClusterMap;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -52,7 +52,9 @@ abstract class ClusterTestBase {
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
-            LocalClusterOptions.create(GridApplication.NAME, listSites()).withNodesPerSite(listSites().size() == 1 ? 3 : 1).withEmulatedInSite(false),
+            LocalClusterOptions.create(GridApplication.NAME, listSites())
+                .withNodesPerSite(listSites().size() == 1 ? 3 : 1)
+                .withEmulatedInSite(false),
             GridGraph.build(topology));
     client =
         TielineClient.connect(
@@ -66,31 +68,42 @@ abstract class ClusterTestBase {
     }
   }
 
-  /** Returns the sites, of which the first has the transformer. Each of several sites has one node. */
-List<String> listSites() { return List.of("a"); }
-
-/** Waits until the standby has all that site a has now, and lets it make no further one. */
-void freezeStandby() throws Exception {
-  try (AdminSession session = new AdminSession(cluster.getCredentials(), TIMEOUT)) {
-    ClusterMap map = client.getMap();
-    long startNs = System.nanoTime();
-session.runOperation(admin -> admin.changeSettings(map, map.getSites().getLast(), Map.of("standby_interval_ms", "100")));
-waitUntil(() -> {
- long elapsedMs = (System.nanoTime() - startNs) / 1_000_000;
- ClusterStatus status = session.runOperation(admin -> ClusterStatus.collect(admin, map));
- assertThat(Objects.requireNonNull(status.sites().getFirst().standby()).lagMs()).isLessThan(elapsedMs); });
-    session.runOperation(admin -> admin.changeSettings(map, map.getSites().getLast(), Map.of("standby_interval_ms", "3600000")));
+  /**
+   * Returns the sites, of which the first has the transformer. Each of several sites has one node.
+   */
+  List<String> listSites() {
+    return List.of("a");
   }
-}
 
-void destroyAndTakeOverSite() throws Exception {
-  cluster.getNode("a-1").toProcess().kill();
-  try (AdminSession session = new AdminSession(cluster.getCredentials(), TIMEOUT)) {
-    session.runOperation(admin -> new SiteTakeover(admin, client.getMap(), "a", null).takeOverSite());
+  /** Waits until the standby has all that site a has now, and lets it make no further one. */
+  void freezeStandby() throws Exception {
+    try (AdminSession session = new AdminSession(cluster.getCredentials(), TIMEOUT)) {
+      ClusterMap map = client.getMap();
+      long startNs = System.nanoTime();
+      session.runOperation(admin ->
+          admin.changeSettings(
+              map, map.getSites().getLast(), Map.of("standby_interval_ms", "100")));
+      waitUntil(() -> {
+        long elapsedMs = (System.nanoTime() - startNs) / 1_000_000;
+        ClusterStatus status = session.runOperation(admin -> ClusterStatus.collect(admin, map));
+        assertThat(Objects.requireNonNull(status.sites().getFirst().standby()).lagMs())
+            .isLessThan(elapsedMs);
+      });
+      session.runOperation(admin ->
+          admin.changeSettings(
+              map, map.getSites().getLast(), Map.of("standby_interval_ms", "3600000")));
+    }
   }
-}
 
-View getTransformer() throws Exception {
+  void destroyAndTakeOverSite() throws Exception {
+    cluster.getNode("a-1").toProcess().kill();
+    try (AdminSession session = new AdminSession(cluster.getCredentials(), TIMEOUT)) {
+      session.runOperation(
+          admin -> new SiteTakeover(admin, client.getMap(), "a", null).takeOverSite());
+    }
+  }
+
+  View getTransformer() throws Exception {
     return client.get(TRANSFORMER);
   }
 

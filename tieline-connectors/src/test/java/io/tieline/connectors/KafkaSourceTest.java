@@ -160,7 +160,9 @@ class KafkaSourceTest extends SourceTestBase {
     publishReadings();
     RunningSource source = new RunningSource(this::createSource);
     waitForReadings();
-    checkOpenTransaction(); checkReplayAfterTakeover(source); source.stop();
+    checkOpenTransaction();
+    checkReplayAfterTakeover(source);
+    source.stop();
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
       checkOffsetOfAnotherCluster(admin);
       checkAddedPartition(admin);
@@ -168,22 +170,28 @@ class KafkaSourceTest extends SourceTestBase {
     }
   }
 
-  @Override List<String> listSites() { return List.of("a", "b"); }
+  @Override
+  List<String> listSites() {
+    return List.of("a", "b");
+  }
 
-private void checkReplayAfterTakeover(RunningSource source) throws Exception {
-  freezeStandby();
-  publishReadings();
-  publishReadings();
-  waitForReadings();
-  long savedCount = source.sink.getCounts().savedCount();
+  private void checkReplayAfterTakeover(RunningSource source) throws Exception {
+    freezeStandby();
+    publishReadings();
+    publishReadings();
+    waitForReadings();
+    long savedCount = source.sink.getCounts().savedCount();
 
-  destroyAndTakeOverSite();
-  publishReadings();
-  waitForReadings();
-  waitUntil(() -> assertThat(source.sink.getCounts().savedCount()).as("lost events are saved a second time").isGreaterThanOrEqualTo(savedCount + 6));
-}
+    destroyAndTakeOverSite();
+    publishReadings();
+    waitForReadings();
+    waitUntil(() ->
+        assertThat(source.sink.getCounts().savedCount())
+            .as("lost events are saved a second time")
+            .isGreaterThanOrEqualTo(savedCount + 6));
+  }
 
-private void checkOpenTransaction() throws Exception {
+  private void checkOpenTransaction() throws Exception {
     waitUntilFresh();
     try (KafkaProducer<String, String> transactional =
         new KafkaProducer<>(

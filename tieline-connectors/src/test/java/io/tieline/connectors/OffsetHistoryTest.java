@@ -1,9 +1,11 @@
 package io.tieline.connectors;
 
-import java.util.List;
-import io.tieline.protocol.cluster.SiteEpoch;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.cluster.SiteEpoch;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 final class OffsetHistoryTest {
   private static final SiteEpoch.Loss LOSS = new SiteEpoch.Loss(990_000, 1_200_000);
 
@@ -27,16 +29,25 @@ final class OffsetHistoryTest {
   void aLaterProcessRepeatsOnlyAnUnfinishedReplay() {
     OffsetHistory history = createHistory();
     assertThat(history.startReplay(List.of(LOSS))).isPresent();
-    assertThat(new OffsetHistory(history.formatMetadata(1_000_000), List.of(LOSS)).startReplay(List.of(LOSS))).hasValue(700);
+    assertThat(
+            new OffsetHistory(history.formatMetadata(1_000_000), List.of(LOSS))
+                .startReplay(List.of(LOSS)))
+        .hasValue(700);
 
     history.finishReplay();
-    assertThat(new OffsetHistory(history.formatMetadata(1_000_000), List.of(LOSS)).startReplay(List.of(LOSS))).isEmpty();
+    assertThat(
+            new OffsetHistory(history.formatMetadata(1_000_000), List.of(LOSS))
+                .startReplay(List.of(LOSS)))
+        .isEmpty();
   }
 
   @Test
   void aLossBeforeTheCommittedMarkIsReplayedFromTheFirstRecord() {
     List<SiteEpoch.Loss> losses = List.of(new SiteEpoch.Loss(500_000, 1_200_000));
-    assertThat(new OffsetHistory(createHistory().formatMetadata(1_000_000), losses).startReplay(losses)).hasValue(0);
+    assertThat(
+            new OffsetHistory(createHistory().formatMetadata(1_000_000), losses)
+                .startReplay(losses))
+        .hasValue(0);
   }
 
   @Test

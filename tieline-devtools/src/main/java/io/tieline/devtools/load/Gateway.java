@@ -56,7 +56,7 @@ final class Gateway implements AutoCloseable {
   private final long wallClockOffsetMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
   private long nextSampleBits;
   private long tick;
-private final ReplayBuffer replayBuffer = new ReplayBuffer();
+  private final ReplayBuffer replayBuffer = new ReplayBuffer();
 
   Gateway(
       ClusterAccess cluster,
@@ -110,7 +110,7 @@ private final ReplayBuffer replayBuffer = new ReplayBuffer();
       throws InterruptedException {
     long readingTick = numbered ? timestampMs - wallClockOffsetMs : tick;
     long tag = ReadingTag.createTag(meter, sequence, readingTick);
-replayBuffer.addTag(tag);
+    replayBuffer.addTag(tag);
     if (readingTick == tick) {
       tag |= nextSampleBits;
       nextSampleBits = 0;
@@ -141,7 +141,9 @@ replayBuffer.addTag(tag);
     long allowedCount = Math.min(maxCount, sink.getBackfillCapacity());
     for (long count = 0; count < allowedCount; count++) {
       long tag = counters.pollRefusedTag();
-if (tag == ResultCounters.NO_TAG) { tag = replayBuffer.pollTag(); }
+      if (tag == ResultCounters.NO_TAG) {
+        tag = replayBuffer.pollTag();
+      }
       if (tag == ResultCounters.NO_TAG) {
         return count > 0;
       }
@@ -254,9 +256,11 @@ if (tag == ResultCounters.NO_TAG) { tag = replayBuffer.pollTag(); }
     return false;
   }
 
-  ReplayBuffer getReplayBuffer() { return replayBuffer; }
+  ReplayBuffer getReplayBuffer() {
+    return replayBuffer;
+  }
 
-MeterStates getStates() {
+  MeterStates getStates() {
     return states;
   }
 

@@ -145,19 +145,32 @@ public final class LoadDriver implements AutoCloseable {
   }
 
   /** Makes the gateways of {@code site} keep their readings from now on. Call it at most once. */
-public void recordReadings(String site) { setReplayMode(site, ReplayBuffer.Mode.RECORDING); }
+  public void recordReadings(String site) {
+    setReplayMode(site, ReplayBuffer.Mode.RECORDING);
+  }
 
-/** Makes those gateways send the kept readings again, as backfill. */
-public void replayReadings(String site) { setReplayMode(site, ReplayBuffer.Mode.REPLAYING); }
+  /** Makes those gateways send the kept readings again, as backfill. */
+  public void replayReadings(String site) {
+    setReplayMode(site, ReplayBuffer.Mode.REPLAYING);
+  }
 
-private void setReplayMode(String site, ReplayBuffer.Mode mode) {
-  gateways.stream().filter(gateway -> gateway.getStates().transformers.getFirst().site().equals(site)).forEach(gateway -> gateway.getReplayBuffer().mode = mode);
-}
+  private void setReplayMode(String site, ReplayBuffer.Mode mode) {
+    gateways.stream()
+        .filter(gateway -> gateway.getStates().transformers.getFirst().site().equals(site))
+        .forEach(gateway -> gateway.getReplayBuffer().mode = mode);
+  }
 
-/** Returns how many readings may have been saved a second time, after a loss. Call it after {@link #stop}. */
-long countReplayedReadings() { return gateways.stream().mapToLong(gateway -> gateway.getReplayBuffer().getReplayedCount()).sum(); }
+  /**
+   * Returns how many readings may have been saved a second time, after a loss. Call it after {@link
+   * #stop}.
+   */
+  long countReplayedReadings() {
+    return gateways.stream()
+        .mapToLong(gateway -> gateway.getReplayBuffer().getReplayedCount())
+        .sum();
+  }
 
-public LoadOptions getOptions() {
+  public LoadOptions getOptions() {
     return options;
   }
 

@@ -1,12 +1,18 @@
 package io.tieline.devtools.load;
 
+import java.util.PrimitiveIterator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import java.util.PrimitiveIterator;
 
-/** The tags of the readings that a gateway keeps for a replay. Only its thread adds and polls them. */
+/**
+ * The tags of the readings that a gateway keeps for a replay. Only its thread adds and polls them.
+ */
 final class ReplayBuffer {
-  enum Mode { IDLE, RECORDING, REPLAYING }
+  enum Mode {
+    IDLE,
+    RECORDING,
+    REPLAYING
+  }
 
   /** Any thread may advance it, once to each mode. */
   volatile Mode mode = Mode.IDLE;

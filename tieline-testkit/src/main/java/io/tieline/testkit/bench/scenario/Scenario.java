@@ -27,7 +27,7 @@ public interface Scenario {
     scenarios.put("fan-in", new FanInScenario());
     scenarios.put("partition", new PartitionScenario());
     scenarios.put("site-loss", new SiteLossScenario());
-scenarios.put("slow-subscriber", new SlowSubscriberScenario());
+    scenarios.put("slow-subscriber", new SlowSubscriberScenario());
     scenarios.put("startup", new StartupScenario());
     scenarios.put("backfill", new BackfillScenario());
     scenarios.put("overload", new OverloadScenario());

@@ -1,45 +1,46 @@
 package io.tieline.testkit.bench.scenario;
 
-import io.tieline.api.ActorAddress;
 import io.tieline.admin.AdminSession;
-import java.util.ArrayList;
-import io.tieline.engine.standby.operation.Backup;
 import io.tieline.admin.BackupDirectory;
-import io.tieline.testkit.bench.BenchOptions;
-import java.util.function.BooleanSupplier;
-import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.engine.standby.operation.ClusterRestorer;
-import java.util.Collections;
-import java.time.Duration;
-import io.tieline.devtools.process.FileTrees;
-import io.tieline.protocol.link.Freshness;
-import io.tieline.grid.actors.GridTypes;
-import io.tieline.testkit.bench.Harness;
-import java.io.IOException;
-import io.tieline.devtools.process.JavaProcess;
-import java.util.LinkedHashMap;
-import java.util.List;
+import io.tieline.api.ActorAddress;
+import io.tieline.client.TielineClient;
 import io.tieline.devtools.local.LocalCluster;
 import io.tieline.devtools.local.LocalNode;
-import java.util.Map;
-import io.tieline.testkit.bench.Measurement;
+import io.tieline.devtools.process.FileTrees;
+import io.tieline.devtools.process.JavaProcess;
 import io.tieline.engine.catalog.operation.MembershipEditor;
-import io.tieline.transport.NettyLoop;
-import io.tieline.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.tieline.testkit.bench.Report;
-import io.tieline.protocol.admin.SiteCopy;
-import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.grid.actors.GridTypes;
+import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
-import io.tieline.client.TielineClient;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.testkit.bench.BenchOptions;
+import io.tieline.testkit.bench.Harness;
+import io.tieline.testkit.bench.Measurement;
+import io.tieline.testkit.bench.Report;
 import io.tieline.testkit.bench.Window;
+import io.tieline.transport.NettyLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Under load: writes a backup, moves the first site to its standby and back, destroys it, takes it
  * over, replays its readings and returns it to empty machines. After the check of every view, all
@@ -59,7 +60,8 @@ final class SiteLossScenario implements Scenario {
     if (options.shape().listSites().size() < 2) {
       throw new IllegalArgumentException("site-loss needs at least 2 sites");
     }
-    try (Harness harness = Harness.start(options); AdminSession session = new AdminSession(harness.getAccess().credentials(), STEP_TIMEOUT)) {
+    try (Harness harness = Harness.start(options);
+        AdminSession session = new AdminSession(harness.getAccess().credentials(), STEP_TIMEOUT)) {
       return new Run(options, harness, session).measureSteps();
     }
   }
@@ -90,7 +92,10 @@ final class SiteLossScenario implements Scenario {
       Path backupDirectory = cluster.getDirectory().resolve("backup");
       long countBeforeBackup = countReadings();
       Stopwatch backup = new Stopwatch();
-      long backupBytes = BackupDirectory.writeBackup(session, fetchMap(), backupDirectory).copies().stream().mapToLong(SiteCopy::countBytes).sum();
+      long backupBytes =
+          BackupDirectory.writeBackup(session, fetchMap(), backupDirectory).copies().stream()
+              .mapToLong(SiteCopy::countBytes)
+              .sum();
       recordFigure("backup_ms", backup, () -> true);
       figures.put("backup_bytes", (double) backupBytes);
       long countAfterBackup = countReadings();
@@ -108,7 +113,13 @@ final class SiteLossScenario implements Scenario {
       long restoredCount = countReadings();
       recordFigure("restore_ms", restore, () -> true);
       if (restoredCount < countBeforeBackup || restoredCount > countAfterBackup) {
-        errors.add("the restored regions have " + restoredCount + " readings; expected " + countBeforeBackup + " to " + countAfterBackup);
+        errors.add(
+            "the restored regions have "
+                + restoredCount
+                + " readings; expected "
+                + countBeforeBackup
+                + " to "
+                + countAfterBackup);
       }
       figures.forEach(report::putNumber);
       return report.addErrors(errors);
@@ -117,17 +128,28 @@ final class SiteLossScenario implements Scenario {
     private Measurement measureStandby() throws IOException, InterruptedException {
       ClusterMap map = fetchMap();
       Window window = harness.openWindow();
-      for (Duration elapsed = Duration.ZERO; elapsed.compareTo(options.duration()) <= 0; elapsed = elapsed.plus(LAG_POLL_INTERVAL)) {
+      for (Duration elapsed = Duration.ZERO;
+          elapsed.compareTo(options.duration()) <= 0;
+          elapsed = elapsed.plus(LAG_POLL_INTERVAL)) {
         window.waitUntilElapsed(elapsed);
         for (SiteMap copied : map.getSites()) {
-          List<StandbyReport> reports = session.runOperation(admin -> StandbyReport.collectReports(admin, StandbyLayout.listCandidates(map, copied), copied));
-          figures.merge("standby_lag_max_ms", StandbyReport.findNewest(reports).map(report -> (double) report.lagMs()).orElse(Double.POSITIVE_INFINITY), Math::max);
+          List<StandbyReport> reports =
+              session.runOperation(admin ->
+                  StandbyReport.collectReports(
+                      admin, StandbyLayout.listCandidates(map, copied), copied));
+          figures.merge(
+              "standby_lag_max_ms",
+              StandbyReport.findNewest(reports)
+                  .map(report -> (double) report.lagMs())
+                  .orElse(Double.POSITIVE_INFINITY),
+              Math::max);
         }
       }
       return window.close(Harness.MARKER_TIMEOUT);
     }
 
-    private void moveSite(String prefix, String destination) throws IOException, InterruptedException {
+    private void moveSite(String prefix, String destination)
+        throws IOException, InterruptedException {
       ClusterMap map = fetchMap();
       try (StaleTimeSampler sampler = new StaleTimeSampler(regions)) {
         Stopwatch move = new Stopwatch();
@@ -147,7 +169,8 @@ final class SiteLossScenario implements Scenario {
 
       Stopwatch takeover = new Stopwatch();
       ClusterMap map = fetchMap();
-      SiteTakeover.Result result = session.runOperation(admin -> new SiteTakeover(admin, map, site, null).takeOverSite());
+      SiteTakeover.Result result =
+          session.runOperation(admin -> new SiteTakeover(admin, map, site, null).takeOverSite());
       recordFigure("takeover_ms", takeover, createFreshnessCheck());
       figures.put("lost_interval_ms", (double) (lossUnixMs - result.completeUnixMs()));
       harness.getDriver().replayReadings(site);
@@ -159,15 +182,20 @@ final class SiteLossScenario implements Scenario {
         cluster.startNode(node.name());
       }
       List<JavaProcess> oldProcesses = listSiteNodes().stream().map(LocalNode::toProcess).toList();
-      recordFigure("old_site_stop_ms", new Stopwatch(), () -> oldProcesses.stream().noneMatch(JavaProcess::isRunning));
+      recordFigure(
+          "old_site_stop_ms",
+          new Stopwatch(),
+          () -> oldProcesses.stream().noneMatch(JavaProcess::isRunning));
       for (NodeInfo node : restartEmpty(listSiteNodes())) {
         ClusterMap map = fetchMap();
-        session.runOperation(admin -> new MembershipEditor(admin, map, message -> {}).addNode(node));
+        session.runOperation(
+            admin -> new MembershipEditor(admin, map, message -> {}).addNode(node));
       }
       moveSite("return", site);
     }
 
-    private List<NodeInfo> restartEmpty(List<LocalNode> nodes) throws IOException, InterruptedException {
+    private List<NodeInfo> restartEmpty(List<LocalNode> nodes)
+        throws IOException, InterruptedException {
       JavaProcess.killAll(nodes.stream().map(LocalNode::toProcess).toList());
       for (LocalNode node : nodes) {
         FileTrees.deleteTree(Path.of(node.dataDirectory()));
@@ -179,29 +207,44 @@ final class SiteLossScenario implements Scenario {
     /** Returns whether every region is fresh, with a proof from after this call. */
     private BooleanSupplier createFreshnessCheck() {
       long startNs = System.nanoTime();
-      return () -> regions.stream().map(region -> findFreshnessSince(region, startNs)).allMatch(freshness -> freshness != null && freshness.status() == ViewStatus.FRESH);
+      return () ->
+          regions.stream()
+              .map(region -> findFreshnessSince(region, startNs))
+              .allMatch(freshness -> freshness != null && freshness.status() == ViewStatus.FRESH);
     }
 
     /** Returns null unless the copy includes all that was acknowledged before {@code startNs}. */
-    private static @Nullable Freshness findFreshnessSince(ViewSubscription subscription, long startNs) {
+    private static @Nullable Freshness findFreshnessSince(
+        ViewSubscription subscription, long startNs) {
       ViewSnapshot snapshot = subscription.getSnapshot();
-      Freshness freshness = snapshot == null ? null : snapshot.getFreshness(NettyLoop.readClockNs(), System.currentTimeMillis());
-      return freshness != null && freshness.ageMs() >= 0 && freshness.ageMs() <= (System.nanoTime() - startNs) / 1_000_000 ? freshness : null;
+      Freshness freshness =
+          snapshot == null
+              ? null
+              : snapshot.getFreshness(NettyLoop.readClockNs(), System.currentTimeMillis());
+      return freshness != null
+              && freshness.ageMs() >= 0
+              && freshness.ageMs() <= (System.nanoTime() - startNs) / 1_000_000
+          ? freshness
+          : null;
     }
 
-    /** Sums the regions, from a new client that has waited for longer than a healthy view can lag. */
+    /**
+     * Sums the regions, from a new client that has waited for longer than a healthy view can lag.
+     */
     private long countReadings() throws IOException, InterruptedException {
       try (TielineClient client = harness.getAccess().connect(standbySite)) {
         Thread.sleep(2 * client.getMap().getSettings().staleAfterMs());
         long count = 0;
         for (String regionId : harness.getTopology().listRegionIds()) {
-          count += client.get(new ActorAddress(GridTypes.REGION, regionId)).getField("reading_count");
+          count +=
+              client.get(new ActorAddress(GridTypes.REGION, regionId)).getField("reading_count");
         }
         return count;
       }
     }
 
-    private void recordFigure(String key, Stopwatch stopwatch, BooleanSupplier condition) throws InterruptedException {
+    private void recordFigure(String key, Stopwatch stopwatch, BooleanSupplier condition)
+        throws InterruptedException {
       double elapsedMs = stopwatch.measureUntil(condition);
       options.progress().accept(key + " is " + Math.round(elapsedMs));
       figures.put(key, elapsedMs);
