@@ -17,6 +17,10 @@ final class ActorTypes {
 
   private final List<ActorType> types;
   private final ViewLayout[] layouts;
+
+  /** By source type, then by view type; null until first used. */
+  private final SourceLoops[] loops;
+
   private final List<ActorSchema> loggedSchemas;
   private final boolean hasLoggedSchemas;
 
@@ -50,6 +54,7 @@ final class ActorTypes {
           "application has " + expectedCount + " types; the limit is " + MAX_TYPE_COUNT);
     }
     layouts = new ViewLayout[expectedCount];
+    loops = new SourceLoops[expectedCount * expectedCount];
     for (int typeIndex = 0; typeIndex < expectedCount; typeIndex++) {
       ActorType type = types.get(typeIndex);
       if (type instanceof SourceType != type.getSchema().isSource()) {
@@ -86,6 +91,14 @@ final class ActorTypes {
 
   SourceType getSourceType(int typeIndex) {
     return (SourceType) types.get(typeIndex);
+  }
+
+  SourceLoops getLoops(ActorGraph graph, int sourceTypeIndex, int viewTypeIndex) {
+    int index = sourceTypeIndex * layouts.length + viewTypeIndex;
+    if (loops[index] == null) {
+      loops[index] = SourceLoops.getInstance(graph, sourceTypeIndex, viewTypeIndex);
+    }
+    return loops[index];
   }
 
   ViewLayout getLayout(int typeIndex) {

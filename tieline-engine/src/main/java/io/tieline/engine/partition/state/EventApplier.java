@@ -157,14 +157,14 @@ public final class EventApplier {
     updater.startBatch(SourceStatuses.createActiveStatus(feed), version, backfill, legacy);
     for (int start = 0; start < eventCount; start += STAGE_EVENT_COUNT) {
       int count = Math.min(eventCount - start, STAGE_EVENT_COUNT);
-      allSaved &= decodeStage(batch, start, valid, graph.getWallClockMs());
+      boolean allValid = decodeStage(batch, start, valid, graph.getWallClockMs());
       for (int index = implausibleEvents.nextSetBit(start);
           index >= 0 && index < start + count;
           index = implausibleEvents.nextSetBit(index + 1)) {
         stageResults[index - start] = IMPLAUSIBLE;
-        allSaved = false;
+        allValid = false;
       }
-      allSaved &= updater.applyEvents(events, stageResults);
+      allSaved &= updater.applyEvents(events, stageResults, allValid) && allValid;
       System.arraycopy(stageResults, 0, results, start, count);
     }
     graph.getFeeds().addReferences(feedId, -1);

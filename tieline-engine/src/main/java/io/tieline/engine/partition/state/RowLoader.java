@@ -8,20 +8,13 @@ final class RowLoader {
   /** Never read. Storing it keeps the compiler from removing the loads. */
   long loadedSum;
 
-  private int rangeStart;
-  private int rangeEnd;
-
-  /** Reads from each cache line of a range, except for the part that the previous range had. */
+  /** Reads from each cache line of a range. */
   void loadRange(long[] rows, int start, int end) {
     long sum = 0;
-    for (int offset = start >= rangeStart ? Math.max(start, rangeEnd) : start;
-        offset < end;
-        offset += 8) {
+    for (int offset = start; offset < end; offset += 8) {
       sum += rows[offset];
     }
     loadedSum = sum;
-    rangeStart = start;
-    rangeEnd = end;
   }
 
   /** Reads from each cache line of a row of up to 32 values. */

@@ -32,7 +32,7 @@ final class SourceClocks {
   private static final int SET_BACK = 4;
   private static final int FALL_SHIFT = 3;
 
-  /** The range of lags that {@link #recordCommonEvent} handles. */
+  /** The range of lags that {@link #computeActivity} handles. */
   private static final long MIN_COMMON_LAG_MS = -250;
 
   private static final long MAX_COMMON_LAG_MS = SourceClock.RECOVERED_LAG_MS;
@@ -51,9 +51,7 @@ final class SourceClocks {
   long totalShiftMs;
 
   private long timeMs;
-  private long wallClockMs;
   private boolean backfill;
-  private long commonLagMs;
 
   SourceClocks(SourceTable sources) {
     this.sources = sources;
@@ -61,7 +59,6 @@ final class SourceClocks {
 
   void startBatch(long timeMs, long wallClockMs, boolean backfill) {
     this.timeMs = timeMs;
-    this.wallClockMs = wallClockMs;
     this.backfill = backfill;
     tracking = true;
     clock.setTime(timeMs, wallClockMs);
@@ -92,22 +89,33 @@ final class SourceClocks {
   }
 
   /**
-   * Returns whether a newest event that is not backfill is current and has a common lag. The source
-   * must have no record.
+   * Returns the lag of a newest event whose timestamp is {@code stepMs} after the previous one. The
+   * source must have no record; {@code activity} is its {@link SourceTable#ACTIVITY}.
    */
-  boolean isCommonEvent(SourceCursor source, EventCursor event) {
-    commonLagMs = source.computeLagMs(timeMs, event.getTimestampMs());
-    return Math.min(commonLagMs, source.getLagMs()) >= MIN_COMMON_LAG_MS
-        && commonLagMs <= MAX_COMMON_LAG_MS
-        && !isTooOld(event);
+  static long computeLagMs(long activity, long timeMs, long stepMs) {
+    return (short) activity + timeMs - (activity >> SourceTable.LAG_BITS) - stepMs;
   }
 
-  /** Records the event that has just passed {@link #isCommonEvent}. */
-  void recordCommonEvent(SourceCursor source) {
+  /** Returns whether such an event is current unless it is backfill or too old, and is common. */
+  static boolean isCommonLag(long activity, long lagMs) {
+    return lagMs >= MIN_COMMON_LAG_MS
+        && lagMs <= MAX_COMMON_LAG_MS
+        && (short) activity >= MIN_COMMON_LAG_MS;
+  }
+
+  /** Returns a source's {@link SourceTable#ACTIVITY} after an event with a common lag. */
+  static long computeActivity(long activity, long timeMs, long lagMs) {
     long driftMs =
-        SourceClock.computeUpwardDriftMs(
-            commonLagMs, commonLagMs - source.getLagMs(), timeMs - source.getActivityMs());
-    source.setActivity(timeMs, commonLagMs - driftMs);
+        lagMs <= SourceClock.MAX_JITTER_MS
+            ? 0
+            : SourceClock.computeUpwardDriftMs(
+                lagMs, lagMs - (short) activity, timeMs - (activity >> SourceTable.LAG_BITS));
+    return SourceTable.encodeActivity(timeMs, lagMs - driftMs);
+  }
+
+  /** Returns whether an event without a sequence is too old to be current. */
+  static boolean isTooOld(long timestampMs, long wallClockMs) {
+    return timestampMs < wallClockMs - SourceClock.MAX_AGE_MS;
   }
 
   /**
@@ -138,10 +146,6 @@ final class SourceClocks {
     }
     source.setActivity(timeMs, 0);
     return storeRecord(handle);
-  }
-
-  private boolean isTooOld(EventCursor event) {
-    return event.getTimestampMs() < wallClockMs - SourceClock.MAX_AGE_MS && !event.hasSequence();
   }
 
   private boolean hasRecord(int handle) {

@@ -13,37 +13,7 @@ import io.tieline.protocol.link.RowLayout;
 import java.util.Objects;
 
 /** A flyweight that shows one source row to the application. */
-sealed class SourceCursor implements Input, MutableRow {
-  /**
-   * For sources that are neither silent nor held. The compiler drops the application's code for the
-   * other statuses, with which a loop over events is too large to be inlined and optimized.
-   */
-  static final class Healthy extends SourceCursor {
-    Healthy(SourceTable sources, ActorTypes types) {
-      super(sources, types);
-    }
-
-    @Override
-    public boolean isSilent() {
-      return false;
-    }
-
-    @Override
-    public boolean isUnreachable() {
-      return false;
-    }
-
-    @Override
-    public boolean isHeld() {
-      return false;
-    }
-
-    @Override
-    public boolean isStale() {
-      return false;
-    }
-  }
-
+final class SourceCursor implements Input, MutableRow {
   private final SourceTable sources;
   private final ActorTypes types;
   private final int fieldCapacity;
@@ -87,7 +57,7 @@ sealed class SourceCursor implements Input, MutableRow {
 
   @Override
   public boolean isHeld() {
-    return !isHealthy()
+    return !isLive()
         && ((getMetadata() & (FEED_LOST | NOT_CURRENT)) != 0 || getType().isHeldWhileSilent());
   }
 
@@ -96,9 +66,9 @@ sealed class SourceCursor implements Input, MutableRow {
     return isUnreachable();
   }
 
-  /** Returns whether {@link Healthy} may show this source. */
-  final boolean isHealthy() {
-    return (getMetadata() & (SILENT | FEED_LOST | NOT_CURRENT)) == 0;
+  /** Returns whether the source is neither silent nor held. */
+  boolean isLive() {
+    return (getMetadata() & SourceTable.NOT_LIVE_MASK) == 0;
   }
 
   /** Returns whether a confirmed feed vouches that the row's announced silence continues. */
@@ -152,14 +122,9 @@ sealed class SourceCursor implements Input, MutableRow {
     return (short) sources.rows[offset + SourceTable.ACTIVITY];
   }
 
-  /** Returns the lag of the next event, for a source without a record in {@link SourceClocks}. */
-  long computeLagMs(long timeMs, long timestampMs) {
-    return getLagMs() + (timeMs - getActivityMs()) - (timestampMs - getHeadTimestampMs());
-  }
-
   /** Records a current event; {@code lagMs} must fit in {@link SourceTable#LAG_BITS} bits. */
   void setActivity(long timeMs, long lagMs) {
-    sources.rows[offset + SourceTable.ACTIVITY] = timeMs << SourceTable.LAG_BITS | (char) lagMs;
+    sources.rows[offset + SourceTable.ACTIVITY] = SourceTable.encodeActivity(timeMs, lagMs);
   }
 
   void setVersion(long version) {

@@ -58,8 +58,10 @@ public final class SourceTable {
   /** The flags and the id of the feed that wrote the last current event. */
   static final long STATUS_MASK = -SILENT;
 
-  private static final int TYPE_SHIFT = 32;
-  private static final int MAX_DENSE_STEP = 5;
+  static final long NOT_LIVE_MASK = SILENT | FEED_LOST | NOT_CURRENT;
+
+  static final int TYPE_SHIFT = 32;
+  static final long TYPE_MASK = 0xFFL << TYPE_SHIFT;
 
   final SequenceTracker sequences = new SequenceTracker();
   final SourceClocks clocks = new SourceClocks(this);
@@ -136,7 +138,7 @@ public final class SourceTable {
 
   /** Returns whether a source has the type {@code typeIndex} and is not frozen. */
   static boolean acceptsEvents(long metadata, int typeIndex) {
-    return (metadata & (FROZEN | 0xFFL << TYPE_SHIFT)) == (long) typeIndex << TYPE_SHIFT;
+    return (metadata & (FROZEN | TYPE_MASK)) == (long) typeIndex << TYPE_SHIFT;
   }
 
   /** Returns the handle of a source that is not removed, or -1. */
@@ -175,44 +177,28 @@ public final class SourceTable {
   }
 
   /**
-   * Loads the rows of the valid handles, in as few instructions per miss as possible. Returns
-   * whether the handles are dense.
+   * Copies the metadata of each handle, and loads its row in as few instructions per cache miss as
+   * possible. A negative handle stands for 0.
    */
-  boolean loadRows(long[] handles, int handleCount) {
-    long first = Long.MAX_VALUE;
-    long last = Long.MIN_VALUE;
-    for (int index = 0; index < handleCount; index++) {
-      first = Math.min(first, handles[index]);
-      last = Math.max(last, handles[index]);
-    }
-    // A batch that is sorted by view is in nearly ascending order. If it is also dense, loading
-    // every row is faster, because the processor then prefetches the rows that follow.
-    if (first >= 0 && last < count && last - first < MAX_DENSE_STEP * (handleCount - 1)) {
-      loader.loadRange(rows, (int) first * stride, (int) (last + 1) * stride);
-      return true;
-    }
+  void loadRows(long[] handles, int handleCount, long[] metadata) {
+    long[] values = rows;
+    int rowLength = stride;
     long sum = 0;
     for (int index = 0; index < handleCount; index++) {
-      if (hasHandle(handles[index])) {
-        sum += sampleRow((int) handles[index]);
-      }
-    }
-    loader.loadedSum = sum;
-    return false;
-  }
-
-  void loadRows(IntArrayList handles) {
-    long sum = 0;
-    for (int index = 0; index < handles.size(); index++) {
-      sum += sampleRow(handles.getInt(index));
+      int offset = Math.max(0, (int) handles[index]) * rowLength;
+      metadata[index] = values[offset + METADATA];
+      sum += values[offset + (rowLength >> 1)] + values[offset + rowLength - 1];
     }
     loader.loadedSum = sum;
   }
 
-  /** Reads from each cache line of a row of up to 16 values. */
-  private long sampleRow(int handle) {
-    int offset = handle * stride;
-    return rows[offset] + rows[offset + (stride >> 1)] + rows[offset + stride - 1];
+  void loadRange(int firstHandle, int endHandle) {
+    loader.loadRange(rows, firstHandle * stride, endHandle * stride);
+  }
+
+  /** {@code lagMs} must fit in {@link #LAG_BITS} bits. */
+  static long encodeActivity(long timeMs, long lagMs) {
+    return timeMs << LAG_BITS | (char) lagMs;
   }
 
   long getMetadata(int handle) {

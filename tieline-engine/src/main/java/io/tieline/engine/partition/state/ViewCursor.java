@@ -11,14 +11,7 @@ import io.tieline.protocol.link.RowLayout;
 import java.util.Arrays;
 import java.util.Objects;
 
-/**
- * A flyweight that adds or retracts contributions in the working row of one view.
- *
- * <p>An extreme is stored with its multiplicity: the number of contributions that equal it. When
- * the last of them is retracted, the value remains as a bound that every contribution lies beyond.
- * A contribution at or past the bound makes it exact again. Otherwise the view's inputs are scanned
- * when the extreme is next read.
- */
+/** A flyweight that adds or retracts contributions in the working row of one view. */
 final class ViewCursor implements Accumulator {
   static final int ADD = 1;
   static final int RETRACT = -1;
@@ -37,11 +30,6 @@ final class ViewCursor implements Accumulator {
   private long extremeMask;
   private long sign;
 
-  // The fields that addInput may add to.
-  private long sumMask;
-  private long minimumMask;
-  private long maximumMask;
-
   ViewCursor(ViewTable views) {
     this.views = views;
   }
@@ -54,9 +42,6 @@ final class ViewCursor implements Accumulator {
       typeIndex = views.working[offset + ViewTable.TYPE_INDEX];
       layout = views.getLayout(view);
       extremeMask = layout.extremeMask();
-      sumMask = layout.sumMask() & ~layout.inheritedMask();
-      minimumMask = layout.minimumMask() & ~layout.inheritedMask();
-      maximumMask = extremeMask & ~layout.minimumMask() & ~layout.inheritedMask();
     }
     return layout;
   }
@@ -142,22 +127,21 @@ final class ViewCursor implements Accumulator {
 
   @Override
   public void addToSum(int field, long value) {
-    views.working[getFieldOffset(field, sumMask)] += value == NULL ? 0 : sign * value;
+    getAccumulator().addToSum(field, value);
   }
 
   @Override
   public void addToMinimum(int field, long value) {
-    // NULL - 1 wraps to the highest value, so any value is at or below an absent minimum.
-    if (value - 1 <= views.working[getFieldOffset(field, minimumMask)] - 1) {
-      updateExtreme(field, value);
-    }
+    getAccumulator().addToMinimum(field, value);
   }
 
   @Override
   public void addToMaximum(int field, long value) {
-    if (value >= views.working[getFieldOffset(field, maximumMask)]) {
-      updateExtreme(field, value);
-    }
+    getAccumulator().addToMaximum(field, value);
+  }
+
+  private ViewAccumulator getAccumulator() {
+    return new ViewAccumulator(views.working, offset, sign, layout.masks());
   }
 
   /** Adds the inherited fields of a linked view, among those in {@code fieldMask}. */
@@ -200,34 +184,14 @@ final class ViewCursor implements Accumulator {
   private void addToInheritedExtreme(int field, long value) {
     long extreme = views.working[offset + FIRST_FIELD + field];
     if ((layout.minimumMask() >>> field & 1) != 0 ? value - 1 <= extreme - 1 : value >= extreme) {
-      updateExtreme(field, value);
+      getAccumulator().updateExtreme(field, value);
     }
-  }
-
-  /** Records a value that is at or beyond the extreme. A retracted value is never beyond it. */
-  private void updateExtreme(int field, long value) {
-    long[] rows = views.working;
-    int multiplicityOffset = getMultiplicityOffset(1L << field);
-    if (value != rows[offset + FIRST_FIELD + field]) {
-      rows[offset + FIRST_FIELD + field] = value;
-      rows[multiplicityOffset] = 1;
-    } else if (value != NULL) {
-      rows[multiplicityOffset] += sign;
-    }
-  }
-
-  /** Returns where {@code field} is in the working rows, if it is one of {@code allowedMask}. */
-  int getFieldOffset(int field, long allowedMask) {
-    if ((allowedMask & 1L << Objects.checkIndex(field, ActorSchema.MAX_FIELD_COUNT)) == 0) {
-      throw createFieldException(field);
-    }
-    return offset + FIRST_FIELD + field;
   }
 
   /** Returns whether some extreme is only a bound. */
   boolean needsRescan() {
     for (long mask = extremeMask; mask != 0; mask &= mask - 1) {
-      if (views.working[getMultiplicityOffset(Long.lowestOneBit(mask))] == 0
+      if (views.working[getMultiplicityOffset(Long.numberOfTrailingZeros(mask))] == 0
           && views.working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] != NULL) {
         return true;
       }
@@ -248,21 +212,12 @@ final class ViewCursor implements Accumulator {
   void clearExtremes() {
     sign = ADD;
     for (long mask = extremeMask; mask != 0; mask &= mask - 1) {
-      views.working[getMultiplicityOffset(Long.lowestOneBit(mask))] = 0;
+      views.working[getMultiplicityOffset(Long.numberOfTrailingZeros(mask))] = 0;
       views.working[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = NULL;
     }
   }
 
-  private int getMultiplicityOffset(long bit) {
-    return offset - 1 - Long.bitCount(extremeMask & (bit - 1));
-  }
-
-  private IllegalArgumentException createFieldException(int field) {
-    return new IllegalArgumentException(
-        "field "
-            + field
-            + " of "
-            + views.getNode(view).address()
-            + " has another aggregation, is inherited or does not exist");
+  private int getMultiplicityOffset(int field) {
+    return offset + layout.masks().getMultiplicityOffset(field);
   }
 }

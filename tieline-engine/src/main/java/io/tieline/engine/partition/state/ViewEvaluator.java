@@ -9,6 +9,9 @@ import io.tieline.api.Row;
 import io.tieline.api.ViewType;
 import io.tieline.protocol.link.RowLayout;
 import org.agrona.collections.IntArrayList;
+import io.tieline.engine.partition.state.Flyweights.DerivedRow;
+import io.tieline.engine.partition.state.Flyweights.Parameters;
+import io.tieline.engine.partition.state.Flyweights.ExtremeAccumulator;
 
 /**
  * Keeps the views equal to the aggregate of their inputs.
@@ -21,20 +24,15 @@ import org.agrona.collections.IntArrayList;
  * derived fields links other views, every replica publishes after each entry.
  */
 final class ViewEvaluator {
-  private static final int MAX_CACHED_SOURCE_COUNT = 1024;
-
   private final ActorGraph graph;
   private final SourceTable sources;
   private final ViewTable views;
   private final ViewCursor cursor;
   private final SourceCursor scannedSource;
-  private final SourceCursor.Healthy healthySource;
   private final ViewInput oldInput;
   private final ViewInput newInput;
   private final ViewInput scannedInput;
-  private final DerivedRow derivedRow = new DerivedRow();
-  private final ExtremeAccumulator extremeAccumulator = new ExtremeAccumulator();
-  private final Row parameters = derivedRow::getParameter;
+  private final ExtremeScanner scanner;
 
   /** By type index, which is a topological order. */
   private final IntArrayList[] dirtyViews;
@@ -51,7 +49,7 @@ final class ViewEvaluator {
     links = new LinkIndex(views);
     cursor = new ViewCursor(views);
     scannedSource = new SourceCursor(sources, types);
-    healthySource = new SourceCursor.Healthy(sources, types);
+    scanner = new ExtremeScanner(graph);
     oldInput = new ViewInput(views);
     newInput = new ViewInput(views);
     scannedInput = new ViewInput(views);
@@ -63,6 +61,7 @@ final class ViewEvaluator {
 
   /** Call this after the set of views or their links changed. */
   void onTopologyChanged() {
+    scanner.discardRanges();
     links = new LinkIndex(views);
     publishesEachEntry = false;
     for (int view = 0; view < views.getCount(); view++) {
@@ -136,9 +135,7 @@ final class ViewEvaluator {
   /** Adds a source to the selected view, and derives that view's fields. */
   void addSource(SourceCursor source) {
     cursor.getType().addInput(source, cursor.startSource(ADD, source));
-    if (cursor.getLayout().derivedMask() != 0) {
-      cursor.getType().deriveFields(derivedRow, parameters, graph.getWallClockMs());
-    }
+    deriveFields();
   }
 
   /** Retracts a partial from its parent before it changes, or adds it afterward. */
@@ -172,6 +169,7 @@ final class ViewEvaluator {
 
   /** Recomputes an owned view whose sources or parameters have changed. */
   void recomputeView(int view, long version) {
+    scanner.discardRanges();
     markDirty(view, version);
     cursor.moveTo(view);
     cursor.clearSums();
@@ -236,47 +234,16 @@ final class ViewEvaluator {
     return changedMask;
   }
 
-  /**
-   * Makes the selected view's extremes exact after a dense batch has passed through its sources.
-   * Unless it has very many, they are in the cache now, which they will not be when it is
-   * published.
-   */
-  void repairCachedExtremes() {
-    if (cursor.needsRescan()
-        && views.getNode(cursor.getView()).sources().size() <= MAX_CACHED_SOURCE_COUNT) {
-      scanExtremes(cursor.getView());
-    }
-  }
-
-  private void repairExtremes(int view) {
+  /** Selects {@code view}, and makes its extremes exact. */
+  void repairExtremes(int view) {
     cursor.moveTo(view);
     if (cursor.needsRescan()) {
-      sources.loadRows(views.getNode(view).sources());
-      scanExtremes(view);
-    }
-  }
-
-  /**
-   * Has call sites of its own, so that the compiler drops the code of {@code addInput} for sums.
-   */
-  private void scanExtremes(int view) {
-    ViewType type = cursor.getType();
-    ViewNode node = views.getNode(view);
-    IntArrayList handles = node.sources();
-    cursor.clearExtremes();
-    int index = 0;
-    // This loop has none of the application's code for held sources.
-    for (;
-        index < handles.size() && healthySource.moveTo(handles.getInt(index)).isHealthy();
-        index++) {
-      type.addInput(healthySource, extremeAccumulator);
-    }
-    for (; index < handles.size(); index++) {
-      type.addInput(scannedSource.moveTo(handles.getInt(index)), extremeAccumulator);
-    }
-    if (!node.inputs().isEmpty()) {
-      scanLinkedViews(node.localInputs());
-      graph.getPartials().listPartials(view).forEach(cursor::addExtremes);
+      cursor.clearExtremes();
+      scanner.addSources(view);
+      if (links.hasViewInputs(view)) {
+        scanLinkedViews(views.getNode(view).localInputs());
+        graph.getPartials().listPartials(view).forEach(cursor::addExtremes);
+      }
     }
   }
 
@@ -287,7 +254,7 @@ final class ViewEvaluator {
       scannedInput.moveToPublishedRow(inputs.getInt(index));
       cursor.addInheritedFields(scannedInput, layout.extremeMask());
       if (!allInherited) {
-        layout.type().addInput(scannedInput, extremeAccumulator);
+        layout.type().addInput(scannedInput, new ExtremeAccumulator(views.working, views.getOffset(cursor.getView()), layout.masks()));
       }
     }
   }
@@ -314,46 +281,10 @@ final class ViewEvaluator {
   /** Derives the fields of the selected view, whose inputs are views or absent. */
   private void deriveFields() {
     if (!suspended && cursor.getLayout().derivedMask() != 0) {
-      cursor.getType().deriveFields(derivedRow, parameters, graph.getWallClockMs());
-    }
-  }
-
-  /** Passes the extremes on to the cursor, and ignores the sums. */
-  private final class ExtremeAccumulator implements Accumulator {
-    @Override
-    public void addToSum(int field, long value) {}
-
-    @Override
-    public void addToMinimum(int field, long value) {
-      cursor.addToMinimum(field, value);
-    }
-
-    @Override
-    public void addToMaximum(int field, long value) {
-      cursor.addToMaximum(field, value);
-    }
-  }
-
-  /** Shows the cursor's row with exact extremes, and lets only the derived fields change. */
-  private final class DerivedRow implements MutableRow {
-    @Override
-    public long get(int field) {
-      ViewLayout layout = cursor.getLayout();
-      int fieldOffset = cursor.getFieldOffset(field, layout.fieldMask());
-      if ((layout.extremeMask() >>> field & 1) != 0) {
-        repairExtremes(cursor.getView());
-      }
-      return views.working[fieldOffset];
-    }
-
-    @Override
-    public void set(int field, long value) {
-      int fieldOffset = cursor.getFieldOffset(field, cursor.getLayout().derivedMask());
-      views.working[fieldOffset] = value;
-    }
-
-    long getParameter(int parameter) {
-      return views.getParameter(cursor.getView(), parameter);
+      int view = cursor.getView();
+      DerivedRow row =
+          new DerivedRow(this, view, views.working, views.getOffset(view), cursor.getLayout().masks());
+      cursor.getType().deriveFields(row, new Parameters(views, view), graph.getWallClockMs());
     }
   }
 }

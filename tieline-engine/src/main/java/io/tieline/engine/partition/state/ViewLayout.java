@@ -15,7 +15,8 @@ record ViewLayout(
     long extremeMask,
     long minimumMask,
     long derivedMask,
-    long inheritedMask) {
+    long inheritedMask,
+    ViewAccumulator.Masks masks) {
 
   static ViewLayout create(ViewType type) {
     List<Aggregation> aggregations = type.getAggregations();
@@ -39,14 +40,24 @@ record ViewLayout(
               "inherited field mask 0x%x of type %s has a field that is derived or does not exist",
               inheritedMask, type.getSchema().name()));
     }
+    long sumMask = createMask(aggregations, Aggregation.SUM);
+    long maximumMask = createMask(aggregations, Aggregation.MAXIMUM);
     return new ViewLayout(
         type,
         fieldCount,
-        createMask(aggregations, Aggregation.SUM),
-        minimumMask | createMask(aggregations, Aggregation.MAXIMUM),
+        sumMask,
+        minimumMask | maximumMask,
         minimumMask,
         derivedMask,
-        inheritedMask);
+        inheritedMask,
+        new ViewAccumulator.Masks(
+            sumMask & ~inheritedMask,
+            minimumMask & ~inheritedMask,
+            maximumMask & ~inheritedMask,
+            minimumMask | maximumMask,
+            derivedMask,
+            (1L << fieldCount) - 1,
+            type.getSchema().name()));
   }
 
   long fieldMask() {

@@ -180,7 +180,11 @@ public final class ViewTable {
   }
 
   ViewLayout getLayout(int view) {
-    return types.getLayout((int) working[getOffset(view) + TYPE_INDEX]);
+    return types.getLayout(getTypeIndex(view));
+  }
+
+  int getTypeIndex(int view) {
+    return (int) working[getOffset(view) + TYPE_INDEX];
   }
 
   int getRowLength(int view) {
@@ -215,6 +219,11 @@ public final class ViewTable {
 
   boolean isDirty(int view) {
     return working[getOffset(view) + COPY] != 0;
+  }
+
+  /** Returns 1 or 0, without a branch, which would often be mispredicted. */
+  int countIfClean(int view) {
+    return (int) ((working[getOffset(view) + COPY] - 1) >>> (Long.SIZE - 1));
   }
 
   /** Returns the array that holds the published row, at {@link #getPublishedOffset}. */

@@ -1,0 +1,115 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.Accumulator;
+import io.tieline.api.ActorSchema;
+import io.tieline.api.Event;
+import io.tieline.api.Input;
+import io.tieline.api.MutableRow;
+import io.tieline.api.Row;
+import io.tieline.api.SourceType;
+import io.tieline.engine.partition.state.ViewAccumulator.Masks;
+import io.tieline.protocol.ingest.EventColumns;
+import java.util.Objects;
+
+/**
+ * Immutable arguments for one call of the application. Once that is inlined they are not allocated,
+ * and their fields stay in registers.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+final class Flyweights {
+  private Flyweights() {}
+
+  /** A decoded event. */
+  record StagedEvent(
+      EventColumns events, int index, long getGeneration, long getSequence, long getTimestampMs)
+      implements Event {
+    @Override
+    public long get(int field) {
+      return events.getField(Objects.checkIndex(field, events.getFieldCount()))[index];
+    }
+  }
+
+  /**
+   * A source that is neither silent nor held. The compiler drops the application's code for the
+   * other statuses.
+   */
+  record LiveSource(long[] rows, int offset, int fieldCapacity, SourceType type)
+      implements Input, MutableRow {
+    @Override
+    public long get(int field) {
+      return rows[offset + (SourceTable.FIRST_FIELD + Objects.checkIndex(field, fieldCapacity))];
+    }
+
+    @Override
+    public void set(int field, long value) {
+      rows[offset + (SourceTable.FIRST_FIELD + Objects.checkIndex(field, fieldCapacity))] = value;
+    }
+
+    @Override
+    public ActorSchema getSchema() {
+      return type.getSchema();
+    }
+
+    @Override
+    public boolean isSilent() {
+      return false;
+    }
+
+    @Override
+    public boolean isUnreachable() {
+      return false;
+    }
+
+    @Override
+    public boolean isHeld() {
+      return false;
+    }
+
+    @Override
+    public boolean isStale() {
+      return false;
+    }
+  }
+
+  /** Adds to a view's extremes, and ignores the sums. */
+  record ExtremeAccumulator(long[] rows, int offset, Masks masks) implements Accumulator {
+    @Override
+    public void addToSum(int field, long value) {}
+
+    @Override
+    public void addToMinimum(int field, long value) {
+      new ViewAccumulator(rows, offset, ViewCursor.ADD, masks).addToMinimum(field, value);
+    }
+
+    @Override
+    public void addToMaximum(int field, long value) {
+      new ViewAccumulator(rows, offset, ViewCursor.ADD, masks).addToMaximum(field, value);
+    }
+  }
+
+  /** Shows a view's working row with exact extremes, and lets only the derived fields change. */
+  record DerivedRow(ViewEvaluator evaluator, int view, long[] rows, int offset, Masks masks)
+      implements MutableRow {
+    @Override
+    public long get(int field) {
+      int fieldOffset = offset + masks.getFieldOffset(field, masks.fieldMask());
+      if ((masks.extremeMask() >>> field & 1) != 0) {
+        evaluator.repairExtremes(view);
+      }
+      return rows[fieldOffset];
+    }
+
+    @Override
+    public void set(int field, long value) {
+      rows[offset + masks.getFieldOffset(field, masks.derivedMask())] = value;
+    }
+  }
+
+  /** The parameters of a view. */
+  record Parameters(ViewTable views, int view) implements Row {
+    @Override
+    public long get(int parameter) {
+      return views.getParameter(view, parameter);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.tieline.engine.partition.state;
+
+import io.tieline.api.SourceType;
+import io.tieline.api.ViewType;
+import io.tieline.protocol.ingest.EventColumns;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The loops that call the application for each reading. Stateless.
+ *
+ * <p>Each {@link Shape} gets its own copy of {@link SourceLoopTemplate} as a hidden class. There its
+ * strides and masks are constants, and each call site sees one receiver class, so the compiler
+ * inlines the application and removes the flyweights and their checks. Partitions share the copies.
+ */
+abstract class SourceLoops {
+  /** What is constant for the sources of one type that belong to views of one type. */
+  record Shape(
+      String sourceClassName,
+      String viewClassName,
+      int viewTypeIndex,
+      int sourceStride,
+      int viewStride,
+      int extremeCapacity,
+      ViewAccumulator.Masks masks) {}
+
+  private static final Map<Shape, SourceLoops> LOOPS_BY_SHAPE = new ConcurrentHashMap<>();
+
+  static SourceLoops getInstance(ActorGraph graph, int sourceTypeIndex, int viewTypeIndex) {
+    ViewLayout layout = graph.types.getLayout(viewTypeIndex);
+    Shape shape =
+        new Shape(
+            graph.types.getSourceType(sourceTypeIndex).getClass().getName(),
+            layout.type().getClass().getName(),
+            viewTypeIndex,
+            graph.getSources().stride,
+            graph.getViews().stride,
+            graph.getViews().extremeCapacity,
+            layout.masks());
+    return LOOPS_BY_SHAPE.computeIfAbsent(shape, SourceLoops::defineCopy);
+  }
+
+  private static SourceLoops defineCopy(Shape shape) {
+    try (InputStream template = SourceLoops.class.getResourceAsStream("SourceLoopTemplate.class")) {
+      byte[] bytes = Objects.requireNonNull(template).readAllBytes();
+      return (SourceLoops)
+          MethodHandles.lookup()
+              .defineHiddenClassWithClassData(bytes, shape, true)
+              .lookupClass()
+              .getDeclaredConstructor()
+              .newInstance();
+    } catch (IOException | ReflectiveOperationException exception) {
+      throw new LinkageError("cannot define the loops for " + shape, exception);
+    }
+  }
+
+  /**
+   * Applies common events from {@code start} on, and returns the index of the first other one. A
+   * common event is the next in its source's sequence and has the usual delay. Its source has {@code
+   * metadata}, apart from the view, which must be dirty and have this shape's type.
+   */
+  abstract int applyEvents(
+      ActorGraph graph,
+      SourceType sourceType,
+      ViewType viewType,
+      EventColumns events,
+      int start,
+      long metadata,
+      long version);
+
+  /**
+   * Adds the sources from {@code firstHandle} on to the extremes of {@code view}. Returns {@code
+   * endHandle}, or the first source that is silent, held or of another type than the first.
+   */
+  abstract int addToExtremes(
+      ActorGraph graph,
+      SourceType sourceType,
+      ViewType viewType,
+      int view,
+      int firstHandle,
+      int endHandle);
+}
