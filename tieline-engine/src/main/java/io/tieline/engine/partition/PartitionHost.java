@@ -14,7 +14,6 @@ import io.tieline.engine.rule.ScanService;
 import io.tieline.engine.rule.WebhookSender;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCodec;
-import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestTargets;
 import io.tieline.protocol.link.HeldVersion;

@@ -13,6 +13,7 @@ import io.tieline.runtime.wire.WireReader;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable flyweight over one batch in the format of {@link EventBatchCodec}. It decodes any
@@ -22,10 +23,7 @@ public final class EventBatchReader {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
   private static final int CACHE_LINE_BYTES = 64;
 
-  /** A logged batch is no longer in the cache, and its columns are loaded in parts of this size. */
-  private static final int LOAD_EVENT_COUNT = 4096;
-
-  /** Keeps the compiler from removing the loads of {@link #loadBytes}. */
+  /** Keeps the compiler from removing the loads of {@link #loadBatch}. */
   @SuppressWarnings("UnusedVariable")
   private int loadedSum;
 
@@ -104,62 +102,82 @@ public final class EventBatchReader {
   public void decodeEvents(int start, int end, EventColumns events) {
     events.reset(typeIndex, getFieldCount(), end - start);
     for (int column = 0; column < columnCount; column++) {
-      decodeColumn(column, start, end - start, events.getColumn(column));
+      decodeColumn(column, null, start, end - start, events.getColumn(column), 0);
     }
   }
 
-  /** Writes the handles of a range of the batch to the start of {@code handles}. */
-  public void decodeHandles(int start, int end, long[] handles) {
-    decodeColumn(EventColumns.HANDLE, start, end - start, handles);
-  }
-
-  private void decodeColumn(int column, int start, int valueCount, long[] values) {
-    int width = getWidth(column);
-    boolean hasAbsent = hasAbsent(column);
-    long minimum = minimums[column];
-    if (width == 0) {
-      Arrays.fill(values, 0, valueCount, hasAbsent ? NULL : minimum);
+  /** {@code order} has the index in the batch of each event; null keeps the order. */
+  void decodeColumn(
+      int column, int @Nullable [] order, int start, int valueCount, long[] values, int valueOffset) {
+    int end = valueOffset + valueCount;
+    if (column >= columnCount || getWidth(column) == 0) {
+      boolean absent = column >= columnCount || hasAbsent(column);
+      Arrays.fill(values, valueOffset, end, absent ? NULL : minimums[column]);
       return;
     }
-    int offset = valueOffsets[column] + start * width;
-    if (start % LOAD_EVENT_COUNT == 0) {
-      loadBytes(offset, width * Math.min(LOAD_EVENT_COUNT, count - start));
+    // With a constant width, the compiler unrolls the loops and removes their range checks.
+    if (order != null) { gatherValues(column, order, start, valueCount, values, valueOffset); } else { switch (getWidth(column)) {
+      case 1 -> unpackValues(column, 1, start, valueCount, values, valueOffset);
+      case 2 -> unpackValues(column, 2, start, valueCount, values, valueOffset);
+      case 3 -> unpackValues(column, 3, start, valueCount, values, valueOffset);
+      case 4 -> unpackValues(column, 4, start, valueCount, values, valueOffset);
+      default ->
+          unpackValues(column, getWidth(column), start, valueCount, values, valueOffset);
     }
-    // With a constant width, the compiler unrolls the loop and removes its range checks.
-    switch (width) {
-      case 1 -> unpackValues(bytes, offset, 1, minimum, values, valueCount);
-      case 2 -> unpackValues(bytes, offset, 2, minimum, values, valueCount);
-      case 3 -> unpackValues(bytes, offset, 3, minimum, values, valueCount);
-      case 4 -> unpackValues(bytes, offset, 4, minimum, values, valueCount);
-      default -> unpackValues(bytes, offset, width, minimum, values, valueCount);
     }
-    long mask = getMask(width);
-    for (int index = 0; hasAbsent && index < valueCount; index++) {
-      values[index] = values[index] == minimum + mask ? NULL : values[index];
+    if (hasAbsent(column)) {
+      long absentValue = minimums[column] + getMask(getWidth(column));
+      for (int index = valueOffset; index < end; index++) {
+        values[index] = values[index] == absentValue ? NULL : values[index];
+      }
     }
   }
 
-  /** Reads from each cache line of a range, so that the misses overlap. */
-  private void loadBytes(int offset, int length) {
+  private void unpackValues(
+      int column,
+      int width,
+      int start,
+      int valueCount,
+      long[] values,
+      int valueOffset) {
+    ByteBuffer input = bytes;
+    int offset = valueOffsets[column];
+    long minimum = minimums[column];
+    long mask = getMask(width);
+    for (int index = 0; index < valueCount; index++) {
+      values[valueOffset + index] = minimum + (input.getLong(offset + (start + index) * width) & mask);
+    }
+  }
+
+  private void gatherValues(
+      int column, int[] order, int start, int valueCount, long[] values, int valueOffset) {
+    ByteBuffer input = bytes;
+    int offset = valueOffsets[column];
+    int width = getWidth(column);
+    long minimum = minimums[column];
+    long mask = getMask(width);
+    for (int index = 0; index < valueCount; index++) {
+      values[valueOffset + index] =
+          minimum + (input.getLong(offset + order[start + index] * width) & mask);
+    }
+  }
+
+  /** Reads from each cache line of the batch, so that the misses overlap. */
+  public void loadBatch() {
     int sum = 0;
-    for (int position = offset; position < offset + length; position += CACHE_LINE_BYTES) {
+    for (int position = 0; position < bytes.limit(); position += CACHE_LINE_BYTES) {
       sum += bytes.get(position);
     }
     loadedSum = sum;
   }
 
-  private static void unpackValues(
-      ByteBuffer input, int offset, int width, long minimum, long[] values, int valueCount) {
-    long mask = getMask(width);
-    for (int index = 0; index < valueCount; index++) {
-      values[index] = minimum + (input.getLong(offset + index * width) & mask);
-    }
-  }
-
-  /** Returns whether the header alone shows that every value of a column is present and valid. */
+  /** Returns whether the header alone shows that every value of a column is valid. */
   boolean isWithinRange(int column, EventField field) {
     long minimum = minimums[column];
-    return !hasAbsent(column)
+    if (hasAbsent(column) && getWidth(column) == 0) {
+      return !field.required();
+    }
+    return !(hasAbsent(column) && field.required())
         && minimum != NULL
         && minimum >= field.minimum()
         && minimum <= field.maximum()
@@ -170,7 +188,7 @@ public final class EventBatchReader {
     return headers[column] & WIDTH_MASK;
   }
 
-  private boolean hasAbsent(int column) {
+  boolean hasAbsent(int column) {
     return (headers[column] & HAS_ABSENT) != 0;
   }
 

@@ -23,6 +23,8 @@ public final class EventValidator {
   /** A field that a later schema appends. Its range is empty, so it must be absent. */
   private static final EventField UNKNOWN_FIELD = new EventField("", false, 1, 0);
 
+  private static final long MISSING_FIELDS = -1;
+
   private final List<EventField> fields;
 
   public EventValidator(EventSchema schema) {
@@ -30,60 +32,75 @@ public final class EventValidator {
   }
 
   /**
+   * Returns the columns of {@code batch} whose headers do not show that they are valid and need no
+   * change, as a bit mask.
+   */
+  public long findUnprovenColumns(EventBatchReader batch) {
+    if (batch.getFieldCount() < fields.size()) {
+      return MISSING_FIELDS;
+    }
+    long mask = 0;
+    for (int column = EventColumns.GENERATION;
+        column < EventColumns.FIRST_FIELD + batch.getFieldCount();
+        column++) {
+      boolean needsDefault = column < EventColumns.FIRST_FIELD && batch.hasAbsent(column);
+      mask |= needsDefault || !batch.isWithinRange(column, getField(column)) ? 1L << column : 0;
+    }
+    return mask;
+  }
+
+  /**
    * Sets each event's entry of {@code results} to an {@link EventResult} ordinal: {@code SAVED} (0)
    * if the event is valid. Replaces absent generations by 0.
    *
+   * @param unprovenColumns the result of {@link #findUnprovenColumns} for the stage's batch
    * @param wallClockMs the logged wall-clock time of the batch
    * @return whether every event is valid
    */
-  public boolean validateBatch(EventColumns events, long wallClockMs, byte[] results) {
-    int count = events.getCount();
-    if (events.getFieldCount() < fields.size()) {
+  public boolean validateStage(
+      EventStage stage, long unprovenColumns, long wallClockMs, byte[] results) {
+    int count = stage.getCount();
+    if (unprovenColumns == MISSING_FIELDS) {
       Arrays.fill(results, 0, count, (byte) EventResult.INVALID_FIELD.ordinal());
       return count == 0;
     }
     Arrays.fill(results, 0, count, (byte) EventResult.SAVED.ordinal());
-    boolean valid = true;
-    long[] generations = events.getGenerations();
-    long[] sequences = events.getSequences();
-    long[] timestampsMs = events.getTimestampsMs();
-    for (int index = 0; index < count; index++) {
-      if (generations[index] == NULL) {
-        generations[index] = 0;
+    boolean valid =
+        (unprovenColumns >>> EventColumns.SEQUENCE & 1) == 0
+            || validateTimes(stage, wallClockMs + MAX_FUTURE_MS, results);
+    for (long mask = unprovenColumns; mask != 0; mask &= mask - 1) {
+      int column = Long.numberOfTrailingZeros(mask);
+      int offset = column * EventStage.CAPACITY;
+      stage.decodeColumns(offset, offset + EventStage.CAPACITY);
+      valid &= validateColumn(getField(column), stage.values, offset, count, results);
+      for (int index = offset; column == EventColumns.GENERATION && index < offset + count; index++) {
+        stage.values[index] = Math.max(0, stage.values[index]);
       }
-      if (sequences[index] == NULL && timestampsMs[index] > wallClockMs + MAX_FUTURE_MS) {
-        results[index] = (byte) EventResult.TIMESTAMP_IN_FUTURE.ordinal();
-        valid = false;
-      }
-    }
-    valid &= validateColumn(GENERATION, generations, count, results);
-    valid &= validateColumn(SEQUENCE, sequences, count, results);
-    valid &= validateColumn(TIMESTAMP, timestampsMs, count, results);
-    for (int field = 0; field < events.getFieldCount(); field++) {
-      valid &=
-          validateColumn(
-              field < fields.size() ? fields.get(field) : UNKNOWN_FIELD,
-              events.getField(field),
-              count,
-              results);
     }
     return valid;
   }
 
-  /**
-   * Returns whether the headers of {@code batch} show that {@link #validateBatch} would change
-   * nothing.
-   */
-  public boolean acceptsByHeaders(EventBatchReader batch) {
-    boolean valid =
-        batch.getFieldCount() == fields.size()
-            && batch.isWithinRange(EventColumns.GENERATION, GENERATION)
-            && batch.isWithinRange(EventColumns.SEQUENCE, SEQUENCE)
-            && batch.isWithinRange(EventColumns.TIMESTAMP, TIMESTAMP);
-    for (int field = 0; valid && field < fields.size(); field++) {
-      valid = batch.isWithinRange(EventColumns.FIRST_FIELD + field, fields.get(field));
+  private static boolean validateTimes(EventStage stage, long maxTimestampMs, byte[] results) {
+    stage.decodeColumns(EventStage.SEQUENCES, EventStage.FIELDS);
+    boolean valid = true;
+    for (int index = 0; index < stage.getCount(); index++) {
+      if (stage.values[EventStage.TIMESTAMPS + index] > maxTimestampMs
+          && stage.values[EventStage.SEQUENCES + index] == NULL) {
+        results[index] = (byte) EventResult.TIMESTAMP_IN_FUTURE.ordinal();
+        valid = false;
+      }
     }
     return valid;
+  }
+
+  private EventField getField(int column) {
+    int field = column - EventColumns.FIRST_FIELD;
+    return switch (column) {
+      case EventColumns.GENERATION -> GENERATION;
+      case EventColumns.SEQUENCE -> SEQUENCE;
+      case EventColumns.TIMESTAMP -> TIMESTAMP;
+      default -> field < fields.size() ? fields.get(field) : UNKNOWN_FIELD;
+    };
   }
 
   /** Returns why an owner would answer {@link EventResult#INVALID_FIELD}, or null. */
@@ -107,10 +124,10 @@ public final class EventValidator {
   }
 
   private static boolean validateColumn(
-      EventField field, long[] values, int count, byte[] results) {
+      EventField field, long[] values, int offset, int count, byte[] results) {
     boolean valid = true;
     for (int index = 0; index < count; index++) {
-      if (!isValid(field, values[index])) {
+      if (!isValid(field, values[offset + index])) {
         results[index] = (byte) EventResult.INVALID_FIELD.ordinal();
         valid = false;
       }

@@ -107,13 +107,18 @@ class EventBatchCodecTest {
                 : random.nextInt(-310, 310);
         events.addEvent(0, 0, random.nextInt(-1, 20), 0, new long[] {value}, 0);
       }
-      byte[] bytes = encodeEvents(events);
-      if (validator.acceptsByHeaders(new EventBatchReader().openBatch(ByteBuffer.wrap(bytes)))) {
+      if (validator.findUnprovenColumns(openBatch(events)) == 0) {
         acceptedCount++;
-        assertThat(validator.validateBatch(events, 0, new byte[2])).isTrue();
+        for (int index = 0; index < 2; index++) {
+          assertThat(validator.findViolation(0, events.getSequences()[index], 0, events.getField(0), index)).isNull();
+        }
       }
     }
     assertThat(acceptedCount).isGreaterThan(1_000);
+  }
+
+  private static EventBatchReader openBatch(EventColumns events) {
+    return new EventBatchReader().openBatch(ByteBuffer.wrap(encodeEvents(events)));
   }
 
   @Test
@@ -129,13 +134,16 @@ class EventBatchCodecTest {
     events.addEvent(0, 0, 9, 0, new long[] {NULL}, 0);
     events.addEvent(0, 0, -1, 0, new long[] {0}, 0);
     byte[] results = new byte[events.getCount()];
-    assertThat(validator.validateBatch(events, 1000, results)).isFalse();
+    EventBatchReader batch = openBatch(events);
+    EventStage stage = new EventStage();
+    stage.selectEvents(batch, null, 0, EventStage.CAPACITY);
+    assertThat(validator.validateStage(stage, validator.findUnprovenColumns(batch), 1000, results)).isFalse();
     int invalid = EventResult.INVALID_FIELD.ordinal();
     assertThat(results)
         .containsExactly(
             0, EventResult.TIMESTAMP_IN_FUTURE.ordinal(), 0, invalid, invalid, invalid);
-    assertThat(events.getSequences()[0]).isEqualTo(NULL);
-    assertThat(events.getGenerations()[0]).isZero();
+    assertThat(stage.values[EventStage.SEQUENCES]).isEqualTo(NULL);
+    assertThat(stage.values[EventStage.GENERATIONS]).isZero();
     assertThat(validator.findViolation(0, 8, 0, new long[] {6}, 0))
         .isEqualTo("value must be between -5 and 5, got 6");
   }

@@ -62,12 +62,12 @@ class SilenceAndFeedTest {
     partition.commitProposals(proposalCount);
     cluster.getTarget(0).confirmFeed("gateway", token);
     cluster.runForMs(1);
-    ScriptedCluster.Read deferred = cluster.read("transformer/T1");
+    ScriptedCluster.Read deferred = cluster.read("substation/S");
     assertThat(deferred.value()).containsEntry("power_w", 100L);
     assertThat(deferred.proof().feedTimeNs()).isLessThan(tokenNs - 2 * FeedToken.IMPORT_MASK);
 
     cluster.runForMs(150);
-    ScriptedCluster.Read published = cluster.read("transformer/T1");
+    ScriptedCluster.Read published = cluster.read("substation/S");
     assertThat(published.value()).containsEntry("power_w", 200L);
     assertThat(published.proof().feedTimeNs())
         .isBetween(tokenNs - 2 * FeedToken.IMPORT_MASK, tokenNs);

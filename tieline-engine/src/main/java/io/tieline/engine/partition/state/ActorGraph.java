@@ -6,7 +6,6 @@ import io.tieline.api.Application;
 import io.tieline.api.Input;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.MapCodec;
-import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.link.HeldVersion;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireReader;
@@ -38,7 +37,6 @@ public final class ActorGraph {
   private final SourceTable sources;
   private final ViewTable views;
   private final FeedTable feeds;
-  private final EventColumns scratch;
   private final EventApplier eventApplier;
   private final SourceCursor publishedSource;
   private final PartialTable partials;
@@ -51,7 +49,7 @@ public final class ActorGraph {
   private long wallClockMs;
 
   private ActorGraph(
-      Application application, ClusterSettings settings, EventColumns scratch, long index) {
+      Application application, ClusterSettings settings, long index) {
     ActorTypes types = new ActorTypes(application, settings);
     this(
         settings,
@@ -59,7 +57,6 @@ public final class ActorGraph {
         new SourceTable(types),
         new FeedTable(),
         new ViewTable(types),
-        scratch,
         index);
   }
 
@@ -69,31 +66,28 @@ public final class ActorGraph {
       SourceTable sources,
       FeedTable feeds,
       ViewTable views,
-      EventColumns scratch,
       long index) {
     this.settings = settings;
     this.types = types;
     this.sources = sources;
     this.feeds = feeds;
     this.views = views;
-    this.scratch = scratch;
     evaluator = new ViewEvaluator(this);
     appliedIndex = index;
     publishedSource = new SourceCursor(sources, types);
     partials = new PartialTable(views);
     statuses = new SourceStatuses(this);
-    eventApplier = new EventApplier(this, scratch);
+    eventApplier = new EventApplier(this);
   }
 
   /** Builds the graph that {@link DefinitionCodec} describes, at the log index {@code index}. */
   static ActorGraph create(
       Application application,
-      EventColumns scratch,
       WireReader definition,
       long topologyVersion,
       long index) {
     ActorGraph graph =
-        new ActorGraph(application, MapCodec.readSettings(definition), scratch, index);
+        new ActorGraph(application, MapCodec.readSettings(definition), index);
     graph.topologyVersion = topologyVersion;
     DefinitionCodec.readActors(definition, graph, index);
     for (int view = 0; view < graph.views.getCount(); view++) {
@@ -112,7 +106,7 @@ public final class ActorGraph {
 
   /** Returns a graph with other views. */
   ActorGraph createSuccessor(ViewTable newViews, long index) {
-    ActorGraph graph = new ActorGraph(settings, types, sources, feeds, newViews, scratch, index);
+    ActorGraph graph = new ActorGraph(settings, types, sources, feeds, newViews, index);
     graph.topologyVersion = topologyVersion;
     graph.history = history;
     graph.versionOffset = versionOffset;
@@ -366,7 +360,6 @@ public final class ActorGraph {
       sources.initializeFields(
           handle, types.getLoggedSchema(sources.getTypeIndex(handle)).fields().size());
     }
-    evaluator.suspend();
     evaluator.rebuildViews();
   }
 
@@ -384,7 +377,6 @@ public final class ActorGraph {
     ActorGraph graph =
         restoreSnapshot(
             application,
-            scratch,
             index,
             new WireReader(snapshot.getArray(), 0, snapshot.getLength()),
             PartitionState.SNAPSHOT_VERSION,
@@ -418,12 +410,11 @@ public final class ActorGraph {
   /** The result takes the memory of {@code replaced}, which becomes invalid. */
   static ActorGraph restoreSnapshot(
       Application application,
-      EventColumns scratch,
       long index,
       WireReader input,
       int formatVersion,
       @Nullable ActorGraph replaced) {
-    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(input), scratch, index);
+    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(input), index);
     graph.topologyVersion = input.readVarLong();
     graph.versionOffset = input.readVarLong();
     graph.timeMs = input.readVarLong();

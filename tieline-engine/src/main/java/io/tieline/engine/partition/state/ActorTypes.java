@@ -7,6 +7,7 @@ import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
 import io.tieline.protocol.cluster.ClusterSettings;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The types of this node's application, by type index. They can have more fields than the logged
@@ -79,6 +80,10 @@ final class ActorTypes {
 
   ActorSchema getSchema(int typeIndex) {
     return types.get(typeIndex).getSchema();
+  }
+
+  int getEventFieldCount(int sourceTypeIndex) {
+    return Objects.requireNonNull(getSchema(sourceTypeIndex).events()).fields().size();
   }
 
   boolean hasLoggedSchemas() {

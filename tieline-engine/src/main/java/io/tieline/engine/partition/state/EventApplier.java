@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.state;
 
-import static io.tieline.engine.partition.state.SourceUpdater.SAVED;
 
 import io.tieline.api.EventSchema;
 import io.tieline.engine.partition.state.FeedTable.Feed;
@@ -13,33 +12,34 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import io.tieline.protocol.ingest.EventStage;
 
 /**
- * Applies batches of events. This is the hot path of every replica. A batch goes in stages through
- * short loops: decode, validate, and {@link SourceUpdater}.
+ * Applies batches of events, as they were logged. A batch goes in stages through short loops: decode,
+ * validate, and {@link SourceUpdater}.
  */
 public final class EventApplier {
-  /** The decoded columns of this many events fit in the first-level cache. */
-  static final int STAGE_EVENT_COUNT = 256;
+  /** The ordinal of {@link EventResult#SAVED}. */
+  static final byte SAVED = 0;
 
-  private static final byte IMPLAUSIBLE = (byte) EventResult.IMPLAUSIBLE_VALUE.ordinal();
+  /** An unsorted event has a view of its own, and this many fit in the first-level cache. */
+  private static final int UNSORTED_STAGE_EVENT_COUNT = 64;
+
   private static final BitSet NO_EVENTS = new BitSet(0);
 
+  final EventSorter sorter;
   private final ActorGraph graph;
   private final SourceUpdater updater;
   private final PlausibilityFilter plausibility;
   private final EventValidator[] validators;
-  private final EventColumns events;
   private final EventBatchReader batch = new EventBatchReader();
-  private final byte[] stageResults = new byte[STAGE_EVENT_COUNT];
-  private byte[] results = new byte[0];
-  private boolean allSaved;
+  private byte @Nullable [] results;
   private int eventCount;
   private long totalEventCount;
 
-  EventApplier(ActorGraph graph, EventColumns events) {
+  EventApplier(ActorGraph graph) {
     this.graph = graph;
-    this.events = events;
+    sorter = new EventSorter(graph);
     updater = new SourceUpdater(graph);
     plausibility = new PlausibilityFilter(graph);
     validators = new EventValidator[graph.types.getCount()];
@@ -51,9 +51,9 @@ public final class EventApplier {
     }
   }
 
-  /** Returns an {@link EventResult} ordinal per event of the last batch; null if all were saved. */
+  /** Returns an {@link EventResult} ordinal per event of the last batch; null if all were saved. It is valid until this thread applies a batch of any partition. */
   public byte @Nullable [] getResults() {
-    return allSaved ? null : results;
+    return results;
   }
 
   /** Returns the number of events in the last batch. */
@@ -73,46 +73,13 @@ public final class EventApplier {
    */
   public void findImplausibleEvents(EventBatchReader submitted, BitSet implausibleEvents) {
     int typeIndex = submitted.getTypeIndex();
-    if (!isSourceType(typeIndex)) {
-      return;
-    }
-    plausibility.startBatch();
-    filterBatch(submitted, implausibleEvents);
-    if (plausibility.startSecondPass()) {
-      implausibleEvents.clear();
-      filterBatch(submitted, implausibleEvents);
-    }
-  }
-
-  private void filterBatch(EventBatchReader submitted, BitSet implausibleEvents) {
-    boolean valid = validators[submitted.getTypeIndex()].acceptsByHeaders(submitted);
-    for (int start = 0; start < submitted.getCount(); start += STAGE_EVENT_COUNT) {
-      // The entry has no time yet, so no timestamp counts as future.
-      decodeStage(submitted, start, valid, Long.MAX_VALUE - EventValidator.MAX_FUTURE_MS);
-      if (!plausibility.filterEvents(events, stageResults)) {
-        for (int index = 0; index < events.getCount(); index++) {
-          implausibleEvents.set(start + index, stageResults[index] == IMPLAUSIBLE);
-        }
-      }
+    if (isSourceType(typeIndex)) {
+      plausibility.filterBatch(submitted, validators[typeIndex], implausibleEvents);
     }
   }
 
   private boolean isSourceType(int typeIndex) {
     return typeIndex < validators.length && validators[typeIndex] != null;
-  }
-
-  /** Fills {@link #events} and {@link #stageResults}, and returns whether every event is valid. */
-  private boolean decodeStage(
-      EventBatchReader reader, int start, boolean validByHeaders, long wallClockMs) {
-    int typeIndex = reader.getTypeIndex();
-    reader.decodeEvents(start, Math.min(reader.getCount(), start + STAGE_EVENT_COUNT), events);
-    events.padFields(
-        Objects.requireNonNull(graph.types.getSchema(typeIndex).events()).fields().size());
-    if (validByHeaders) {
-      Arrays.fill(stageResults, SAVED);
-      return true;
-    }
-    return validators[typeIndex].validateBatch(events, wallClockMs, stageResults);
   }
 
   /** Applies the body of an {@link EntryType#EVENTS} entry. */
@@ -123,19 +90,22 @@ public final class EventApplier {
     batch.openBatch(input.readBuffer(input.getRemaining()));
     eventCount = batch.getCount();
     totalEventCount += eventCount;
-    if (eventCount > results.length) {
-      results = new byte[2 * Integer.highestOneBit(eventCount)];
+    ApplyBuffers buffers = ApplyBuffers.getInstance();
+    buffers.startBatch(eventCount);
+    EventResult refusal = applyOpenBatch(type, feedName, backfill, implausibleEvents, version);
+    if (refusal != null) {
+      Arrays.fill(buffers.results, 0, eventCount, (byte) refusal.ordinal());
     }
-    applyOpenBatch(type, feedName, backfill, implausibleEvents, version);
+    results = refusal == null && buffers.allSaved ? null : buffers.results;
     batch.closeBatch();
   }
 
-  private void applyOpenBatch(
+  /** Returns the result of all events if the batch is refused as a whole; otherwise null. */
+  private @Nullable EventResult applyOpenBatch(
       EntryType type, String feedName, boolean backfill, BitSet implausibleEvents, long version) {
     int typeIndex = batch.getTypeIndex();
     if (!isSourceType(typeIndex)) {
-      refuseBatch(EventResult.UNKNOWN_SOURCE);
-      return;
+      return EventResult.UNKNOWN_SOURCE;
     }
     boolean legacy = type == EntryType.EVENTS_V1;
     Feed feed = null;
@@ -145,38 +115,53 @@ public final class EventApplier {
               ? graph.getFeeds().findOrAddFeed(feedName)
               : graph.statuses.admitFeed(feedName, version);
       if (feed == null) {
-        refuseBatch(EventResult.OVERLOADED);
-        return;
+        return EventResult.OVERLOADED;
       }
     }
     int feedId = feed == null ? FeedTable.NO_FEED : feed.getId();
-    boolean valid = validators[typeIndex].acceptsByHeaders(batch);
-    allSaved = true;
     // The reference removes a new feed again if it does not become the feed of any source.
     graph.getFeeds().addReferences(feedId, 1);
-    updater.startBatch(SourceStatuses.createActiveStatus(feed), version, backfill, legacy);
-    for (int start = 0; start < eventCount; start += STAGE_EVENT_COUNT) {
-      int count = Math.min(eventCount - start, STAGE_EVENT_COUNT);
-      boolean allValid = decodeStage(batch, start, valid, graph.getWallClockMs());
-      for (int index = implausibleEvents.nextSetBit(start);
-          index >= 0 && index < start + count;
-          index = implausibleEvents.nextSetBit(index + 1)) {
-        stageResults[index - start] = IMPLAUSIBLE;
-        allValid = false;
-      }
-      allSaved &= updater.applyEvents(events, stageResults, allValid) && allValid;
-      System.arraycopy(stageResults, 0, results, start, count);
-    }
+    updater.startBatch(
+        typeIndex, SourceStatuses.createActiveStatus(feed), version, backfill, legacy);
+    // The owner that logged an entry of format version 1 has already sorted it.
+    applyStages(!legacy, implausibleEvents);
     graph.getFeeds().addReferences(feedId, -1);
+    return null;
+  }
+
+  private void applyStages(boolean maySort, BitSet implausibleEvents) {
+    ApplyBuffers buffers = ApplyBuffers.getInstance();
+    EventStage stage = buffers.stage;
+    EventValidator validator = validators[batch.getTypeIndex()];
+    long unprovenColumns = validator.findUnprovenColumns(batch);
+    int fieldCount = graph.types.getEventFieldCount(batch.getTypeIndex());
+    batch.loadBatch();
+    int[] order = maySort && sorter.sortEvents(batch, buffers) ? buffers.order : null;
+    int stageCount = order == null ? UNSORTED_STAGE_EVENT_COUNT : EventStage.CAPACITY;
+    for (int start = 0; start < eventCount; start += stageCount) {
+      stage.selectEvents(batch, order, start, stageCount);
+      stage.decodeColumns(EventStage.HANDLES, EventStage.FIELDS + fieldCount * EventStage.CAPACITY);
+      if (!validator.validateStage(
+              stage, unprovenColumns, graph.getWallClockMs(), buffers.stageResults)
+          || !implausibleEvents.isEmpty()) {
+        refuseEvents(buffers, implausibleEvents);
+      }
+      updater.applyStage(order != null && start + stageCount < eventCount);
+    }
+  }
+
+  private static void refuseEvents(ApplyBuffers buffers, BitSet implausibleEvents) {
+    for (int index = 0; index < buffers.stage.getCount(); index++) {
+      if (implausibleEvents.get(buffers.stage.getBatchIndex(index))) {
+        buffers.refuseEvent(index, EventResult.IMPLAUSIBLE_VALUE.ordinal());
+      } else if (buffers.stageResults[index] != SAVED) {
+        buffers.refuseEvent(index, buffers.stageResults[index]);
+      }
+    }
   }
 
   private static BitSet readEventSet(WireReader input) {
     int length = input.readVarInt();
     return length == 0 ? NO_EVENTS : BitSet.valueOf(input.readRaw(length));
-  }
-
-  private void refuseBatch(EventResult result) {
-    allSaved = false;
-    Arrays.fill(results, 0, eventCount, (byte) result.ordinal());
   }
 }

@@ -2,53 +2,51 @@ package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.api.Event;
-import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.ingest.EventStage;
+import java.util.Objects;
 
-/** A flyweight that shows one decoded event to the application. */
+/** Shows one event of a stage to the application. Only its fields must be decoded already. */
 final class EventCursor implements Event {
   int index;
-  private long[] generations = new long[0];
-  private long[] sequences = generations;
-  private long[] timestampsMs = generations;
-  private long[][] fields = new long[0][];
 
-  /** Call this after {@code events} was filled. */
-  @SuppressWarnings("ReferenceEquality")
-  void bindColumns(EventColumns events) {
-    if (sequences == events.getSequences() && fields.length == events.getFieldCount()) {
-      return;
-    }
-    generations = events.getGenerations();
-    sequences = events.getSequences();
-    timestampsMs = events.getTimestampsMs();
-    fields = new long[events.getFieldCount()][];
-    for (int field = 0; field < fields.length; field++) {
-      fields[field] = events.getField(field);
-    }
+  @SuppressWarnings("NullAway.Init") // Set by bindStage.
+  private EventStage stage;
+
+  private int fieldCount;
+
+  void bindStage(EventStage newStage, int newFieldCount) {
+    stage = newStage;
+    fieldCount = newFieldCount;
+  }
+
+  long getHandle() {
+    return stage.getValue(EventStage.HANDLES, index);
   }
 
   @Override
   public long getGeneration() {
-    return generations[index];
+    return stage.getValue(EventStage.GENERATIONS, index);
   }
 
   @Override
   public long getSequence() {
-    return hasSequence() ? sequences[index] : timestampsMs[index];
+    return stage.getValue(hasSequence() ? EventStage.SEQUENCES : EventStage.TIMESTAMPS, index);
   }
 
   /** Returns false if the timestamp serves as the sequence. */
   boolean hasSequence() {
-    return sequences[index] != ActorSchema.NULL;
+    return stage.getValue(EventStage.SEQUENCES, index) != ActorSchema.NULL;
   }
 
   @Override
   public long getTimestampMs() {
-    return timestampsMs[index];
+    return stage.getValue(EventStage.TIMESTAMPS, index);
   }
 
   @Override
   public long get(int field) {
-    return fields[field][index];
+    return stage
+        .values[
+        EventStage.FIELDS + Objects.checkIndex(field, fieldCount) * EventStage.CAPACITY + index];
   }
 }

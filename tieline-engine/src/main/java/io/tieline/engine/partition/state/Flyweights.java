@@ -10,6 +10,7 @@ import io.tieline.api.SourceType;
 import io.tieline.engine.partition.state.ViewAccumulator.Masks;
 import io.tieline.protocol.ingest.EventColumns;
 import java.util.Objects;
+import io.tieline.protocol.ingest.EventStage;
 
 /**
  * Immutable arguments for one call of the application. Once that is inlined they are not allocated,
@@ -19,13 +20,28 @@ import java.util.Objects;
 final class Flyweights {
   private Flyweights() {}
 
-  /** A decoded event. */
-  record StagedEvent(
-      EventColumns events, int index, long getGeneration, long getSequence, long getTimestampMs)
-      implements Event {
+  /** An event in the decoded {@link EventStage#values}. */
+  record StagedEvent(long[] values, int index, int fieldCount) implements Event {
+    @Override
+    public long getGeneration() {
+      return values[EventStage.GENERATIONS + index];
+    }
+
+    @Override
+    public long getSequence() {
+      long sequence = values[EventStage.SEQUENCES + index];
+      return sequence == ActorSchema.NULL ? getTimestampMs() : sequence;
+    }
+
+    @Override
+    public long getTimestampMs() {
+      return values[EventStage.TIMESTAMPS + index];
+    }
+
     @Override
     public long get(int field) {
-      return events.getField(Objects.checkIndex(field, events.getFieldCount()))[index];
+      return values[
+          EventStage.FIELDS + Objects.checkIndex(field, fieldCount) * EventStage.CAPACITY + index];
     }
   }
 

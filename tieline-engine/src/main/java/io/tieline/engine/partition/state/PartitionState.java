@@ -5,7 +5,6 @@ import io.tieline.api.Application;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.engine.rule.RuleBook;
-import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -40,7 +39,6 @@ public final class PartitionState {
   String definingVersion = "";
 
   private final Application application;
-  private final EventColumns scratch;
   private final TreeMap<Integer, byte[]> chunks = new TreeMap<>();
 
   private final RuleBook rules = new RuleBook();
@@ -51,9 +49,8 @@ public final class PartitionState {
 
   private @Nullable ActorGraph graph;
 
-  public PartitionState(Application application, EventColumns scratch) {
+  public PartitionState(Application application) {
     this.application = application;
-    this.scratch = scratch;
   }
 
   /** Returns the graph, or null before the activation. A restored snapshot replaces it. */
@@ -192,7 +189,7 @@ public final class PartitionState {
     } else {
       WireReader definition = joinChunks(definitionChecksum, input.readVarInt());
       ActorGraph defined =
-          ActorGraph.create(application, scratch, definition, topologyVersion, index);
+          ActorGraph.create(application, definition, topologyVersion, index);
       change.readSiteLinks(definition);
       graph = defined;
       definingVersion = input.hasRemaining() ? input.readString() : "";
@@ -243,7 +240,7 @@ public final class PartitionState {
     change.restoreSnapshot(input, formatVersion);
     graph =
         input.readBoolean()
-            ? ActorGraph.restoreSnapshot(application, scratch, index, input, formatVersion, graph)
+            ? ActorGraph.restoreSnapshot(application, index, input, formatVersion, graph)
             : null;
   }
 }

@@ -9,6 +9,10 @@ import io.tieline.protocol.ingest.EventResult;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import io.tieline.protocol.ingest.EventStage;
+import io.tieline.protocol.ingest.EventBatchReader;
+import io.tieline.protocol.ingest.EventValidator;
+import java.util.BitSet;
 
 /**
  * Finds the events that fail {@link SourceType#isPlausible}. A source's row is read only if the
@@ -45,7 +49,6 @@ final class PlausibilityFilter {
   private final EventCursor event = new EventCursor();
   private final Row sourceRow = this::getField;
   private final Row viewParameters = this::getParameter;
-  private long[] handles = new long[0];
   private int typeIndex;
   private boolean secondPass;
 
@@ -57,44 +60,55 @@ final class PlausibilityFilter {
     source = new SourceCursor(graph.getSources(), graph.types);
   }
 
-  void startBatch() {
-    secondPass = false;
+  /** Sets the bit of each event of {@code batch} that is valid and implausible. */
+  void filterBatch(EventBatchReader batch, EventValidator validator, BitSet implausibleEvents) {
     copiesByHandle.clear();
-  }
-
-  /** Returns whether the batch must be filtered again, from its first event. */
-  boolean startSecondPass() {
+    secondPass = false;
+    runPass(batch, validator, implausibleEvents);
     secondPass = !copiesByHandle.isEmpty();
-    return secondPass;
+    if (secondPass) {
+      implausibleEvents.clear();
+      runPass(batch, validator, implausibleEvents);
+    }
   }
 
-  /** Replaces the result of each implausible event, and returns whether there was none. */
-  boolean filterEvents(EventColumns events, byte[] results) {
-    handles = events.getHandles();
-    typeIndex = events.getTypeIndex();
-    event.bindColumns(events);
+  private void runPass(EventBatchReader batch, EventValidator validator, BitSet implausibleEvents) {
+    ApplyBuffers buffers = ApplyBuffers.getInstance();
+    EventStage stage = buffers.stage;
+    typeIndex = batch.getTypeIndex();
+    int fieldCount = graph.types.getEventFieldCount(typeIndex);
+    event.bindStage(stage, fieldCount);
+    long unprovenColumns = validator.findUnprovenColumns(batch);
+    for (int start = 0; start < batch.getCount(); start += EventStage.CAPACITY) {
+      stage.selectEvents(batch, null, start, EventStage.CAPACITY);
+      stage.decodeColumns(EventStage.FIELDS, EventStage.FIELDS + fieldCount * EventStage.CAPACITY);
+      // The entry has no time yet, so no timestamp counts as future.
+      long wallClockMs = Long.MAX_VALUE - EventValidator.MAX_FUTURE_MS;
+      validator.validateStage(stage, unprovenColumns, wallClockMs, buffers.stageResults);
+      filterStage(start, stage.getCount(), buffers.stageResults, implausibleEvents);
+    }
+  }
+
+  private void filterStage(int start, int count, byte[] results, BitSet implausibleEvents) {
     SourceType type = graph.types.getSourceType(typeIndex);
     rowReadIndex = -1;
-    boolean allPlausible = true;
-    for (int index = 0, count = events.getCount(); index < count; index++) {
+    for (int index = 0; index < count; index++) {
       event.index = index;
-      if (results[index] == SourceUpdater.SAVED
+      if (results[index] == EventApplier.SAVED
           && !(secondPass
               ? judgeAgainstCopy(type)
               : type.isPlausible(event, sourceRow, viewParameters))
           && moveToSource()) {
-        results[index] = (byte) EventResult.IMPLAUSIBLE_VALUE.ordinal();
-        allPlausible = false;
+        implausibleEvents.set(start + index);
         if (rowReadIndex == index) {
-          copiesByHandle.computeIfAbsent(handles[index], _ -> new RowCopy(source));
+          copiesByHandle.computeIfAbsent(event.getHandle(), _ -> new RowCopy(source));
         }
       }
     }
-    return allPlausible;
   }
 
   private boolean judgeAgainstCopy(SourceType type) {
-    RowCopy copy = copiesByHandle.get(handles[event.index]);
+    RowCopy copy = copiesByHandle.get(event.getHandle());
     boolean plausible = type.isPlausible(event, copy == null ? sourceRow : copy, viewParameters);
     if (plausible && copy != null && event.getTimestampMs() >= copy.timestampMs) {
       copy.timestampMs = event.getTimestampMs();
@@ -108,7 +122,7 @@ final class PlausibilityFilter {
    * applied.
    */
   private boolean moveToSource() {
-    long handle = handles[event.index];
+    long handle = event.getHandle();
     return graph.getSources().hasHandle(handle)
         && !graph.getSources().isRemoved((int) handle)
         && SourceTable.extractTypeIndex(source.moveTo((int) handle).getMetadata()) == typeIndex;

@@ -17,6 +17,14 @@ final class RowLoader {
     loadedSum = sum;
   }
 
+  void loadAll(char[] values) {
+    long sum = 0;
+    for (int index = 0; index < values.length; index += 32) {
+      sum += values[index];
+    }
+    loadedSum = sum;
+  }
+
   /** Reads from each cache line of a row of up to 32 values. */
   void loadRow(long[] rows, int offset, int length) {
     int last = offset + length - 1;

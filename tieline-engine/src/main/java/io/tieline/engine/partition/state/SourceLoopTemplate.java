@@ -16,6 +16,7 @@ import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventColumns;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandles;
+import io.tieline.protocol.ingest.EventStage;
 
 /**
  * The code that {@link SourceLoops} copies for each shape. It is never loaded under its own name,
@@ -28,7 +29,6 @@ final class SourceLoopTemplate extends SourceLoops {
   private static final Shape SHAPE = readShape();
   private static final int SOURCE_STRIDE = SHAPE.sourceStride();
   private static final int FIELD_CAPACITY = SOURCE_STRIDE - SourceTable.FIRST_FIELD;
-  private static final int VIEW_TYPE_INDEX = SHAPE.viewTypeIndex();
   private static final int VIEW_STRIDE = SHAPE.viewStride();
   private static final int EXTREME_CAPACITY = SHAPE.extremeCapacity();
   private static final ViewAccumulator.Masks MASKS = SHAPE.masks();
@@ -43,67 +43,33 @@ final class SourceLoopTemplate extends SourceLoops {
   }
 
   @Override
-  int applyEvents(
+  void applyEvents(
       ActorGraph graph,
       SourceType sourceType,
       ViewType viewType,
-      EventColumns events,
+      long[] values,
       int start,
-      long metadata,
+      int end,
       long version) {
     long[] rows = graph.getSources().rows;
     long[] viewRows = graph.getViews().working;
-    SequenceTracker tracker = graph.getSources().sequences;
-    long[] handles = events.getHandles();
-    long timeMs = graph.getTimeMs();
-    long wallClockMs = graph.getWallClockMs();
-    int index = start;
-    for (int end = events.getCount(); index < end; index++) {
-      int handle = (int) handles[index];
-      if (handle < 0) {
-        break;
-      }
-      int offset = handle * SOURCE_STRIDE;
-      long view = rows[offset + METADATA] ^ metadata;
-      int viewOffset = (int) view * VIEW_STRIDE + EXTREME_CAPACITY;
-      if (view != (int) view || viewRows[viewOffset + ViewTable.TYPE_INDEX] != VIEW_TYPE_INDEX) {
-        break;
-      }
-      long generation = events.getGenerations()[index];
-      long timestampMs = events.getTimestampsMs()[index];
-      long sequence = events.getSequences()[index];
-      if (sequence == ActorSchema.NULL) {
-        if (SourceClocks.isTooOld(timestampMs, wallClockMs)) {
-          break;
-        }
-        sequence = timestampMs;
-      }
-      int stateOffset = offset + SEQUENCE_STATE;
-      long activity = rows[offset + ACTIVITY];
-      long stepMs = timestampMs - SequenceTracker.getHeadTimestampMs(rows, stateOffset);
-      long lagMs = SourceClocks.computeLagMs(activity, timeMs, stepMs);
-      if (!SourceClocks.isCommonLag(activity, lagMs)
-          || !tracker.isNextEvent(rows, stateOffset, handle, generation, sequence, timestampMs)) {
-        break;
-      }
-      tracker.recordNextEvent(rows, stateOffset, handle, timestampMs);
-      rows[offset + ACTIVITY] = SourceClocks.computeActivity(activity, timeMs, lagMs);
-      rows[offset + SourceTable.VERSION] = version;
+    for (int index = start; index < end; index++) {
+      int offset = (int) values[EventStage.HANDLES + index] * SOURCE_STRIDE;
+      int view = SourceTable.extractView(rows[offset + METADATA]);
+      int viewOffset = view * VIEW_STRIDE + EXTREME_CAPACITY;
       viewRows[viewOffset + ViewTable.VERSION] = version;
       LiveSource source = new LiveSource(rows, offset, FIELD_CAPACITY, sourceType);
       viewType.addInput(
           source, new ViewAccumulator(viewRows, viewOffset, ViewCursor.RETRACT, MASKS));
-      sourceType.applyEvent(
-          new StagedEvent(events, index, generation, sequence, timestampMs), source);
+      sourceType.applyEvent(new StagedEvent(values, index, SHAPE.eventFieldCount()), source);
       viewType.addInput(source, new ViewAccumulator(viewRows, viewOffset, ViewCursor.ADD, MASKS));
       if (MASKS.derivedMask() != 0) {
         viewType.deriveFields(
-            new DerivedRow(graph.evaluator, (int) view, viewRows, viewOffset, MASKS),
-            new Parameters(graph.getViews(), (int) view),
-            wallClockMs);
+            new DerivedRow(graph.evaluator, view, viewRows, viewOffset, MASKS),
+            new Parameters(graph.getViews(), view),
+            graph.getWallClockMs());
       }
     }
-    return index;
   }
 
   @Override

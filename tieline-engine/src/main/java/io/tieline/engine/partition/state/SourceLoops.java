@@ -22,7 +22,7 @@ abstract class SourceLoops {
   record Shape(
       String sourceClassName,
       String viewClassName,
-      int viewTypeIndex,
+      int eventFieldCount,
       int sourceStride,
       int viewStride,
       int extremeCapacity,
@@ -36,7 +36,7 @@ abstract class SourceLoops {
         new Shape(
             graph.types.getSourceType(sourceTypeIndex).getClass().getName(),
             layout.type().getClass().getName(),
-            viewTypeIndex,
+            graph.types.getEventFieldCount(sourceTypeIndex),
             graph.getSources().stride,
             graph.getViews().stride,
             graph.getViews().extremeCapacity,
@@ -59,17 +59,16 @@ abstract class SourceLoops {
   }
 
   /**
-   * Applies common events from {@code start} on, and returns the index of the first other one. A
-   * common event is the next in its source's sequence and has the usual delay. Its source has {@code
-   * metadata}, apart from the view, which must be dirty and have this shape's type.
+   * Applies a range of a stage's {@code values} as newest events. Their sources must be live, and
+   * their views dirty and of this shape's type.
    */
-  abstract int applyEvents(
+  abstract void applyEvents(
       ActorGraph graph,
       SourceType sourceType,
       ViewType viewType,
-      EventColumns events,
+      long[] values,
       int start,
-      long metadata,
+      int end,
       long version);
 
   /**

@@ -71,7 +71,7 @@ public final class SourceTable {
   long[] rows = new long[0];
 
   private final ActorTypes types;
-  private final RowLoader loader = new RowLoader();
+  final RowLoader loader = new RowLoader();
   private int count;
 
   /** While it is 0, a look-up need not read the row. */
@@ -176,18 +176,16 @@ public final class SourceTable {
     return (getMetadata(handle) & NOT_CURRENT) != 0;
   }
 
-  /**
-   * Copies the metadata of each handle, and loads its row in as few instructions per cache miss as
-   * possible. A negative handle stands for 0.
-   */
-  void loadRows(long[] handles, int handleCount, long[] metadata) {
+  /** Loads the row of each handle that is not negative, so that the cache misses overlap. */
+  void loadRows(long[] handles, int handleCount) {
     long[] values = rows;
     int rowLength = stride;
     long sum = 0;
     for (int index = 0; index < handleCount; index++) {
-      int offset = Math.max(0, (int) handles[index]) * rowLength;
-      metadata[index] = values[offset + METADATA];
-      sum += values[offset + (rowLength >> 1)] + values[offset + rowLength - 1];
+      int offset = (int) handles[index] * rowLength;
+      if (offset >= 0) {
+        sum += values[offset] + values[offset + (rowLength >> 1)] + values[offset + rowLength - 1];
+      }
     }
     loader.loadedSum = sum;
   }

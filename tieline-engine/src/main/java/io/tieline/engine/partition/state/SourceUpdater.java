@@ -7,35 +7,37 @@ import io.tieline.engine.sequence.SequenceOutcome;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.api.ViewType;
+import io.tieline.protocol.ingest.EventStage;
+import io.tieline.api.ActorSchema;
+import io.tieline.engine.sequence.SequenceTracker;
+import static io.tieline.engine.partition.state.SourceTable.METADATA;
 
 /**
- * Folds new events into their sources' rows and views, in the order of their arrival.
+ * Folds the events of a stage into their sources' rows and views, in order.
  *
- * <p>Each stage first loads its rows and views, so that the cache misses overlap. {@link
- * SourceLoops} then applies the runs of common events, and this class each event between them.
+ * <p>It first loads the rows and views, so that the cache misses overlap. The common event is the
+ * next in its source's sequence, has the usual delay, and changes no status. Runs of those pass
+ * through two loops without a call: the engine's, and then the application's in {@link SourceLoops}.
+ * One loop for both would run out of registers.
  */
 final class SourceUpdater {
-  /** The ordinal of {@code EventResult.SAVED}. */
-  static final byte SAVED = 0;
+  /** Up to this many rows per event, a stream of all rows is faster than loading single ones. */
+  private static final int MAX_DENSE_STEP = 5;
 
-  private static final byte MOVED = (byte) EventResult.MOVED.ordinal();
-  private static final byte DEPARTED = (byte) EventResult.DEPARTED.ordinal();
-
-  /** Replaces the handle of an event that already has its result. */
-  private static final long NO_HANDLE = -1;
+  private static final int NO_VIEW = -1;
 
   private final ActorGraph graph;
   private final SourceTable sources;
+  private final ViewTable views;
   private final SourceClocks clocks;
   private final ViewEvaluator evaluator;
   private final SourceCursor source;
-  private final ViewTable views;
   private final EventCursor event = new EventCursor();
-  private final long[] stageMetadata = new long[EventApplier.STAGE_EVENT_COUNT];
-  private final int[] stageViews = new int[EventApplier.STAGE_EVENT_COUNT];
 
-  private long[] handles = new long[0];
-  private byte[] results = new byte[0];
+  @SuppressWarnings("NullAway.Init") // Set by startBatch.
+  private ApplyBuffers buffers;
+
+  private int typeIndex;
   private long status;
   private long version;
   private boolean backfill;
@@ -46,18 +48,21 @@ final class SourceUpdater {
   SourceUpdater(ActorGraph graph) {
     this.graph = graph;
     sources = graph.getSources();
+    views = graph.getViews();
     clocks = sources.clocks;
     evaluator = graph.evaluator;
     source = new SourceCursor(sources, graph.types);
-    views = graph.getViews();
   }
 
   /** {@code status} is what a source gets with a current event of the batch. */
-  void startBatch(long status, long version, boolean backfill, boolean legacy) {
+  void startBatch(int typeIndex, long status, long version, boolean backfill, boolean legacy) {
+    this.typeIndex = typeIndex;
     this.backfill = backfill;
     this.legacy = legacy;
     this.status = status;
     this.version = version;
+    buffers = ApplyBuffers.getInstance();
+    event.bindStage(buffers.stage, graph.types.getEventFieldCount(typeIndex));
     if (legacy) {
       sources.sequences.startVersion1Batch();
     } else {
@@ -67,101 +72,150 @@ final class SourceUpdater {
   }
 
   /**
-   * Applies the events whose result is {@link #SAVED}, in order, or replaces that result. Returns
-   * whether all of those were saved.
+   * Applies the decoded events that have no result yet, or refuses them.
    *
-   * @param allValid whether every result is {@link #SAVED}
+   * @param continuesView whether the next stage is likely to start in this one's last view
    */
-  boolean applyEvents(EventColumns events, byte[] results, boolean allValid) {
-    this.results = results;
-    handles = events.getHandles();
-    event.bindColumns(events);
-    int count = events.getCount();
-    boolean allSaved = (allValid && hasValidHandles(count)) || replaceInvalidHandles(count);
-    if (graph.getSourceCount() > 0) {
-      sources.loadRows(handles, count, stageMetadata);
-      sources.sequences.loadSources(handles, count);
-      markViewsDirty(listCleanViews(count));
-    }
-    int typeIndex = events.getTypeIndex();
-    SourceType type = graph.types.getSourceType(typeIndex);
-    long commonMetadata = status | (long) typeIndex << SourceTable.TYPE_SHIFT;
+  void applyStage(boolean continuesView) {
+    long[] values = buffers.stage.values;
+    int count = buffers.stage.getCount();
+    loadSources(values, count);
+    int viewCount = listViews(values, count, buffers.stageViews);
+    boolean hasOneViewType = prepareViews(buffers.stageViews, viewCount);
     boolean hasCommonEvents = !backfill && !legacy && (status & SourceTable.NOT_LIVE_MASK) == 0;
-    // The view type whose loop has stopped at the event.
-    int stoppedTypeIndex = -1;
-    for (int index = 0; index < count; ) {
-      int handle = (int) handles[index];
-      if (handle != NO_HANDLE && SourceTable.acceptsEvents(stageMetadata[index], typeIndex)) {
-        int viewTypeIndex = views.getTypeIndex(SourceTable.extractView(stageMetadata[index]));
-        if (hasCommonEvents && viewTypeIndex != stoppedTypeIndex) {
-          stoppedTypeIndex = viewTypeIndex;
-          ViewType viewType = graph.types.getLayout(viewTypeIndex).type();
-          SourceLoops loops = graph.types.getLoops(graph, typeIndex, viewTypeIndex);
-          index = loops.applyEvents(graph, type, viewType, events, index, commonMetadata, version);
-          continue;
-        }
-        allSaved &= applyRareEvent(type, index);
-      } else if (handle != NO_HANDLE) {
-        allSaved = false;
-        results[index] = sources.isRemoved(handle) ? DEPARTED : MOVED;
-      }
-      stoppedTypeIndex = -1;
-      index++;
-    }
-    if (graph.observer.observesSources()) {
-      notifyObserver(count);
-    }
-    return allSaved;
-  }
-
-  private boolean hasValidHandles(int count) {
-    long lastHandle = sources.getCount() - 1;
-    long signs = 0;
     for (int index = 0; index < count; index++) {
-      signs |= handles[index] | (lastHandle - handles[index]);
-    }
-    return signs >= 0;
-  }
-
-  /** Returns false if it had to refuse an event for its handle. */
-  private boolean replaceInvalidHandles(int count) {
-    boolean allKnown = true;
-    for (int index = 0; index < count; index++) {
-      if (results[index] == SAVED && !sources.hasHandle(handles[index])) {
-        results[index] = MOVED;
-        allKnown = false;
+      int end = hasCommonEvents ? recordCommonEvents(values, index, count) : index;
+      while (index < end) {
+        index = applyCommonEvents(values, index, hasOneViewType ? end : index + 1);
       }
-      handles[index] = results[index] == SAVED ? handles[index] : NO_HANDLE;
+      if (index < count && values[index] >= 0) {
+        applyRareEvent((int) values[index], index);
+      }
     }
-    return allKnown;
+    for (int index = 0; index < count && graph.observer.observesSources(); index++) {
+      if (values[index] >= 0) {
+        graph.observer.onSourceChanged((int) values[index]);
+      }
+    }
+    if (viewCount > 0) {
+      int lastView = buffers.stageViews[viewCount - 1];
+      evaluator.publishLeafViews(views.getTypeIndex(lastView), continuesView ? lastView : NO_VIEW);
+    }
   }
 
-  /** Fills {@link #stageViews}, and returns their number. A removed source has the view 0. */
-  private int listCleanViews(int count) {
+  /** Also refuses the events whose handle no source has. */
+  private void loadSources(long[] handles, int count) {
+    long firstHandle = Long.MAX_VALUE;
+    long lastHandle = Long.MIN_VALUE;
+    for (int index = 0; index < count; index++) {
+      firstHandle = Math.min(firstHandle, handles[index]);
+      lastHandle = Math.max(lastHandle, handles[index]);
+    }
+    boolean valid = sources.hasHandle(firstHandle) && sources.hasHandle(lastHandle);
+    for (int index = 0; !valid && index < count; index++) {
+      if (!sources.hasHandle(handles[index])
+          && buffers.results[buffers.stage.getBatchIndex(index)] == EventApplier.SAVED) {
+        buffers.refuseEvent(index, EventResult.MOVED.ordinal());
+      }
+    }
+    if (valid && lastHandle - firstHandle < MAX_DENSE_STEP * count) {
+      sources.loadRange((int) firstHandle, (int) lastHandle + 1);
+    } else {
+      sources.loadRows(handles, count);
+    }
+    sources.sequences.loadSources(handles, count);
+  }
+
+  /** Lists the view of each run of events, and returns the number of runs. */
+  private int listViews(long[] handles, int count, int[] stageViews) {
+    long[] rows = sources.rows;
     int viewCount = 0;
-    for (int index = 0; index < count; index++) {
-      int view = SourceTable.extractView(stageMetadata[index]);
-      stageViews[viewCount] = view;
-      viewCount += views.countIfClean(view);
+    for (int index = 0, lastView = NO_VIEW; index < count; index++) {
+      int offset = (int) handles[index] * sources.stride;
+      if (offset >= 0 && (rows[offset + METADATA] & SourceTable.FROZEN) == 0) {
+        int view = SourceTable.extractView(rows[offset + METADATA]);
+        stageViews[viewCount] = view;
+        // Without a branch, which would be mispredicted at each change of the view.
+        viewCount += ((view - lastView) | (lastView - view)) >>> (Integer.SIZE - 1);
+        lastView = view;
+      }
     }
     return viewCount;
   }
 
-  /** Their versions change only with an event that is saved. */
-  private void markViewsDirty(int viewCount) {
-    for (int index = 0; index < viewCount; index++) {
-      views.loadView(stageViews[index]);
-    }
+  /** Makes the views dirty, without a new version. Returns whether all have the same type. */
+  private boolean prepareViews(int[] stageViews, int viewCount) {
+    views.loadViews(stageViews, viewCount);
+    boolean hasOneType = true;
     for (int index = 0; index < viewCount; index++) {
       evaluator.markDirty(stageViews[index], 0);
+      hasOneType &= views.getTypeIndex(stageViews[index]) == views.getTypeIndex(stageViews[0]);
     }
+    return hasOneType;
   }
 
-  /** Applies any event and returns true, or sets the event's result. */
-  private boolean applyRareEvent(SourceType type, int index) {
-    int handle = (int) handles[index];
+  /**
+   * Updates the engine's part of the rows for the common events from {@code start} on, and returns
+   * the index of the first other event.
+   */
+  private int recordCommonEvents(long[] values, int start, int end) {
+    long[] rows = sources.rows;
+    SequenceTracker tracker = sources.sequences;
+    int commonStatus = (int) (status >>> SourceTable.TYPE_SHIFT) | typeIndex;
+    long timeMs = graph.getTimeMs();
+    int index = start;
+    for (; index < end; index++) {
+      int handle = (int) values[EventStage.HANDLES + index];
+      long generation = values[EventStage.GENERATIONS + index];
+      long timestampMs = values[EventStage.TIMESTAMPS + index];
+      long sequence = values[EventStage.SEQUENCES + index];
+      if (sequence == ActorSchema.NULL) {
+        if (SourceClocks.isTooOld(timestampMs, graph.getWallClockMs())) {
+          break;
+        }
+        sequence = timestampMs;
+      }
+      if (handle < 0) {
+        break;
+      }
+      int offset = handle * sources.stride;
+      int stateOffset = offset + SourceTable.SEQUENCE_STATE;
+      int sourceStatus = (int) (rows[offset + METADATA] >>> SourceTable.TYPE_SHIFT);
+      long stepMs = timestampMs - SequenceTracker.getHeadTimestampMs(rows, stateOffset);
+      long activity = rows[offset + SourceTable.ACTIVITY];
+      long lagMs = SourceClocks.computeLagMs(activity, timeMs, stepMs);
+      if (sourceStatus != commonStatus
+          || !SourceClocks.isCommonLag(activity, lagMs)
+          || !tracker.isNextEvent(rows, stateOffset, handle, generation, sequence, timestampMs)) {
+        break;
+      }
+      rows[offset + SourceTable.VERSION] = version;
+      rows[offset + SourceTable.ACTIVITY] = SourceClocks.computeActivity(activity, timeMs, lagMs);
+      tracker.recordNextEvent(rows, stateOffset, handle, timestampMs);
+    }
+    return index;
+  }
+
+  /** Applies recorded events whose views have one type, and returns {@code end}. */
+  private int applyCommonEvents(long[] values, int start, int end) {
+    int viewTypeIndex = views.getTypeIndex(sources.getView((int) values[start]));
+    SourceType sourceType = graph.types.getSourceType(typeIndex);
+    ViewType viewType = graph.types.getLayout(viewTypeIndex).type();
+    graph
+        .types
+        .getLoops(graph, typeIndex, viewTypeIndex)
+        .applyEvents(graph, sourceType, viewType, values, start, end, version);
+    return end;
+  }
+
+  private void applyRareEvent(int handle, int index) {
+    if (!SourceTable.acceptsEvents(source.moveTo(handle).getMetadata(), typeIndex)) {
+      EventResult refusal = sources.isRemoved(handle) ? EventResult.DEPARTED : EventResult.MOVED;
+      buffers.refuseEvent(index, refusal.ordinal());
+      return;
+    }
     event.index = index;
-    long previousTimestampMs = source.moveTo(handle).getHeadTimestampMs();
+    long previousTimestampMs = source.getHeadTimestampMs();
     SequenceOutcome outcome =
         sources.sequences.recordEvent(
             sources.rows,
@@ -171,9 +225,10 @@ final class SourceUpdater {
             event.getSequence(),
             event.getTimestampMs());
     if (outcome != SequenceOutcome.NEWEST && outcome != SequenceOutcome.LATE) {
-      results[index] = (byte) outcome.getResult().ordinal();
-      return false;
+      buffers.refuseEvent(index, outcome.getResult().ordinal());
+      return;
     }
+    SourceType type = graph.types.getSourceType(typeIndex);
     evaluator.markDirty(sources.getView(handle), version);
     evaluator.selectView(sources.getView(handle));
     evaluator.retractSource(source);
@@ -191,7 +246,6 @@ final class SourceUpdater {
     }
     source.setVersion(version);
     evaluator.addSource(source);
-    return true;
   }
 
   /** Returns the status that a rare newest event gives to the cursor's source. */
@@ -208,13 +262,5 @@ final class SourceUpdater {
     // gets the sources without one, but no feed confirms backfill.
     boolean joinsFeed = !backfill && sources.getFeedId(handle) == FeedTable.NO_FEED;
     return (source.getMetadata() & STATUS_MASK) | flags | (joinsFeed ? status : 0);
-  }
-
-  private void notifyObserver(int count) {
-    for (int index = 0; index < count; index++) {
-      if (results[index] == SAVED) {
-        graph.observer.onSourceChanged((int) handles[index]);
-      }
-    }
   }
 }

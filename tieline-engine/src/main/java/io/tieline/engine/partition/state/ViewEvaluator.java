@@ -24,6 +24,9 @@ import io.tieline.engine.partition.state.Flyweights.ExtremeAccumulator;
  * derived fields links other views, every replica publishes after each entry.
  */
 final class ViewEvaluator {
+  /** A larger view could need a scan of all its sources after each stage of a batch. */
+  private static final int MAX_LEAF_SOURCE_COUNT = 1024;
+
   private final ActorGraph graph;
   private final SourceTable sources;
   private final ViewTable views;
@@ -39,7 +42,7 @@ final class ViewEvaluator {
 
   private LinkIndex links;
   private boolean publishesEachEntry;
-  private boolean suspended;
+  private boolean keepsDerivedFields;
 
   ViewEvaluator(ActorGraph graph) {
     this.graph = graph;
@@ -62,6 +65,7 @@ final class ViewEvaluator {
   /** Call this after the set of views or their links changed. */
   void onTopologyChanged() {
     scanner.discardRanges();
+    graph.getEventApplier().sorter.discardKeys();
     links = new LinkIndex(views);
     publishesEachEntry = false;
     for (int view = 0; view < views.getCount(); view++) {
@@ -71,20 +75,12 @@ final class ViewEvaluator {
   }
 
   boolean publishesEachEntry() {
-    return publishesEachEntry && !suspended;
-  }
-
-  /** Stops accumulating the changes of sources, until {@link #rebuildViews}. */
-  void suspend() {
-    suspended = true;
-  }
-
-  boolean isSuspended() {
-    return suspended;
+    return publishesEachEntry;
   }
 
   /** Recomputes the aggregates and versions of all views, and keeps their derived fields. */
   void rebuildViews() {
+    keepsDerivedFields = true;
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
       if (node.isRemote()) {
@@ -101,7 +97,7 @@ final class ViewEvaluator {
       accumulateAllInputs(view);
     }
     publishViews(GraphObserver.NONE);
-    suspended = false;
+    keepsDerivedFields = false;
   }
 
   /**
@@ -125,8 +121,6 @@ final class ViewEvaluator {
 
   /**
    * Retracts a source from the selected view. Change the source, then call {@link #addSource}.
-   * Neither may be called while evaluation is suspended. They do not test that, because the
-   * compiler moves no check out of a loop from behind a branch that other callers take both ways.
    */
   void retractSource(SourceCursor source) {
     cursor.getType().addInput(source, cursor.startSource(RETRACT, source));
@@ -170,6 +164,7 @@ final class ViewEvaluator {
   /** Recomputes an owned view whose sources or parameters have changed. */
   void recomputeView(int view, long version) {
     scanner.discardRanges();
+    graph.getEventApplier().sorter.discardKeys();
     markDirty(view, version);
     cursor.moveTo(view);
     cursor.clearSums();
@@ -209,8 +204,23 @@ final class ViewEvaluator {
       }
       dirty.clear();
     }
-    views.clearCopies();
     graph.getCombiners().notifyListeners();
+  }
+
+  /**
+   * Publishes the dirty views of one type that link only a few sources, apart from {@code
+   * excludedView}, while their rows are in the cache. Their parents become dirty.
+   */
+  void publishLeafViews(int typeIndex, int excludedView) {
+    IntArrayList dirty = dirtyViews[typeIndex];
+    for (int index = dirty.size() - 1; index >= 0; index--) {
+      int view = dirty.getInt(index);
+      long sourceCount = views.working[views.getOffset(view) + ViewTable.ROW + RowLayout.SOURCE_COUNT];
+      if (view != excludedView && sourceCount <= MAX_LEAF_SOURCE_COUNT && !links.hasViewInputs(view)) {
+        dirty.fastUnorderedRemove(index);
+        graph.observer.onViewPublished(view, publishView(view));
+      }
+    }
   }
 
   /** Returns the indexes in {@link RowLayout} whose values changed, as a bit mask. */
@@ -280,7 +290,7 @@ final class ViewEvaluator {
 
   /** Derives the fields of the selected view, whose inputs are views or absent. */
   private void deriveFields() {
-    if (!suspended && cursor.getLayout().derivedMask() != 0) {
+    if (!keepsDerivedFields && cursor.getLayout().derivedMask() != 0) {
       int view = cursor.getView();
       DerivedRow row =
           new DerivedRow(this, view, views.working, views.getOffset(view), cursor.getLayout().masks());

@@ -68,7 +68,9 @@ public final class ViewTable {
   private long[][] parameters = new long[0][];
 
   private long[] copies = new long[0];
-  private int copiesLength;
+
+  /** The head of a list through the first values of the unused copies, which ends at the length. */
+  private int freeCopyOffset;
 
   ViewTable(ActorTypes types) {
     this.types = types;
@@ -209,21 +211,20 @@ public final class ViewTable {
     return parameter < parameters.length ? parameters[parameter][view] : NULL;
   }
 
-  /** Brings what an event touches of its source's view into the cache. */
-  void loadView(int view) {
-    loader.loadRow(working, view * stride, stride);
+  /** Brings what an event touches of each view into the cache; see {@link RowLoader}. */
+  void loadViews(int[] loadedViews, int count) {
+    for (int index = 0; index < count; index++) {
+      loader.loadRow(working, loadedViews[index] * stride, stride);
+    }
     for (long[] column : parameters) {
-      loader.loadRow(column, view, 1);
+      for (int index = 0; index < count; index++) {
+        loader.loadedSum += column[loadedViews[index]];
+      }
     }
   }
 
   boolean isDirty(int view) {
     return working[getOffset(view) + COPY] != 0;
-  }
-
-  /** Returns 1 or 0, without a branch, which would often be mispredicted. */
-  int countIfClean(int view) {
-    return (int) ((working[getOffset(view) + COPY] - 1) >>> (Long.SIZE - 1));
   }
 
   /** Returns the array that holds the published row, at {@link #getPublishedOffset}. */
@@ -238,22 +239,24 @@ public final class ViewTable {
   /** Makes a clean view dirty: its present row stays the published one. */
   void copyRow(int view) {
     int length = stride - extremeCapacity;
-    if (copiesLength + length > copies.length) {
-      copies = Arrays.copyOf(copies, 2 * copiesLength + length);
+    if (freeCopyOffset == copies.length) {
+      copies = Arrays.copyOf(copies, 2 * copies.length + length);
+      for (int offset = freeCopyOffset; offset < copies.length; offset += length) {
+        copies[offset] = offset + length;
+      }
     }
-    System.arraycopy(working, getOffset(view), copies, copiesLength, length);
-    working[getOffset(view) + COPY] = copiesLength + 1;
-    copiesLength += length;
+    int copyOffset = freeCopyOffset;
+    freeCopyOffset = (int) copies[copyOffset];
+    System.arraycopy(working, getOffset(view), copies, copyOffset, length);
+    working[getOffset(view) + COPY] = copyOffset + 1;
   }
 
-  /** Makes the working row the published one. */
+  /** Makes the working row of a dirty view the published one. */
   void markClean(int view) {
+    int copyOffset = getPublishedOffset(view);
+    copies[copyOffset] = freeCopyOffset;
+    freeCopyOffset = copyOffset;
     working[getOffset(view) + COPY] = 0;
-  }
-
-  /** Call this when no view is dirty. */
-  void clearCopies() {
-    copiesLength = 0;
   }
 
   /**

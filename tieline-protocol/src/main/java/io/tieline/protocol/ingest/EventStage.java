@@ -1,0 +1,68 @@
+package io.tieline.protocol.ingest;
+
+import io.tieline.api.ActorSchema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to {@link #CAPACITY} events of a batch, decoded into one array that stays in the first-level
+ * cache. Column {@code c} starts at {@code c * CAPACITY}, so a loop over events needs one register.
+ */
+public final class EventStage {
+  public static final int CAPACITY = 256;
+
+  // Offsets in the values.
+  public static final int HANDLES = EventColumns.HANDLE * CAPACITY;
+  public static final int GENERATIONS = EventColumns.GENERATION * CAPACITY;
+  public static final int SEQUENCES = EventColumns.SEQUENCE * CAPACITY;
+  public static final int TIMESTAMPS = EventColumns.TIMESTAMP * CAPACITY;
+  public static final int FIELDS = EventColumns.FIRST_FIELD * CAPACITY;
+
+  /** Valid for the decoded columns. A handle can be any value, negative ones included. */
+  public final long[] values = new long[FIELDS + ActorSchema.MAX_FIELD_COUNT * CAPACITY];
+
+  private EventBatchReader batch = new EventBatchReader();
+  private int @Nullable [] order;
+  private int start;
+  private int count;
+  private long decodedMask;
+
+  /**
+   * Selects the events from {@code newStart} on, without decoding them.
+   *
+   * @param newOrder the index in the batch of each event; null for the order of the batch
+   */
+  public void selectEvents(
+      EventBatchReader newBatch, int @Nullable [] newOrder, int newStart, int maxCount) {
+    batch = newBatch;
+    order = newOrder;
+    start = newStart;
+    count = Math.min(maxCount, batch.getCount() - start);
+    decodedMask = 0;
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  /** Returns where the event at {@code index} of the stage is in the batch. */
+  public int getBatchIndex(int index) {
+    return order == null ? start + index : order[start + index];
+  }
+
+  /** Decodes the columns between two offsets. A field that the batch lacks is absent. */
+  public void decodeColumns(int startOffset, int endOffset) {
+    for (int offset = startOffset; offset < endOffset; offset += CAPACITY) {
+      int column = offset / CAPACITY;
+      if ((decodedMask >>> column & 1) == 0) {
+        decodedMask |= 1L << column;
+        batch.decodeColumn(column, order, start, count, values, offset);
+      }
+    }
+  }
+
+  /** Returns a value of the column at {@code offset}, which is decoded if necessary. */
+  public long getValue(int offset, int index) {
+    decodeColumns(offset, offset + CAPACITY);
+    return values[offset + index];
+  }
+}
