@@ -23,6 +23,9 @@ public final class EventBatchReader {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
   private static final int CACHE_LINE_BYTES = 64;
 
+  /** Columns are loaded and sorted in parts of this many values. */
+  private static final int PART_VALUE_COUNT = 4096;
+
   /** Keeps the compiler from removing the loads of {@link #loadBatch}. */
   @SuppressWarnings("UnusedVariable")
   private int loadedSum;
@@ -36,6 +39,7 @@ public final class EventBatchReader {
   private int[] headers = new int[0];
   private int[] valueOffsets = new int[0];
   private long[] minimums = new long[0];
+  private int[] firstPlanes = new int[1];
 
   /**
    * Reads the headers of the batch from index 0 to the limit of {@code batchBytes}.
@@ -70,6 +74,7 @@ public final class EventBatchReader {
       headers = new int[columnCount];
       valueOffsets = new int[columnCount];
       minimums = new long[columnCount];
+      firstPlanes = new int[columnCount + 1];
     }
     for (int column = 0; column < columnCount; column++) {
       headers[column] = input.readByte();
@@ -78,6 +83,7 @@ public final class EventBatchReader {
       }
       minimums[column] = input.readSignedVarLong();
       valueOffsets[column] = input.skipBytes(count * getWidth(column));
+      firstPlanes[column + 1] = firstPlanes[column] + (getWidth(column) + Integer.BYTES - 1) / Integer.BYTES;
     }
   }
 
@@ -106,9 +112,9 @@ public final class EventBatchReader {
     }
   }
 
-  /** {@code order} has the index in the batch of each event; null keeps the order. */
+  /** {@code words} is the result of {@link #sortColumns}; null keeps the order of the batch. */
   void decodeColumn(
-      int column, int @Nullable [] order, int start, int valueCount, long[] values, int valueOffset) {
+      int column, int @Nullable [] words, int start, int valueCount, long[] values, int valueOffset) {
     int end = valueOffset + valueCount;
     if (column >= columnCount || getWidth(column) == 0) {
       boolean absent = column >= columnCount || hasAbsent(column);
@@ -116,7 +122,7 @@ public final class EventBatchReader {
       return;
     }
     // With a constant width, the compiler unrolls the loops and removes their range checks.
-    if (order != null) { gatherValues(column, order, start, valueCount, values, valueOffset); } else { switch (getWidth(column)) {
+    if (words != null) { widenWords(column, words, start, valueCount, values, valueOffset); } else { if (start % PART_VALUE_COUNT == 0) { loadBytes(valueOffsets[column] + start * getWidth(column), Math.min(PART_VALUE_COUNT, count - start) * getWidth(column)); } switch (getWidth(column)) {
       case 1 -> unpackValues(column, 1, start, valueCount, values, valueOffset);
       case 2 -> unpackValues(column, 2, start, valueCount, values, valueOffset);
       case 3 -> unpackValues(column, 3, start, valueCount, values, valueOffset);
@@ -149,23 +155,54 @@ public final class EventBatchReader {
     }
   }
 
-  private void gatherValues(
-      int column, int[] order, int start, int valueCount, long[] values, int valueOffset) {
-    ByteBuffer input = bytes;
-    int offset = valueOffsets[column];
-    int width = getWidth(column);
-    long minimum = minimums[column];
-    long mask = getMask(width);
-    for (int index = 0; index < valueCount; index++) {
-      values[valueOffset + index] =
-          minimum + (input.getLong(offset + order[start + index] * width) & mask);
+  /**
+   * Copies the columns to {@code words} in the order of the indexes in {@code order}, with one word
+   * per value of up to four bytes and two planes of words for wider ones. One column and the order
+   * fit in the second-level cache, which they would not beside the rows that the events change.
+   */
+  void sortColumns(int[] order, int[] words) {
+    for (int column = 0; column < columnCount; column++) {
+      loadBytes(valueOffsets[column], count * getWidth(column));
+      for (int plane = firstPlanes[column]; plane < firstPlanes[column + 1]; plane++) {
+        int offset = valueOffsets[column] + (plane - firstPlanes[column]) * Integer.BYTES;
+        for (int start = 0; start < count; start += PART_VALUE_COUNT) {
+          gatherWords(offset, getWidth(column), order, start, words, plane * count);
+        }
+      }
     }
   }
 
-  /** Reads from each cache line of the batch, so that the misses overlap. */
-  public void loadBatch() {
+  /** Returns the length that {@link #sortColumns} needs. */
+  int getWordCount() {
+    return firstPlanes[columnCount] * count;
+  }
+
+  private void gatherWords(
+      int offset, int width, int[] order, int start, int[] words, int wordOffset) {
+    ByteBuffer input = bytes;
+    for (int index = start, end = Math.min(count, start + PART_VALUE_COUNT); index < end; index++) {
+      words[wordOffset + index] = input.getInt(offset + order[index] * width);
+    }
+  }
+
+  private void widenWords(
+      int column, int[] words, int start, int valueCount, long[] values, int valueOffset) {
+    int wordOffset = firstPlanes[column] * count + start;
+    long minimum = minimums[column];
+    long mask = getMask(getWidth(column));
+    long lowMask = mask & getMask(Integer.BYTES);
+    for (int index = 0; index < valueCount; index++) {
+      values[valueOffset + index] = minimum + (words[wordOffset + index] & lowMask);
+    }
+    for (int index = 0; mask != lowMask && index < valueCount; index++) {
+      values[valueOffset + index] += (long) words[wordOffset + count + index] << Integer.SIZE & mask;
+    }
+  }
+
+  /** Reads from each cache line of a range, so that the misses overlap. */
+  private void loadBytes(int offset, int length) {
     int sum = 0;
-    for (int position = 0; position < bytes.limit(); position += CACHE_LINE_BYTES) {
+    for (int position = offset; position < offset + length; position += CACHE_LINE_BYTES) {
       sum += bytes.get(position);
     }
     loadedSum = sum;

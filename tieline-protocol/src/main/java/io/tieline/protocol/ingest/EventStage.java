@@ -22,19 +22,28 @@ public final class EventStage {
 
   private EventBatchReader batch = new EventBatchReader();
   private int @Nullable [] order;
+  private int[] sortedWords = new int[0];
   private int start;
   private int count;
   private long decodedMask;
 
-  /**
-   * Selects the events from {@code newStart} on, without decoding them.
-   *
-   * @param newOrder the index in the batch of each event; null for the order of the batch
-   */
-  public void selectEvents(
-      EventBatchReader newBatch, int @Nullable [] newOrder, int newStart, int maxCount) {
+  /** Starts a batch in its own order. */
+  public void openBatch(EventBatchReader newBatch) {
     batch = newBatch;
+    order = null;
+  }
+
+  /** {@code newOrder} has the index in the batch of each event, and must not change. */
+  public void sortBatch(int[] newOrder) {
     order = newOrder;
+    if (batch.getWordCount() > sortedWords.length) {
+      sortedWords = new int[batch.getWordCount() + batch.getWordCount() / 2];
+    }
+    batch.sortColumns(newOrder, sortedWords);
+  }
+
+  /** Selects the events from {@code newStart} on, without decoding them. */
+  public void selectEvents(int newStart, int maxCount) {
     start = newStart;
     count = Math.min(maxCount, batch.getCount() - start);
     decodedMask = 0;
@@ -55,7 +64,7 @@ public final class EventStage {
       int column = offset / CAPACITY;
       if ((decodedMask >>> column & 1) == 0) {
         decodedMask |= 1L << column;
-        batch.decodeColumn(column, order, start, count, values, offset);
+        batch.decodeColumn(column, order == null ? null : sortedWords, start, count, values, offset);
       }
     }
   }

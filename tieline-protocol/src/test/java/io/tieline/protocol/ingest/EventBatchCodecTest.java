@@ -136,7 +136,8 @@ class EventBatchCodecTest {
     byte[] results = new byte[events.getCount()];
     EventBatchReader batch = openBatch(events);
     EventStage stage = new EventStage();
-    stage.selectEvents(batch, null, 0, EventStage.CAPACITY);
+    stage.openBatch(batch);
+    stage.selectEvents(0, EventStage.CAPACITY);
     assertThat(validator.validateStage(stage, validator.findUnprovenColumns(batch), 1000, results)).isFalse();
     int invalid = EventResult.INVALID_FIELD.ordinal();
     assertThat(results)

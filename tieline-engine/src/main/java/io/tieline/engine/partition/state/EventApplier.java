@@ -135,18 +135,18 @@ public final class EventApplier {
     EventValidator validator = validators[batch.getTypeIndex()];
     long unprovenColumns = validator.findUnprovenColumns(batch);
     int fieldCount = graph.types.getEventFieldCount(batch.getTypeIndex());
-    batch.loadBatch();
-    int[] order = maySort && sorter.sortEvents(batch, buffers) ? buffers.order : null;
-    int stageCount = order == null ? UNSORTED_STAGE_EVENT_COUNT : EventStage.CAPACITY;
+    stage.openBatch(batch);
+    boolean sorted = maySort && sorter.sortEvents(batch, buffers);
+    int stageCount = sorted ? EventStage.CAPACITY : UNSORTED_STAGE_EVENT_COUNT;
     for (int start = 0; start < eventCount; start += stageCount) {
-      stage.selectEvents(batch, order, start, stageCount);
+      stage.selectEvents(start, stageCount);
       stage.decodeColumns(EventStage.HANDLES, EventStage.FIELDS + fieldCount * EventStage.CAPACITY);
       if (!validator.validateStage(
               stage, unprovenColumns, graph.getWallClockMs(), buffers.stageResults)
           || !implausibleEvents.isEmpty()) {
         refuseEvents(buffers, implausibleEvents);
       }
-      updater.applyStage(order != null && start + stageCount < eventCount);
+      updater.applyStage(sorted && start + stageCount < eventCount);
     }
   }
 

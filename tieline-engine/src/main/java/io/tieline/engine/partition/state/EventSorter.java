@@ -28,7 +28,7 @@ final class EventSorter {
   }
 
   /**
-   * Fills {@link ApplyBuffers#order}. Returns false if there are fewer events than views, where
+   * Sorts the batch that the stage has open. Returns false if there are fewer events than views, where
    * sorting costs more than it saves.
    */
   boolean sortEvents(EventBatchReader batch, ApplyBuffers buffers) {
@@ -42,7 +42,7 @@ final class EventSorter {
     Arrays.fill(keyOffsets, 0);
     graph.getSources().loader.loadAll(keysBySource);
     for (int start = 0; start < count; start += EventStage.CAPACITY) {
-      buffers.stage.selectEvents(batch, null, start, EventStage.CAPACITY);
+      buffers.stage.selectEvents(start, EventStage.CAPACITY);
       buffers.stage.decodeColumns(EventStage.HANDLES, EventStage.GENERATIONS);
       countKeys(buffers.stage.values, buffers.stage.getCount(), buffers.sortKeys, start);
     }
@@ -54,6 +54,7 @@ final class EventSorter {
     for (int start = 0; start < count; start += EventStage.CAPACITY) {
       placeEvents(buffers.sortKeys, start, Math.min(count, start + EventStage.CAPACITY), buffers.order);
     }
+    buffers.stage.sortBatch(buffers.order);
     return true;
   }
 

@@ -77,10 +77,11 @@ final class PlausibilityFilter {
     EventStage stage = buffers.stage;
     typeIndex = batch.getTypeIndex();
     int fieldCount = graph.types.getEventFieldCount(typeIndex);
+    stage.openBatch(batch);
     event.bindStage(stage, fieldCount);
     long unprovenColumns = validator.findUnprovenColumns(batch);
     for (int start = 0; start < batch.getCount(); start += EventStage.CAPACITY) {
-      stage.selectEvents(batch, null, start, EventStage.CAPACITY);
+      stage.selectEvents(start, EventStage.CAPACITY);
       stage.decodeColumns(EventStage.FIELDS, EventStage.FIELDS + fieldCount * EventStage.CAPACITY);
       // The entry has no time yet, so no timestamp counts as future.
       long wallClockMs = Long.MAX_VALUE - EventValidator.MAX_FUTURE_MS;
