@@ -266,8 +266,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
 
   /** Creates the state machine of a data partition's replica. */
   public StateMachine createStateMachine(Replica replica) {
-    Partition partition =
-        new Partition(this, loop, replica, new PartitionState(application, new EventColumns()));
+    Partition partition = new Partition(this, loop, replica, new PartitionState(application));
     partitions.put(replica.getGroupId(), partition);
     return partition;
   }

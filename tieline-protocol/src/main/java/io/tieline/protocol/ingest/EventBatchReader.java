@@ -83,7 +83,8 @@ public final class EventBatchReader {
       }
       minimums[column] = input.readSignedVarLong();
       valueOffsets[column] = input.skipBytes(count * getWidth(column));
-      firstPlanes[column + 1] = firstPlanes[column] + (getWidth(column) + Integer.BYTES - 1) / Integer.BYTES;
+      firstPlanes[column + 1] =
+          firstPlanes[column] + (getWidth(column) + Integer.BYTES - 1) / Integer.BYTES;
     }
   }
 
@@ -114,7 +115,12 @@ public final class EventBatchReader {
 
   /** {@code words} is the result of {@link #sortColumns}; null keeps the order of the batch. */
   void decodeColumn(
-      int column, int @Nullable [] words, int start, int valueCount, long[] values, int valueOffset) {
+      int column,
+      int @Nullable [] words,
+      int start,
+      int valueCount,
+      long[] values,
+      int valueOffset) {
     int end = valueOffset + valueCount;
     if (column >= columnCount || getWidth(column) == 0) {
       boolean absent = column >= columnCount || hasAbsent(column);
@@ -122,14 +128,21 @@ public final class EventBatchReader {
       return;
     }
     // With a constant width, the compiler unrolls the loops and removes their range checks.
-    if (words != null) { widenWords(column, words, start, valueCount, values, valueOffset); } else { if (start % PART_VALUE_COUNT == 0) { loadBytes(valueOffsets[column] + start * getWidth(column), Math.min(PART_VALUE_COUNT, count - start) * getWidth(column)); } switch (getWidth(column)) {
-      case 1 -> unpackValues(column, 1, start, valueCount, values, valueOffset);
-      case 2 -> unpackValues(column, 2, start, valueCount, values, valueOffset);
-      case 3 -> unpackValues(column, 3, start, valueCount, values, valueOffset);
-      case 4 -> unpackValues(column, 4, start, valueCount, values, valueOffset);
-      default ->
-          unpackValues(column, getWidth(column), start, valueCount, values, valueOffset);
-    }
+    if (words != null) {
+      widenWords(column, words, start, valueCount, values, valueOffset);
+    } else {
+      if (start % PART_VALUE_COUNT == 0) {
+        loadBytes(
+            valueOffsets[column] + start * getWidth(column),
+            Math.min(PART_VALUE_COUNT, count - start) * getWidth(column));
+      }
+      switch (getWidth(column)) {
+        case 1 -> unpackValues(column, 1, start, valueCount, values, valueOffset);
+        case 2 -> unpackValues(column, 2, start, valueCount, values, valueOffset);
+        case 3 -> unpackValues(column, 3, start, valueCount, values, valueOffset);
+        case 4 -> unpackValues(column, 4, start, valueCount, values, valueOffset);
+        default -> unpackValues(column, getWidth(column), start, valueCount, values, valueOffset);
+      }
     }
     if (hasAbsent(column)) {
       long absentValue = minimums[column] + getMask(getWidth(column));
@@ -140,18 +153,14 @@ public final class EventBatchReader {
   }
 
   private void unpackValues(
-      int column,
-      int width,
-      int start,
-      int valueCount,
-      long[] values,
-      int valueOffset) {
+      int column, int width, int start, int valueCount, long[] values, int valueOffset) {
     ByteBuffer input = bytes;
     int offset = valueOffsets[column];
     long minimum = minimums[column];
     long mask = getMask(width);
     for (int index = 0; index < valueCount; index++) {
-      values[valueOffset + index] = minimum + (input.getLong(offset + (start + index) * width) & mask);
+      values[valueOffset + index] =
+          minimum + (input.getLong(offset + (start + index) * width) & mask);
     }
   }
 
@@ -195,7 +204,8 @@ public final class EventBatchReader {
       values[valueOffset + index] = minimum + (words[wordOffset + index] & lowMask);
     }
     for (int index = 0; mask != lowMask && index < valueCount; index++) {
-      values[valueOffset + index] += (long) words[wordOffset + count + index] << Integer.SIZE & mask;
+      values[valueOffset + index] +=
+          (long) words[wordOffset + count + index] << Integer.SIZE & mask;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tieline.protocol.ingest;
 
-import io.tieline.api.ActorSchema;
 import java.util.Arrays;
 
 /**
@@ -31,20 +30,6 @@ public final class EventColumns {
       columns = new long[Math.max(columns.length, getColumnCount())][capacity];
     }
     return this;
-  }
-
-  /**
-   * Appends absent fields up to {@code minimumFieldCount}, for events that follow an earlier
-   * schema.
-   */
-  public void padFields(int minimumFieldCount) {
-    for (; fieldCount < minimumFieldCount; fieldCount++) {
-      if (getColumnCount() == columns.length) {
-        columns = Arrays.copyOf(columns, columns.length + 1);
-        columns[getColumnCount()] = new long[capacity];
-      }
-      Arrays.fill(columns[getColumnCount()], 0, count, ActorSchema.NULL);
-    }
   }
 
   /** Appends an event whose application fields start at {@code fields[fieldOffset]}. */

@@ -64,7 +64,8 @@ public final class EventStage {
       int column = offset / CAPACITY;
       if ((decodedMask >>> column & 1) == 0) {
         decodedMask |= 1L << column;
-        batch.decodeColumn(column, order == null ? null : sortedWords, start, count, values, offset);
+        batch.decodeColumn(
+            column, order == null ? null : sortedWords, start, count, values, offset);
       }
     }
   }

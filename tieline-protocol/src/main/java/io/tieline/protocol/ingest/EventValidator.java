@@ -23,8 +23,6 @@ public final class EventValidator {
   /** A field that a later schema appends. Its range is empty, so it must be absent. */
   private static final EventField UNKNOWN_FIELD = new EventField("", false, 1, 0);
 
-  private static final long MISSING_FIELDS = -1;
-
   private final List<EventField> fields;
 
   public EventValidator(EventSchema schema) {
@@ -36,10 +34,11 @@ public final class EventValidator {
    * change, as a bit mask.
    */
   public long findUnprovenColumns(EventBatchReader batch) {
-    if (batch.getFieldCount() < fields.size()) {
-      return MISSING_FIELDS;
-    }
     long mask = 0;
+    // A batch of an earlier schema lacks fields, which are then absent.
+    for (int field = batch.getFieldCount(); field < fields.size(); field++) {
+      mask |= fields.get(field).required() ? 1L << (EventColumns.FIRST_FIELD + field) : 0;
+    }
     for (int column = EventColumns.GENERATION;
         column < EventColumns.FIRST_FIELD + batch.getFieldCount();
         column++) {
@@ -60,10 +59,6 @@ public final class EventValidator {
   public boolean validateStage(
       EventStage stage, long unprovenColumns, long wallClockMs, byte[] results) {
     int count = stage.getCount();
-    if (unprovenColumns == MISSING_FIELDS) {
-      Arrays.fill(results, 0, count, (byte) EventResult.INVALID_FIELD.ordinal());
-      return count == 0;
-    }
     Arrays.fill(results, 0, count, (byte) EventResult.SAVED.ordinal());
     boolean valid =
         (unprovenColumns >>> EventColumns.SEQUENCE & 1) == 0
@@ -73,7 +68,9 @@ public final class EventValidator {
       int offset = column * EventStage.CAPACITY;
       stage.decodeColumns(offset, offset + EventStage.CAPACITY);
       valid &= validateColumn(getField(column), stage.values, offset, count, results);
-      for (int index = offset; column == EventColumns.GENERATION && index < offset + count; index++) {
+      for (int index = offset;
+          column == EventColumns.GENERATION && index < offset + count;
+          index++) {
         stage.values[index] = Math.max(0, stage.values[index]);
       }
     }

@@ -110,7 +110,10 @@ class EventBatchCodecTest {
       if (validator.findUnprovenColumns(openBatch(events)) == 0) {
         acceptedCount++;
         for (int index = 0; index < 2; index++) {
-          assertThat(validator.findViolation(0, events.getSequences()[index], 0, events.getField(0), index)).isNull();
+          assertThat(
+                  validator.findViolation(
+                      0, events.getSequences()[index], 0, events.getField(0), index))
+              .isNull();
         }
       }
     }
@@ -138,7 +141,8 @@ class EventBatchCodecTest {
     EventStage stage = new EventStage();
     stage.openBatch(batch);
     stage.selectEvents(0, EventStage.CAPACITY);
-    assertThat(validator.validateStage(stage, validator.findUnprovenColumns(batch), 1000, results)).isFalse();
+    assertThat(validator.validateStage(stage, validator.findUnprovenColumns(batch), 1000, results))
+        .isFalse();
     int invalid = EventResult.INVALID_FIELD.ordinal();
     assertThat(results)
         .containsExactly(

@@ -156,10 +156,6 @@ final class ScriptedPartition {
     return true;
   }
 
-  long countLogBytes() {
-    return log.stream().mapToLong(command -> command.length).sum();
-  }
-
   private void runRound() {
     roundTimer.scheduleBy(loop.getNowNs() + ROUND_PERIOD_NS);
     List<Runnable> tasks = List.copyOf(leader.replica().roundTasks);

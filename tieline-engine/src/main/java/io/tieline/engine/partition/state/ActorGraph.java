@@ -48,16 +48,9 @@ public final class ActorGraph {
   private long timeMs;
   private long wallClockMs;
 
-  private ActorGraph(
-      Application application, ClusterSettings settings, long index) {
+  private ActorGraph(Application application, ClusterSettings settings, long index) {
     ActorTypes types = new ActorTypes(application, settings);
-    this(
-        settings,
-        types,
-        new SourceTable(types),
-        new FeedTable(),
-        new ViewTable(types),
-        index);
+    this(settings, types, new SourceTable(types), new FeedTable(), new ViewTable(types), index);
   }
 
   private ActorGraph(
@@ -82,12 +75,8 @@ public final class ActorGraph {
 
   /** Builds the graph that {@link DefinitionCodec} describes, at the log index {@code index}. */
   static ActorGraph create(
-      Application application,
-      WireReader definition,
-      long topologyVersion,
-      long index) {
-    ActorGraph graph =
-        new ActorGraph(application, MapCodec.readSettings(definition), index);
+      Application application, WireReader definition, long topologyVersion, long index) {
+    ActorGraph graph = new ActorGraph(application, MapCodec.readSettings(definition), index);
     graph.topologyVersion = topologyVersion;
     DefinitionCodec.readActors(definition, graph, index);
     for (int view = 0; view < graph.views.getCount(); view++) {

@@ -1,22 +1,19 @@
 package io.tieline.engine.partition.state;
 
-
 import io.tieline.api.EventSchema;
 import io.tieline.engine.partition.state.FeedTable.Feed;
 import io.tieline.protocol.ingest.EventBatchReader;
-import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.EventStage;
 import io.tieline.protocol.ingest.EventValidator;
 import io.tieline.runtime.wire.WireReader;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.tieline.protocol.ingest.EventStage;
 
 /**
- * Applies batches of events, as they were logged. A batch goes in stages through short loops: decode,
- * validate, and {@link SourceUpdater}.
+ * Applies batches of events, as they were logged. A batch goes in stages through short loops:
+ * decode, validate, and {@link SourceUpdater}.
  */
 public final class EventApplier {
   /** The ordinal of {@link EventResult#SAVED}. */
@@ -51,7 +48,10 @@ public final class EventApplier {
     }
   }
 
-  /** Returns an {@link EventResult} ordinal per event of the last batch; null if all were saved. It is valid until this thread applies a batch of any partition. */
+  /**
+   * Returns an {@link EventResult} ordinal per event of the last batch; null if all were saved. It
+   * is valid until this thread applies a batch of any partition.
+   */
   public byte @Nullable [] getResults() {
     return results;
   }

@@ -6,9 +6,9 @@ import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Computes an order by view for a large batch, so that the rows are read as one stream and each view
- * is visited once. The order is stable: a view sees the events of its sources in the order of their
- * arrival, on which derived fields depend. Every replica computes the same order.
+ * Computes an order by view for a large batch, so that the rows are read as one stream and each
+ * view is visited once. The order is stable: a view sees the events of its sources in the order of
+ * their arrival, on which derived fields depend. Every replica computes the same order.
  */
 final class EventSorter {
   private final ActorGraph graph;
@@ -28,8 +28,8 @@ final class EventSorter {
   }
 
   /**
-   * Sorts the batch that the stage has open. Returns false if there are fewer events than views, where
-   * sorting costs more than it saves.
+   * Sorts the batch that the stage has open. Returns false if there are fewer events than views,
+   * where sorting costs more than it saves.
    */
   boolean sortEvents(EventBatchReader batch, ApplyBuffers buffers) {
     if (keyOffsets.length == 0) {
@@ -52,7 +52,8 @@ final class EventSorter {
       offset += keyCount;
     }
     for (int start = 0; start < count; start += EventStage.CAPACITY) {
-      placeEvents(buffers.sortKeys, start, Math.min(count, start + EventStage.CAPACITY), buffers.order);
+      placeEvents(
+          buffers.sortKeys, start, Math.min(count, start + EventStage.CAPACITY), buffers.order);
     }
     buffers.stage.sortBatch(buffers.order);
     return true;

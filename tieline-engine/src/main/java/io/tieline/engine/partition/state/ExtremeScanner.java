@@ -78,7 +78,8 @@ final class ExtremeScanner {
         layout
             .type()
             .addInput(
-                source, new ExtremeAccumulator(views.working, views.getOffset(view), layout.masks()));
+                source,
+                new ExtremeAccumulator(views.working, views.getOffset(view), layout.masks()));
         handle++;
       }
     }

@@ -8,9 +8,8 @@ import io.tieline.api.MutableRow;
 import io.tieline.api.Row;
 import io.tieline.api.SourceType;
 import io.tieline.engine.partition.state.ViewAccumulator.Masks;
-import io.tieline.protocol.ingest.EventColumns;
-import java.util.Objects;
 import io.tieline.protocol.ingest.EventStage;
+import java.util.Objects;
 
 /**
  * Immutable arguments for one call of the application. Once that is inlined they are not allocated,

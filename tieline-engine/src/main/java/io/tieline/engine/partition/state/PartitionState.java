@@ -188,8 +188,7 @@ public final class PartitionState {
       chunks.put(chunkIndex, input.readRaw(input.getRemaining()));
     } else {
       WireReader definition = joinChunks(definitionChecksum, input.readVarInt());
-      ActorGraph defined =
-          ActorGraph.create(application, definition, topologyVersion, index);
+      ActorGraph defined = ActorGraph.create(application, definition, topologyVersion, index);
       change.readSiteLinks(definition);
       graph = defined;
       definingVersion = input.hasRemaining() ? input.readString() : "";

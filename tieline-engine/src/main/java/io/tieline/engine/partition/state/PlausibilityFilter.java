@@ -4,15 +4,13 @@ import io.tieline.api.ActorSchema;
 import io.tieline.api.MutableRow;
 import io.tieline.api.Row;
 import io.tieline.api.SourceType;
-import io.tieline.protocol.ingest.EventColumns;
-import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.EventBatchReader;
+import io.tieline.protocol.ingest.EventStage;
+import io.tieline.protocol.ingest.EventValidator;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import io.tieline.protocol.ingest.EventStage;
-import io.tieline.protocol.ingest.EventBatchReader;
-import io.tieline.protocol.ingest.EventValidator;
-import java.util.BitSet;
 
 /**
  * Finds the events that fail {@link SourceType#isPlausible}. A source's row is read only if the

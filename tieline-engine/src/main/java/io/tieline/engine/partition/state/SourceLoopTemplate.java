@@ -1,10 +1,7 @@
 package io.tieline.engine.partition.state;
 
-import static io.tieline.engine.partition.state.SourceTable.ACTIVITY;
 import static io.tieline.engine.partition.state.SourceTable.METADATA;
-import static io.tieline.engine.partition.state.SourceTable.SEQUENCE_STATE;
 
-import io.tieline.api.ActorSchema;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
 import io.tieline.engine.partition.state.Flyweights.DerivedRow;
@@ -12,18 +9,16 @@ import io.tieline.engine.partition.state.Flyweights.ExtremeAccumulator;
 import io.tieline.engine.partition.state.Flyweights.LiveSource;
 import io.tieline.engine.partition.state.Flyweights.Parameters;
 import io.tieline.engine.partition.state.Flyweights.StagedEvent;
-import io.tieline.engine.sequence.SequenceTracker;
-import io.tieline.protocol.ingest.EventColumns;
+import io.tieline.protocol.ingest.EventStage;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandles;
-import io.tieline.protocol.ingest.EventStage;
 
 /**
  * The code that {@link SourceLoops} copies for each shape. It is never loaded under its own name,
  * so it must have no nested class and no lambda.
  *
- * <p>The compiler moves no load out of a loop that contains a call, however rare. Anything rare must
- * therefore end the loop.
+ * <p>The compiler moves no load out of a loop that contains a call, however rare. Anything rare
+ * must therefore end the loop.
  */
 final class SourceLoopTemplate extends SourceLoops {
   private static final Shape SHAPE = readShape();

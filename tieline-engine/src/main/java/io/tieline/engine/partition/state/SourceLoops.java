@@ -2,7 +2,6 @@ package io.tieline.engine.partition.state;
 
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
-import io.tieline.protocol.ingest.EventColumns;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
@@ -13,8 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * The loops that call the application for each reading. Stateless.
  *
- * <p>Each {@link Shape} gets its own copy of {@link SourceLoopTemplate} as a hidden class. There its
- * strides and masks are constants, and each call site sees one receiver class, so the compiler
+ * <p>Each {@link Shape} gets its own copy of {@link SourceLoopTemplate} as a hidden class. There
+ * its strides and masks are constants, and each call site sees one receiver class, so the compiler
  * inlines the application and removes the flyweights and their checks. Partitions share the copies.
  */
 abstract class SourceLoops {

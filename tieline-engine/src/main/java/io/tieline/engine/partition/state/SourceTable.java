@@ -6,7 +6,6 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.IntArrayList;
 
 /**
  * The sources of a partition, by handle. Everything that the next event in order touches is in one

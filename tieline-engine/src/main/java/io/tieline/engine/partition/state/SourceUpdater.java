@@ -1,24 +1,23 @@
 package io.tieline.engine.partition.state;
 
+import static io.tieline.engine.partition.state.SourceTable.METADATA;
 import static io.tieline.engine.partition.state.SourceTable.STATUS_MASK;
 
-import io.tieline.api.SourceType;
-import io.tieline.engine.sequence.SequenceOutcome;
-import io.tieline.protocol.ingest.EventColumns;
-import io.tieline.protocol.ingest.EventResult;
-import io.tieline.api.ViewType;
-import io.tieline.protocol.ingest.EventStage;
 import io.tieline.api.ActorSchema;
+import io.tieline.api.SourceType;
+import io.tieline.api.ViewType;
+import io.tieline.engine.sequence.SequenceOutcome;
 import io.tieline.engine.sequence.SequenceTracker;
-import static io.tieline.engine.partition.state.SourceTable.METADATA;
+import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.EventStage;
 
 /**
  * Folds the events of a stage into their sources' rows and views, in order.
  *
  * <p>It first loads the rows and views, so that the cache misses overlap. The common event is the
  * next in its source's sequence, has the usual delay, and changes no status. Runs of those pass
- * through two loops without a call: the engine's, and then the application's in {@link SourceLoops}.
- * One loop for both would run out of registers.
+ * through two loops without a call: the engine's, and then the application's in {@link
+ * SourceLoops}. One loop for both would run out of registers.
  */
 final class SourceUpdater {
   /** Up to this many rows per event, a stream of all rows is faster than loading single ones. */

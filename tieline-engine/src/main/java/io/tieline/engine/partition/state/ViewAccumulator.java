@@ -8,8 +8,9 @@ import io.tieline.api.ActorSchema;
 import java.util.Objects;
 
 /**
- * Adds contributions to the view's row at {@code offset} of {@code rows}, or retracts them if {@code
- * sign} is -1. Create one for each call of the application; the compiler removes the allocation.
+ * Adds contributions to the view's row at {@code offset} of {@code rows}, or retracts them if
+ * {@code sign} is -1. Create one for each call of the application; the compiler removes the
+ * allocation.
  *
  * <p>An extreme is stored with its multiplicity: the number of contributions that equal it. When
  * the last of them is retracted, the value remains as a bound that every contribution lies beyond.

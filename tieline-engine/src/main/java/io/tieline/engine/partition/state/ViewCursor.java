@@ -4,12 +4,10 @@ import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.engine.partition.state.ViewTable.FIRST_FIELD;
 
 import io.tieline.api.Accumulator;
-import io.tieline.api.ActorSchema;
 import io.tieline.api.Row;
 import io.tieline.api.ViewType;
 import io.tieline.protocol.link.RowLayout;
 import java.util.Arrays;
-import java.util.Objects;
 
 /** A flyweight that adds or retracts contributions in the working row of one view. */
 final class ViewCursor implements Accumulator {

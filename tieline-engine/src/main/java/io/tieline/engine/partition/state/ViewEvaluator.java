@@ -3,15 +3,12 @@ package io.tieline.engine.partition.state;
 import static io.tieline.engine.partition.state.ViewCursor.ADD;
 import static io.tieline.engine.partition.state.ViewCursor.RETRACT;
 
-import io.tieline.api.Accumulator;
-import io.tieline.api.MutableRow;
-import io.tieline.api.Row;
 import io.tieline.api.ViewType;
+import io.tieline.engine.partition.state.Flyweights.DerivedRow;
+import io.tieline.engine.partition.state.Flyweights.ExtremeAccumulator;
+import io.tieline.engine.partition.state.Flyweights.Parameters;
 import io.tieline.protocol.link.RowLayout;
 import org.agrona.collections.IntArrayList;
-import io.tieline.engine.partition.state.Flyweights.DerivedRow;
-import io.tieline.engine.partition.state.Flyweights.Parameters;
-import io.tieline.engine.partition.state.Flyweights.ExtremeAccumulator;
 
 /**
  * Keeps the views equal to the aggregate of their inputs.
@@ -119,9 +116,7 @@ final class ViewEvaluator {
     cursor.moveTo(view);
   }
 
-  /**
-   * Retracts a source from the selected view. Change the source, then call {@link #addSource}.
-   */
+  /** Retracts a source from the selected view. Change the source, then call {@link #addSource}. */
   void retractSource(SourceCursor source) {
     cursor.getType().addInput(source, cursor.startSource(RETRACT, source));
   }
@@ -215,8 +210,11 @@ final class ViewEvaluator {
     IntArrayList dirty = dirtyViews[typeIndex];
     for (int index = dirty.size() - 1; index >= 0; index--) {
       int view = dirty.getInt(index);
-      long sourceCount = views.working[views.getOffset(view) + ViewTable.ROW + RowLayout.SOURCE_COUNT];
-      if (view != excludedView && sourceCount <= MAX_LEAF_SOURCE_COUNT && !links.hasViewInputs(view)) {
+      long sourceCount =
+          views.working[views.getOffset(view) + ViewTable.ROW + RowLayout.SOURCE_COUNT];
+      if (view != excludedView
+          && sourceCount <= MAX_LEAF_SOURCE_COUNT
+          && !links.hasViewInputs(view)) {
         dirty.fastUnorderedRemove(index);
         graph.observer.onViewPublished(view, publishView(view));
       }
@@ -264,7 +262,12 @@ final class ViewEvaluator {
       scannedInput.moveToPublishedRow(inputs.getInt(index));
       cursor.addInheritedFields(scannedInput, layout.extremeMask());
       if (!allInherited) {
-        layout.type().addInput(scannedInput, new ExtremeAccumulator(views.working, views.getOffset(cursor.getView()), layout.masks()));
+        layout
+            .type()
+            .addInput(
+                scannedInput,
+                new ExtremeAccumulator(
+                    views.working, views.getOffset(cursor.getView()), layout.masks()));
       }
     }
   }
@@ -293,7 +296,8 @@ final class ViewEvaluator {
     if (!keepsDerivedFields && cursor.getLayout().derivedMask() != 0) {
       int view = cursor.getView();
       DerivedRow row =
-          new DerivedRow(this, view, views.working, views.getOffset(view), cursor.getLayout().masks());
+          new DerivedRow(
+              this, view, views.working, views.getOffset(view), cursor.getLayout().masks());
       cursor.getType().deriveFields(row, new Parameters(views, view), graph.getWallClockMs());
     }
   }
