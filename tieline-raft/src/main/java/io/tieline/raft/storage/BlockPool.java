@@ -42,7 +42,7 @@ final class BlockPool {
   BlockPool(EventLoop loop, Disk disk) {
     this.loop = loop;
     this.disk = disk;
-    blockBytes = disk.getSegmentBytes() / BLOCKS_PER_SEGMENT;
+    blockBytes = alignLength(disk.getSegmentBytes() / BLOCKS_PER_SEGMENT);
     maintenanceTimer = loop.createTimer(this::runMaintenance);
   }
 
