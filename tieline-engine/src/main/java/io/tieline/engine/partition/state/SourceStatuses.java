@@ -82,6 +82,7 @@ final class SourceStatuses {
     }
     int oldFeedId = SourceTable.extractFeedId(oldMetadata);
     int feedId = SourceTable.extractFeedId(metadata);
+    graph.evaluator.hasFeedChanges |= ((metadata ^ oldMetadata) & (FEED_MASK | FEED_LOST)) != 0;
     if (feedId != oldFeedId) {
       graph.getFeeds().moveSource(handle, oldFeedId, feedId);
       graph.observer.onFeedChanged(view, oldFeedId, feedId);

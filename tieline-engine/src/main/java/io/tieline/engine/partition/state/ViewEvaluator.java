@@ -37,6 +37,9 @@ final class ViewEvaluator {
   /** By type index, which is a topological order. */
   private final IntArrayList[] dirtyViews;
 
+  /** Whether a row could need another proof, which it gets only in {@link #publishViews}. */
+  boolean hasFeedChanges;
+
   private LinkIndex links;
   private boolean publishesEachEntry;
   private boolean keepsDerivedFields;
@@ -199,6 +202,7 @@ final class ViewEvaluator {
       }
       dirty.clear();
     }
+    hasFeedChanges = false;
     graph.getCombiners().notifyListeners();
   }
 
@@ -208,7 +212,7 @@ final class ViewEvaluator {
    */
   void publishLeafViews(int typeIndex, int excludedView) {
     IntArrayList dirty = dirtyViews[typeIndex];
-    for (int index = dirty.size() - 1; index >= 0; index--) {
+    for (int index = dirty.size() - 1; index >= 0 && !hasFeedChanges; index--) {
       int view = dirty.getInt(index);
       long sourceCount =
           views.working[views.getOffset(view) + ViewTable.ROW + RowLayout.SOURCE_COUNT];
