@@ -32,7 +32,15 @@ final class CreditWindow {
   /** Without an answer for this long nothing is sent, so a one-way cut becomes silence. */
   private static final long MAX_UNANSWERED_NS = 2_000_000_000L;
 
-  private record Request(long id, long endBytes, long inFlightBytes, long sentNs) {}
+  /** A round trip this far above the base has probably waited for a retransmission. */
+private static final long STALL_DELAY_NS = 150_000_000L;
+
+private static final long STALL_MEMORY_NS = 15_000_000_000L;
+
+/** On a shorter path, a stall is far more often a pause than a loss. */
+private static final long MIN_REMOTE_ROUND_TRIP_NS = 10_000_000L;
+
+private record Request(long id, long endBytes, long inFlightBytes, long sentNs) {}
 
   private final PublisherLimits limits;
   private final ArrayDeque<Request> requests = new ArrayDeque<>(4);
@@ -61,6 +69,9 @@ final class CreditWindow {
   private boolean probing;
   private int congestedIntervalsAtMinimum;
 
+private long lastStallNs = Long.MIN_VALUE;
+private long lossyUntilNs = Long.MIN_VALUE;
+
   CreditWindow(PublisherLimits limits) {
     this.limits = limits;
   }
@@ -83,7 +94,12 @@ final class CreditWindow {
     return getUnansweredNs(nowNs) > roundTripNs + BURST_ALLOWANCE_NS;
   }
 
-  int getFrameLimitBytes() {
+  /** Returns whether the connection has stalled repeatedly, and recently. */
+boolean isLossy(long nowNs) {
+return nowNs < lossyUntilNs;
+}
+
+int getFrameLimitBytes() {
     return (int) Math.min(windowBytes / 4, 32 << 10);
   }
 
@@ -120,7 +136,11 @@ final class CreditWindow {
         && answered.inFlightBytes() * 3 <= plateauInFlightBytes) {
       adoptLongerPath(roundTripNs);
     }
-    boolean inBurst = nowNs - lastAnswerNs < BURST_GAP_NS;
+    if (roundTripNs > baseRoundTripNs + STALL_DELAY_NS && answered.sentNs() > lastStallNs && baseRoundTripNs >= MIN_REMOTE_ROUND_TRIP_NS) {
+lossyUntilNs = nowNs < lastStallNs + STALL_MEMORY_NS ? nowNs + STALL_MEMORY_NS : lossyUntilNs;
+lastStallNs = nowNs;
+}
+boolean inBurst = nowNs - lastAnswerNs < BURST_GAP_NS;
     lastAnswerNs = nowNs;
     burstBalance += inBurst ? 1 : -1;
     if (roundTripNs < getQueuelessRoundTripNs(inBurst) + GROW_BELOW_DELAY_NS

@@ -12,17 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fills a table from the partition that this node owns, one whole sweep per callback.
  *
- * <p>Rows that depend on this partition alone are swept once per interval, which reduces the rows
- * and frames of every later hop. Rows with remote inputs are swept after each commit, so a change
- * is delayed only once on its path. Each class has its own proof groups, which only the sweeps of
- * that class renew.
+ * <p>A sweep follows each commit that changes a linked row. Proofs alone wait briefly for such a commit.
  */
 final class OwnerUpstream implements Upstream, RowTable.Listener {
-  /** See journal/row-path.md for the CPU and lag at other intervals. */
-  private static final int FIRST_HOP_INTERVAL_NS = 30_000_000;
-
-  private static final long FIRST_HOP_COMMIT_WAIT_NS = 10_000_000L;
-  private static final long LATER_HOP_COMMIT_WAIT_NS = 20_000_000L;
+  /** The time after a sweep until proofs are renewed without a changed row. */
+private static final long PROOF_DELAY_NS = 20_000_000L;
 
   /** How many rows are read before the first is compared, so that their cache misses overlap. */
   private static final int BATCH_ROW_COUNT = 32;
@@ -45,23 +39,18 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     }
   }
 
-  /** The rows that are swept together, and their groups by the owner's number. */
-  private record RowClass(SweepSchedule schedule, Map<Integer, OwnerGroup> groups) {
-    RowClass(long intervalNs, long commitWaitNs) {
-      this(new SweepSchedule(intervalNs, commitWaitNs), new HashMap<>());
-    }
-  }
+  
 
   final RowTable ownedTable;
 
   private final EventLoop loop;
   private final CopyTable table;
   private final Timer sweepTimer;
-  private final RowClass firstHop;
-  private final RowClass laterHop = new RowClass(0, LATER_HOP_COMMIT_WAIT_NS);
-  private final RowClass[] classes;
+  
+/** By the owner's number. */
+private final Map<Integer, OwnerGroup> groups = new HashMap<>();
 
-  /** The slots to copy now. A new one does not wait for the sweep of its class. */
+/** The slots that the next sweep copies. */
   private final BitSet dueSlots = new BitSet();
 
   private final int[] batchSlots = new int[BATCH_ROW_COUNT];
@@ -70,7 +59,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   // By the owner's slot.
   private final BitSet acquiredSlots = new BitSet();
-  private final BitSet laterHopSlots = new BitSet();
+  
 
   /** The slots whose copy may be of another history than {@link #historyId}. */
   private final BitSet uncheckedSlots = new BitSet();
@@ -84,16 +73,13 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   private long sweepNumber;
   private long historyId;
+private long nextProofNs;
 
   OwnerUpstream(EventLoop loop, RowTable ownedTable, CopyTable table) {
     this.loop = loop;
     this.ownedTable = ownedTable;
     this.table = table;
-    firstHop =
-        new RowClass(
-            loop.varyConstant(FIRST_HOP_INTERVAL_NS, 5_000_000, 60_000_000),
-            FIRST_HOP_COMMIT_WAIT_NS);
-    classes = new RowClass[] {laterHop, firstHop};
+    
     sweepTimer = loop.createTimer(this::runSweep);
     ownedTable.addListener(this);
     table.listCopies().forEach(this::addCopy);
@@ -112,7 +98,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     copy.upstreamId = slot;
     table.setRefused(copy, false);
     acquiredSlots.set(slot);
-    laterHopSlots.set(slot, ownedTable.hasRemoteInputs(slot));
+    
     dueSlots.set(slot);
     uncheckedSlots.set(slot);
     onUpdate();
@@ -140,22 +126,15 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   @Override
   public void onValuesChanged(int slot, long changedMask) {
-    if (slot < changedMasks.length) {
-      changedMasks[slot] |= changedMask;
-    }
-    getRowClass(slot).schedule().markChanged(slot);
-  }
-
-  private RowClass getRowClass(int slot) {
-    return laterHopSlots.get(slot) ? laterHop : firstHop;
-  }
+    if (acquiredSlots.get(slot)) {
+changedMasks[slot] |= changedMask;
+dueSlots.set(slot);
+}
+}
 
   @Override
   public void onUpdate() {
-    for (RowClass rowClass : classes) {
-      rowClass.schedule().requestSweep();
-    }
-    sweepTimer.scheduleBy(0);
+    sweepTimer.scheduleBy(dueSlots.isEmpty() ? nextProofNs : 0);
   }
 
   private void runSweep() {
@@ -165,22 +144,15 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
       uncheckedSlots.or(acquiredSlots);
       dueSlots.or(acquiredSlots);
     }
-    copyRows(dueSlots);
-    for (RowClass rowClass : classes) {
-      SweepSchedule schedule = rowClass.schedule();
-      if (schedule.tryStartSweep(loop.getNowNs())) {
-        // The rows come first: a copy that leaves a group must not get that group's next proof.
-        copyRows(schedule.changedSlots);
-        renewProofs(rowClass);
-      } else if (!rowClass.groups().isEmpty() || !schedule.changedSlots.isEmpty()) {
-        sweepTimer.scheduleBy(schedule.getDeadlineNs());
-      }
-    }
-    table.commitChanges();
+    // The rows come first: a copy that leaves a group must not get that group's next proof.
+copyRows(dueSlots);
+renewProofs();
+nextProofNs = loop.getNowNs() + PROOF_DELAY_NS;
+table.commitChanges();
   }
 
-  private void renewProofs(RowClass rowClass) {
-    for (Iterator<OwnerGroup> iterator = rowClass.groups().values().iterator();
+  private void renewProofs() {
+    for (Iterator<OwnerGroup> iterator = groups.values().iterator();
         iterator.hasNext(); ) {
       OwnerGroup group = iterator.next();
       if (group.memberCount == 0) {
@@ -262,8 +234,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   private void joinGroup(int slot, int number) {
     OwnerGroup group =
-        getRowClass(slot)
-            .groups()
+        groups
             .computeIfAbsent(number, key -> new OwnerGroup(key, ownedTable.getProof(key)));
     setGroup(slot, group);
     if (readProof(group).hasOlderTime(group.source.proof)) {

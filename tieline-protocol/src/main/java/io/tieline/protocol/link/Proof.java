@@ -68,7 +68,10 @@ public record Proof(
    * is older than any other, and so is an unknown estimate.
    */
   public Proof combineWith(Proof other) {
-    boolean otherHasOlderEstimate =
+    if (hasFeedTime() && !other.hasOlderTime(this) && (hasFeeds || !other.hasFeeds)) {
+return this;
+}
+boolean otherHasOlderEstimate =
         !other.hasFeedTime()
             && (hasFeedTime() || other.estimatedWallClockMs < estimatedWallClockMs);
     boolean otherIsOlder = other.timeNs < timeNs || (!other.hasTime() && otherHasOlderEstimate);

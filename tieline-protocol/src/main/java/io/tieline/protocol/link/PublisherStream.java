@@ -36,7 +36,9 @@ final class PublisherStream {
     }
   }
 
-  final StreamKind kind;
+  private static final int MAX_PROOFS_PER_ROW = 4;
+
+final StreamKind kind;
 
   /** Whether the publisher has the stream in its queue. */
   boolean scheduled;
@@ -155,11 +157,11 @@ final class PublisherStream {
     long intervalNs =
         kind == StreamKind.BACKGROUND
             ? StreamKind.BACKGROUND_INTERVAL_NS
-            : publisher.sweepIntervalNs;
+            : publisher.getSweepIntervalNs();
     // Aligned sweeps send every subscriber the same versions, so they share the base of deltas.
     nextSweepNs = intervalNs == 0 ? 0 : (publisher.loop.getNowNs() / intervalNs + 1) * intervalNs;
-    // Proofs travel with every sweep that has at least as many rows as groups.
-    if (isCaptureDue() || (proofsChanged && groups.size() <= sweepLinkCount)) {
+    // Proofs travel with every sweep of rows, unless they would far outnumber them.
+    if (isCaptureDue() || (proofsChanged && groups.size() <= MAX_PROOFS_PER_ROW * sweepLinkCount)) {
       proofsChanged = false;
       nextCaptureNs = publisher.loop.getNowNs() + publisher.limits.proofIntervalNs();
       for (SentGroup group : groups.values()) {

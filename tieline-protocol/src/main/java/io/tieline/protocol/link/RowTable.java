@@ -58,10 +58,7 @@ public interface RowTable {
 
   State getState(int slot);
 
-  /** Returns whether the owner computes the row from rows of other partitions, at any depth. */
-  default boolean hasRemoteInputs(int slot) {
-    return false;
-  }
+  
 
   long getVersion(int slot);
 

@@ -215,8 +215,8 @@ class LinkFlowControlTest {
   }
 
   @Test
-  void onlyRowsWithoutRemoteInputsAreConflatedAtTheOwner() {
-    assertThat(countRowsInOneSecond("transformer")).isBetween(32L, 35L);
+  void ownerReleasesRowsAfterEachCommit() {
+    assertThat(countRowsInOneSecond("transformer")).isBetween(95L, 101L);
     assertThat(countRowsInOneSecond("region")).isBetween(95L, 101L);
   }
 

@@ -98,10 +98,7 @@ final class ModelTable extends ObservableRowTable {
     return slots.get(slot).state;
   }
 
-  @Override
-  public boolean hasRemoteInputs(int slot) {
-    return slots.get(slot).actor.address.type().equals("region");
-  }
+  
 
   @Override
   public long getVersion(int slot) {

@@ -130,6 +130,7 @@ final class FeedMonitor {
 
   private long releaseNs = Long.MIN_VALUE;
   private long importNumber;
+private long revision;
   private long publicationNumber;
 
   /**
@@ -200,6 +201,7 @@ final class FeedMonitor {
               importedProofs.getTimeNs(feed.getName()),
               local == null ? Long.MAX_VALUE : getPublishedNs(local));
       proof.provenNs = proof.confirmedNs;
+revision++;
       proofs.put(feed.getName(), proof);
     }
   }
@@ -306,13 +308,19 @@ final class FeedMonitor {
    */
   void onViewsPublished() {
     publicationNumber++;
+revision += unpublishedLosses.size();
     unpublishedLosses.removeIf(name -> {
       Feed feed = feeds.findFeed(name);
       return feed == null || feed.isLost();
     });
   }
 
-  private long getPublishedNs(FeedProof proof) {
+  /** Returns a number that changes whenever a proof changes other than by a confirmation. */
+long getRevision() {
+return revision + feeds.getRevision();
+}
+
+private long getPublishedNs(FeedProof proof) {
     return proof.publicationNumber == publicationNumber ? proof.publishedNs : proof.confirmedNs;
   }
 

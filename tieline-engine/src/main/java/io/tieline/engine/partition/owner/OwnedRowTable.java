@@ -147,13 +147,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     return getSlot(number).source ? State.PRESENT : State.GONE;
   }
 
-  @Override
-  public boolean hasRemoteInputs(int number) {
-    int view = viewsBySlot.getInt(number);
-    return view != NONE
-        ? groups.getViewGroup(view).hasRemoteInputs()
-        : getSlot(number).partial != null;
-  }
+  
 
   @Override
   public long getHistoryId() {

@@ -113,7 +113,7 @@ public final class PartitionOwner implements IngestTarget {
 
     feedRemovals = new FeedRemovals(log);
     inputs = new RemoteInputs(log, graph, rowTables, inheritedMs, this::onProgress);
-    groups = new ProofGroups(graph, feeds, inputs);
+    groups = new ProofGroups(graph, log, feeds, inputs);
     newLinks = new NewLinkMonitor(log, graph.getViews(), groups, change);
     table = new OwnedRowTable(graph, log, groups, feeds);
     graph.setObserver(table);

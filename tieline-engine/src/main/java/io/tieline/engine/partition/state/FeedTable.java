@@ -101,6 +101,9 @@ public final class FeedTable {
   private final Map<String, Feed> feedsByName = new HashMap<>();
   private long lastJoinNumber;
 
+/** Counts the changes of status on this replica. It is not part of the replicated state. */
+long statusChangeCount;
+
   FeedTable() {
     feedsById.add(null);
   }
@@ -121,7 +124,12 @@ public final class FeedTable {
     return id < feedsById.size() ? feedsById.get(id) : null;
   }
 
-  public boolean isEmpty() {
+  /** Returns a number that changes when a source joins a feed, or a feed is lost or restored. */
+public long getRevision() {
+return lastJoinNumber + statusChangeCount;
+}
+
+public boolean isEmpty() {
     return feedsByName.isEmpty();
   }
 
