@@ -94,7 +94,7 @@ final class BinaryEncoder implements FrameEncoder {
   }
 
   @Override
-  public boolean writeDelta(int linkId, RowColumns rows, int slot, long heldVersion) {
+  public boolean writeDelta(int linkId, RowStore rows, int slot, long heldVersion) {
     int startLength = output.getLength();
     LinkFormat.writeLinkTag(output, LinkFormat.DELTA_ROW, linkId, previousLinkId);
     boolean written = rows.writeDelta(slot, heldVersion, output);

@@ -31,7 +31,7 @@ final class CopyTable extends ObservableRowTable {
   final ProofGroups groups = new ProofGroups();
   final Set<PublisherChannel> channels = new LinkedHashSet<>();
   final SharedSnapshots snapshots;
-  final RowColumns rows = new RowColumns();
+  final RowStore rows = new RowStore();
   final HeldVersionReporter heldVersions = new HeldVersionReporter();
 
   /** The slots whose latest subscription the upstream channel has answered. */

@@ -34,7 +34,7 @@ public interface FrameEncoder {
    * Writes the row in {@code slot} as a delta from the lower {@code heldVersion}. Returns false if
    * the encoding or the table has no such delta.
    */
-  default boolean writeDelta(int linkId, RowColumns rows, int slot, long heldVersion) {
+  default boolean writeDelta(int linkId, RowStore rows, int slot, long heldVersion) {
     return false;
   }
 

@@ -93,7 +93,7 @@ private long nextProofNs;
       groupsBySlot = Arrays.copyOf(groupsBySlot, 2 * slot);
       changedMasks = Arrays.copyOf(changedMasks, 2 * slot);
     }
-    changedMasks[slot] = RowColumns.ALL_VALUES;
+    changedMasks[slot] = RowStore.ALL_VALUES;
     tableSlots[slot] = copy.slot;
     copy.upstreamId = slot;
     table.setRefused(copy, false);
@@ -121,7 +121,7 @@ private long nextProofNs;
 
   @Override
   public void onSlotChanged(int slot) {
-    onValuesChanged(slot, RowColumns.ALL_VALUES);
+    onValuesChanged(slot, RowStore.ALL_VALUES);
   }
 
   @Override

@@ -17,7 +17,7 @@ final class RowDecoder {
     int offset = frame.getPosition();
     delta.read(frame);
     if (table != null && table.confirmedSlots.get(slot)) {
-      RowColumns rows = table.rows;
+      RowStore rows = table.rows;
       checkRow(
           table, slot, rows.getVersion(slot) + delta.versionIncrement, rows.getRowLength(slot));
       rows.applyDelta(slot, delta, frame.getArray(), offset, frame.getPosition() - offset);

@@ -4,7 +4,7 @@ import io.tieline.api.ActorAddress;
 import io.tieline.protocol.link.ObservableRowTable;
 import io.tieline.protocol.link.PartialLayout;
 import io.tieline.protocol.link.Proof;
-import io.tieline.protocol.link.RowColumns;
+import io.tieline.protocol.link.RowStore;
 import io.tieline.protocol.link.RowTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +26,7 @@ final class MirrorTable extends ObservableRowTable {
   /** The history of all rows. */
   long historyId;
 
-  private final RowColumns rows = new RowColumns();
+  private final RowStore rows = new RowStore();
   private int[] proofGroups = {};
   private final List<Copy> copies = new ArrayList<>();
   private final Map<ActorAddress, Integer> slots = new HashMap<>();

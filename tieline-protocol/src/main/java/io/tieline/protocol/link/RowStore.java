@@ -5,26 +5,26 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 
 /**
- * The rows of one {@link CopyTable}, by slot, in one array per field. An update changes few fields
- * and a sweep visits slots in ascending order, so a sweep reads a few arrays sequentially.
+ * The rows of one {@link CopyTable}, by slot.
  *
  * <p>Each slot also has the encoded {@link RowDelta} from the last version that a consumer took,
  * its <i>base</i>. All links of the slot share it, and relays pass its bytes on without encoding
  * them again. A consumer that holds another version needs the full row.
  */
-public final class RowColumns {
+public final class RowStore {
   /** A longer delta is not stored, because it saves little against the full row. */
   private static final int MAX_DELTA_BYTES = 32;
 
   /** The mask for {@link #setRow} if the caller does not know which values changed. */
   static final long ALL_VALUES = -1;
 
-  private final RowDelta computedDelta = new RowDelta();
+  private static final long[] NO_ROW = {};
+
+private final RowDelta computedDelta = new RowDelta();
   private final WireWriter encodedDelta = new WireWriter(2 * MAX_DELTA_BYTES);
   private final long[] mergedDifferences = new long[PartialLayout.MAX_LENGTH];
 
-  /** A column may end after the last slot whose row reaches it, since few rows are partials. */
-  private long[][] columns = {};
+  private long[][] rows = {};
 
   private long[] versions = {};
 
@@ -34,7 +34,7 @@ public final class RowColumns {
   /** Whether a consumer has taken the present version, which is then the next base. */
   private boolean[] consumed = {};
 
-  private byte[] rowLengths = {};
+  
   private byte[] deltaLengths = {};
   private byte[] deltas = {};
 
@@ -42,14 +42,14 @@ public final class RowColumns {
     versions = Arrays.copyOf(versions, slotCount);
     baseVersions = Arrays.copyOf(baseVersions, slotCount);
     consumed = Arrays.copyOf(consumed, slotCount);
-    rowLengths = Arrays.copyOf(rowLengths, slotCount);
+    rows = Arrays.copyOf(rows, slotCount);
     deltaLengths = Arrays.copyOf(deltaLengths, slotCount);
     deltas = Arrays.copyOf(deltas, slotCount * MAX_DELTA_BYTES);
   }
 
   public void clearRow(int slot) {
     versions[slot] = Copy.NO_VERSION;
-    rowLengths[slot] = 0;
+    rows[slot] = NO_ROW;
     clearDelta(slot);
   }
 
@@ -63,15 +63,12 @@ public final class RowColumns {
   }
 
   int getRowLength(int slot) {
-    return rowLengths[slot];
+    return rows[slot].length;
   }
 
   public int readRow(int slot, long[] destination) {
-    int length = rowLengths[slot];
-    for (int field = 0; field < length; field++) {
-      destination[field] = columns[field][slot];
-    }
-    return length;
+    System.arraycopy(rows[slot], 0, destination, 0, rows[slot].length);
+return rows[slot].length;
   }
 
   /** Replaces the row with the first {@code length} values of {@code row}. */
@@ -81,38 +78,28 @@ public final class RowColumns {
 
   /** Of the first 64 values of {@code row}, only those in {@code changedMask} may differ. */
   void setRow(int slot, long version, long[] row, int length, long changedMask) {
-    if (length != rowLengths[slot]) {
-      setRowLength(slot, length);
+    long mask = length == rows[slot].length ? changedMask : ALL_VALUES;
+if (length != rows[slot].length) {
+      rows[slot] = new long[length];
+clearDelta(slot);
     }
     RowDelta delta = computedDelta;
     delta.count = 0;
-    for (long bits = changedMask & (-1L >>> Math.max(0, Long.SIZE - length));
+    for (long bits = mask & (-1L >>> Math.max(0, Long.SIZE - length));
         bits != 0;
         bits &= bits - 1) {
       int field = Long.numberOfTrailingZeros(bits);
-      delta.addDifference(field, row[field] - columns[field][slot]);
+      delta.addDifference(field, row[field] - rows[slot][field]);
     }
     for (int field = Long.SIZE; field < length; field++) {
-      delta.addDifference(field, row[field] - columns[field][slot]);
+      delta.addDifference(field, row[field] - rows[slot][field]);
     }
     delta.versionIncrement = version - versions[slot];
     addDifferences(slot, delta);
     encodeDelta(slot, delta);
   }
 
-  private void setRowLength(int slot, int length) {
-    while (columns.length < length) {
-      columns = Arrays.copyOf(columns, columns.length + 1);
-      columns[columns.length - 1] = new long[0];
-    }
-    for (int field = 0; field < length; field++) {
-      if (columns[field].length <= slot) {
-        columns[field] = Arrays.copyOf(columns[field], Math.min(versions.length, 2 * slot + 1));
-      }
-    }
-    rowLengths[slot] = (byte) length;
-    clearDelta(slot);
-  }
+  
 
   /** Applies {@code delta}, which was decoded from the given range of {@code bytes}. */
   void applyDelta(int slot, RowDelta delta, byte[] bytes, int offset, int length) {
@@ -127,7 +114,7 @@ public final class RowColumns {
   private void addDifferences(int slot, RowDelta delta) {
     versions[slot] += delta.versionIncrement;
     for (int position = 0; position < delta.count; position++) {
-      columns[delta.indexes[position]][slot] += delta.differences[position];
+      rows[slot][delta.indexes[position]] += delta.differences[position];
     }
   }
 
@@ -137,11 +124,11 @@ public final class RowColumns {
       if (baseVersions[slot] == Copy.NO_VERSION) {
         return;
       }
-      Arrays.fill(mergedDifferences, 0, rowLengths[slot], 0);
+      Arrays.fill(mergedDifferences, 0, rows[slot].length, 0);
       delta.addToRow(mergedDifferences);
       delta.read(new WireReader(deltas, slot * MAX_DELTA_BYTES, deltaLengths[slot]));
       delta.addToRow(mergedDifferences);
-      delta.setFields(mergedDifferences, rowLengths[slot]);
+      delta.setFields(mergedDifferences, rows[slot].length);
       delta.versionIncrement = versions[slot] - baseVersions[slot];
     }
     delta.write(encodedDelta.reset());
@@ -159,10 +146,7 @@ public final class RowColumns {
 
   /** Writes the row as its differences from zeros. */
   void writeFields(int slot, WireWriter output) {
-    computedDelta.count = 0;
-    for (int field = 0; field < rowLengths[slot]; field++) {
-      computedDelta.addDifference(field, columns[field][slot]);
-    }
+    computedDelta.setFields(rows[slot], rows[slot].length);
     computedDelta.writeFields(output);
   }
 

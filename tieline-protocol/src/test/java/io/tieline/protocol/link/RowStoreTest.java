@@ -10,25 +10,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RowColumnsTest {
+class RowStoreTest {
 
   private final WireWriter output = new WireWriter();
   private final RowDelta delta = new RowDelta();
 
-  private static RowColumns createColumns() {
-    RowColumns rows = new RowColumns();
+  private static RowStore createStore() {
+    RowStore rows = new RowStore();
     rows.setCapacity(1);
     rows.clearRow(0);
     return rows;
   }
 
-  private static long[] readRow(RowColumns rows) {
+  private static long[] readRow(RowStore rows) {
     long[] row = new long[PartialLayout.MAX_LENGTH];
     return Arrays.copyOf(row, rows.readRow(0, row));
   }
 
   /** Updates {@code target} as a link does, and returns whether that took a delta. */
-  private boolean transferRow(RowColumns source, RowColumns target) {
+  private boolean transferRow(RowStore source, RowStore target) {
     if (source.getVersion(0) == target.getVersion(0)) {
       return false;
     }
@@ -48,9 +48,9 @@ class RowColumnsTest {
   @ValueSource(ints = {6, 64, 101})
   void relayedRowsEqualTheOriginalAtAnyPace(int rowLength) {
     SplittableRandom random = new SplittableRandom(1);
-    RowColumns owner = createColumns();
-    RowColumns relay = createColumns();
-    RowColumns[] readers = {createColumns(), createColumns()};
+    RowStore owner = createStore();
+    RowStore relay = createStore();
+    RowStore[] readers = {createStore(), createStore()};
     long[] row = new long[rowLength];
     int deltaCount = 0;
     for (long version = 1; version < 40_000; version += random.nextInt(1, 4)) {
@@ -69,8 +69,8 @@ class RowColumnsTest {
 
   @Test
   void changesThatNobodyTookMergeIntoOneDelta() {
-    RowColumns owner = createColumns();
-    RowColumns reader = createColumns();
+    RowStore owner = createStore();
+    RowStore reader = createStore();
     owner.setRow(0, 1, new long[] {0, 0, 5, 7}, 4);
     assertThat(transferRow(owner, reader)).isFalse();
     owner.setRow(0, 2, new long[] {0, 0, 6, 7}, 4);
@@ -80,7 +80,7 @@ class RowColumnsTest {
 
   @Test
   void reusedSlotHasNoDeltaFromItsFormerActor() {
-    RowColumns rows = createColumns();
+    RowStore rows = createStore();
     rows.setRow(0, 1, new long[] {0, 0, 5, 7}, 4);
     rows.writeDelta(0, Copy.NO_VERSION, output);
     rows.clearRow(0);
