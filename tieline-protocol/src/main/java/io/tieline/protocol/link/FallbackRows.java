@@ -1,4 +1,6 @@
 package io.tieline.protocol.link;
+import io.tieline.protocol.link.FallbackCodec.Entry;
+import java.util.Arrays;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
@@ -25,7 +27,7 @@ public final class FallbackRows {
   private final byte[] bytes;
 
   /** Built by the first search, which most instances never get. */
-  private @Nullable Map<ActorAddress, byte[]> payloads;
+  private @Nullable Map<ActorAddress, Entry> entries;
 
   private FallbackRows(long encodingTimeNs, byte[] bytes) {
     this.encodingTimeNs = encodingTimeNs;
@@ -41,24 +43,14 @@ public final class FallbackRows {
 
   public static FallbackRows encodeRows(RowTable ownedTable, List<ActorAddress> views, long nowNs) {
     WireWriter output = new WireWriter();
-    WireWriter payload = new WireWriter();
-    RowDelta fields = new RowDelta();
-    long[] row = new long[RowLayout.MAX_LENGTH];
+    FallbackCodec codec = new FallbackCodec();
+long[] row = new long[RowLayout.MAX_LENGTH];
     for (ActorAddress view : views) {
       int slot = ownedTable.acquire(view);
       if (ownedTable.getState(slot) == RowTable.State.PRESENT) {
         int length = ownedTable.readRow(slot, row);
-        payload
-            .reset()
-            .writeLong(ownedTable.getHistoryId())
-            .writeVarLong(ownedTable.getVersion(slot))
-            .writeVarLong(length);
-        fields.setFields(row, length);
-        fields.writeFields(payload);
-        LinkFormat.writeProof(
-            payload, ownedTable.getProof(ownedTable.getProofGroup(slot)).shiftTime(-nowNs));
-        MapCodec.writeAddress(output, view).writeBytes(payload.toByteArray());
-      }
+        codec.writeEntry(output, new Entry(view, ownedTable.getHistoryId(), ownedTable.getVersion(slot), Arrays.copyOf(row, length), ownedTable.getProof(ownedTable.getProofGroup(slot)).shiftTime(-nowNs)));
+}
       ownedTable.release(slot);
     }
     return new FallbackRows(nowNs, output.toByteArray());
@@ -80,48 +72,44 @@ public final class FallbackRows {
 
   /** Returns the row of {@code view} alone, or null. */
   public @Nullable FallbackRows findRow(ActorAddress view) {
-    byte[] payload = getPayloads().get(view);
-    return payload == null
-        ? null
-        : new FallbackRows(
-            encodingTimeNs,
-            MapCodec.writeAddress(new WireWriter(), view).writeBytes(payload).toByteArray());
+    Entry entry = getEntries().get(view);
+if (entry == null) {
+return null;
+}
+WireWriter output = new WireWriter();
+new FallbackCodec().writeEntry(output, entry);
+return new FallbackRows(encodingTimeNs, output.toByteArray());
   }
 
   /** Fills those copies of {@code table} that have never had a row. */
   void fillCopies(CopyTable table) {
-    getPayloads()
-        .forEach((view, payload) -> {
+    getEntries().forEach((view, entry) -> {
           Copy copy = table.findCopy(view);
           if (copy != null && copy.state == RowTable.State.PENDING) {
-            fillCopy(copy, new WireReader(payload));
+            fillCopy(copy, entry);
           }
         });
   }
 
-  private void fillCopy(Copy copy, WireReader payload) {
-    copy.table.setHistory(copy, payload.readLong());
-    long version = payload.readVarLong();
-    long[] row = new long[payload.readIndex(RowLayout.MAX_LENGTH + 1)];
-    RowDelta fields = new RowDelta();
-    fields.readFields(payload);
-    fields.addToRow(row);
-    Proof proof =
-        LinkFormat.readProof(payload)
+  private void fillCopy(Copy copy, Entry entry) {
+copy.table.setHistory(copy, entry.historyId);
+Proof proof = entry.proof
             .convertTimes(offsetNs -> encodingTimeNs + ClockDrift.getLowerBound(offsetNs));
-    copy.table.rows.setRow(copy.slot, version, row, row.length);
+    copy.table.rows.setRow(copy.slot, entry.version, entry.row, entry.row.length);
     copy.table.joinSource(copy, new ProofSource(proof));
     // The earlier subscription stated no version, so its publisher could send a lower one.
     copy.table.routeSelector.addCopy(copy);
   }
 
-  private Map<ActorAddress, byte[]> getPayloads() {
-    if (payloads == null) {
-      payloads = new LinkedHashMap<>();
-      for (WireReader input = new WireReader(bytes); input.hasRemaining(); ) {
-        payloads.put(MapCodec.readAddress(input), input.readBytes());
-      }
-    }
-    return payloads;
+  private Map<ActorAddress, Entry> getEntries() {
+if (entries == null) {
+entries = new LinkedHashMap<>();
+FallbackCodec codec = new FallbackCodec();
+for (WireReader input = new WireReader(bytes); input.hasRemaining(); ) {
+Entry entry = codec.readEntry(input);
+entries.put(entry.address, entry);
+}
+}
+return entries;
   }
 }
