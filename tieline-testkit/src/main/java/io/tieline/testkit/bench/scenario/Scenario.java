@@ -20,7 +20,8 @@ public interface Scenario {
   static SortedMap<String, Scenario> listScenarios() {
     SortedMap<String, Scenario> scenarios = new TreeMap<>();
     scenarios.put("steady", new SteadyScenario(false));
-    scenarios.put("burst", new SteadyScenario(true));
+    scenarios.put("all-transformers", new AllTransformersScenario());
+scenarios.put("burst", new SteadyScenario(true));
     scenarios.put("capacity", new CapacityScenario());
     scenarios.put("crash", new CrashScenario());
     scenarios.put("faults", new FaultScenario(List.of()));
