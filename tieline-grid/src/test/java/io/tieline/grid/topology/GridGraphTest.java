@@ -1,4 +1,5 @@
 package io.tieline.grid.topology;
+import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,7 +51,7 @@ class GridGraphTest {
   }
 
   @Test
-  void everySiteOwnsAGlobalRegionOverTheLocalOnes() {
+  void everySiteOwnsAGlobalRegionOverTheInputsOfTheLocalOnes() {
     GridGraph.build(TOPOLOGY, List.of("a", "b", "empty"), Map.of())
         .views()
         .forEach(view -> views.put(view.address().toString(), view));
@@ -58,8 +59,8 @@ class GridGraphTest {
     for (String site : List.of("a", "b", "empty")) {
       String address = "region_global/R1@" + site;
       assertThat(getView(address).site()).isEqualTo(site);
-      assertThat(listInputs(address)).containsExactly("region_local/R1@a", "region_local/R1@b");
-      assertThat(getView(address).attributes()).isEqualTo(getView("region/R1").attributes());
+      assertThat(listInputs(address)).containsExactlyElementsOf(Stream.of("region_local/R1@a", "region_local/R1@b").flatMap(local -> listInputs(local).stream()).toList());
+assertThat(getView(address).attributes()).isEqualTo(getView("region/R1").attributes());
     }
   }
 

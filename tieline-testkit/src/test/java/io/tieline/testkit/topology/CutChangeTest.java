@@ -150,6 +150,7 @@ final class CutChangeTest {
     for (String site : GridDraft.SITES) {
       String view = "region_global/R0@" + site;
       long readingCount = fixture.getSnapshot(site, view).getField("reading_count");
+long cutInputCount = draft.buildGraph(Map.of()).views().stream().filter(local -> local.address().toString().startsWith("region_local/R0@")).filter(local -> local.site().equals("c") != site.equals("c")).mapToLong(local -> local.inputs().size()).sum();
       fixture.world.runFor(1_000 * MS);
       assertThat(fixture.getFreshness(site, view).reason())
           .isEqualTo(StaleReason.INPUT_UNREACHABLE);
@@ -157,7 +158,7 @@ final class CutChangeTest {
           .isGreaterThan(readingCount);
       assertThat(fixture.getSnapshot(site, view).getField("meter_count")).isEqualTo(15);
       assertThat(fixture.getSnapshot(site, view).getField("stale_input_count"))
-          .isEqualTo(site.equals("c") ? 2 : 1);
+          .isEqualTo(cutInputCount);
     }
     checkRepair();
   }
