@@ -15,7 +15,10 @@ final class FlushQueue {
   /** Bounds the time for which one flush occupies the event loop. */
   private static final int MAX_PUBLISHERS_PER_FLUSH = 128;
 
-  private final EventLoop loop;
+  /** Unused budget is kept this long, so frames that are rare on average never wait. */
+private static final long BURST_NS = 10_000_000;
+
+private final EventLoop loop;
   private final Predicate<Publisher> flusher;
   private final LongSupplier frameIntervalNs;
   private final ArrayDeque<Publisher> waitingPublishers = new ArrayDeque<>();
@@ -48,7 +51,7 @@ final class FlushQueue {
         count--) {
       frameCount += flusher.test(waitingPublishers.remove()) ? 1 : 0;
     }
-    nextFlushNs = loop.getNowNs() + frameCount * frameIntervalNs.getAsLong();
+    nextFlushNs = Math.max(nextFlushNs, loop.getNowNs() - BURST_NS) + frameCount * frameIntervalNs.getAsLong();
     if (!waitingPublishers.isEmpty()) {
       flushTimer.scheduleBy(nextFlushNs);
     }

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 
 /** An owner's link to one partial of another partition. */
 final class InputLink {
-  final Partial partial;
+  
   final RowTable table;
   final int slot;
 
@@ -26,7 +26,11 @@ final class InputLink {
   /** Whether the table's row may differ from the logged one. */
   boolean changed = true;
 
-  private final OwnerLog log;
+  /** The state once all written records are applied. */
+private Partial partial;
+
+private final Partial appliedPartial;
+private final OwnerLog log;
   private final long inheritedProofWallClockMs;
 
   /**
@@ -50,7 +54,8 @@ final class InputLink {
       long inheritedProofWallClockMs) {
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     this.log = log;
-    this.partial = partial;
+    appliedPartial = partial;
+this.partial = partial.createCopy();
     this.table = table;
     this.updateNs = updateNs;
     proof = Proof.NONE.withRetention(partial.getRetention());
@@ -61,7 +66,7 @@ final class InputLink {
 
   /**
    * Captures {@link #proof}, and writes the records that make the logged partial equal to the
-   * table's. The records of the previous call must be applied.
+   * table's. 
    */
   void writeChanges(WireWriter output, long[] scratchRow) {
     Proof tableProof = findProof(slot);
@@ -89,7 +94,13 @@ final class InputLink {
     }
   }
 
-  long getLoggedProofWallClockMs() {
+  /** Forgets the records of a refused entry. All others must be applied. */
+void discardRecords() {
+partial = appliedPartial.createCopy();
+changed = true;
+}
+
+long getLoggedProofWallClockMs() {
     return partial.getStatus() == Status.FRESH
         ? inheritedProofWallClockMs
         : partial.getProofWallClockMs();
@@ -115,6 +126,7 @@ final class InputLink {
       return false;
     }
     InputCodec.writeRow(output, partial, version, row, length);
+changed = false;
     return true;
   }
 

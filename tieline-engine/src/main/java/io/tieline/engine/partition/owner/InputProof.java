@@ -1,4 +1,5 @@
 package io.tieline.engine.partition.owner;
+import java.util.ArrayList;
 
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.Retention;
@@ -15,6 +16,9 @@ final class InputProof {
   private final Proof loggedEstimate;
   private Proof applied;
   private Proof captured;
+
+/** The proofs of the sweeps in flight, oldest first. */
+private final List<Proof> pendingProofs = new ArrayList<>();
 
   /** {@code number} is dense among the partition's instances. */
   InputProof(int number, List<InputLink> links) {
@@ -38,7 +42,7 @@ final class InputProof {
 
   /**
    * Combines the captured proofs of the links, and the times that their retention keeps. Returns
-   * whether {@link #commit} would change the proof.
+   * whether the result differs from the previous one.
    */
   boolean capture(long nowNs) {
     InputLink oldest = links.getFirst();
@@ -54,18 +58,19 @@ final class InputProof {
       // The logged estimate covers inputs whose table has no proof at all.
       combined =
           combined.retention() == Retention.BOTH_TIMES
-              ? applied.withRetention(Retention.BOTH_TIMES)
+              ? captured.withRetention(Retention.BOTH_TIMES)
               : restrictRetention(loggedEstimate, links);
     }
-    captured =
-        combined
-            .retainTimes(applied)
+    Proof previous = captured;
+captured = combined.retainTimes(previous)
             .withReason(keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
-    if (captured.hasOlderTime(applied)) {
-      // The rows of a sweep can be published before its last entry is applied.
-      applied = captured.combineWith(applied);
-    }
-    return !captured.equals(applied);
+    if (captured.hasOlderTime(previous)) {
+// The rows of a sweep can be published before its proof counts.
+applied = captured.combineWith(applied);
+pendingProofs.replaceAll(captured::combineWith);
+}
+pendingProofs.add(captured);
+return !captured.equals(previous);
   }
 
   /** Combines {@code estimate} with the proof of each link that limits the retention. */
@@ -76,8 +81,8 @@ final class InputProof {
         .reduce(estimate, Proof::combineWith);
   }
 
-  /** Call this once the rows that were read with the captured proofs are applied and published. */
+  /** Call this once the rows of the oldest sweep in flight are applied and published. */
   void commit() {
-    applied = captured;
+    applied = pendingProofs.removeFirst();
   }
 }

@@ -1,4 +1,5 @@
 package io.tieline.engine.partition.owner;
+import java.util.ArrayDeque;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -23,12 +24,12 @@ import org.jspecify.annotations.Nullable;
  * Copies the partials of other partitions from their tables into the log.
  *
  * <p>A sweep captures the tables' proofs, and proposes every changed row and status. The captured
- * proofs count once those entries are applied. One sweep is in flight at a time, so changes
- * coalesce while a commit is slow, and the rows can be coded against the applied state. A sweep
+ * proofs count once those entries are applied. Few sweeps are in flight, so changes coalesce while commits are slow. A sweep
  * starts just before a round of replication, so that no row waits for two.
  */
 final class RemoteInputs {
   private static final int MAX_ENTRY_BYTES = 256 << 10;
+private static final int MAX_SWEEPS_IN_FLIGHT = 4;
 
   private final OwnerLog log;
   private final Runnable progressListener;
@@ -41,7 +42,11 @@ final class RemoteInputs {
   private final Int2ObjectHashMap<InputProof> proofsByView = new Int2ObjectHashMap<>();
   private final WireWriter records = new WireWriter();
   private final long[] row = new long[PartialLayout.MAX_LENGTH];
-  private boolean sweepInFlight;
+  
+/** The last entry of each sweep in flight. */
+private final ArrayDeque<Long> sweepIndexes = new ArrayDeque<>();
+
+private boolean entryRefused;
   private boolean sweepRequested;
   private boolean sweepScheduled;
   private long sweepIndex;
@@ -115,16 +120,16 @@ final class RemoteInputs {
 
   void requestSweep() {
     sweepRequested = !links.isEmpty();
-    if (sweepRequested && !sweepInFlight && !sweepScheduled) {
+    if (sweepRequested && sweepIndexes.size() < MAX_SWEEPS_IN_FLIGHT && !sweepScheduled) {
       sweepScheduled = true;
       log.runBeforeNextRound(this::runSweep);
     }
   }
 
-  /** Completes the sweep in flight if it is applied. Call it after the views are published. */
+  /** Completes the sweeps that are applied. Call it after the views are published. */
   void onProgress() {
-    if (sweepInFlight && log.isApplied(sweepIndex)) {
-      sweepInFlight = false;
+    while (!sweepIndexes.isEmpty() && log.isApplied(sweepIndexes.element())) {
+sweepIndexes.remove();
       proofs.forEach(InputProof::commit);
       if (sweepRequested) {
         requestSweep();
@@ -138,15 +143,23 @@ final class RemoteInputs {
     }
     sweepScheduled = false;
     sweepRequested = false;
-    // Progress that renews nothing would only make linked partitions wake each other for ever.
-    boolean renewsProofs = false;
-    if (proposeChanges()) {
-      for (InputProof proof : proofs) {
-        renewsProofs |= proof.capture(log.getNowNs());
-      }
-    }
-    sweepInFlight = renewsProofs || !log.isApplied(sweepIndex);
-    if (renewsProofs && log.isApplied(sweepIndex)) {
+    if (entryRefused) {
+if (!log.isApplied(sweepIndex)) {
+return;
+}
+links.forEach(InputLink::discardRecords);
+}
+entryRefused = !proposeChanges();
+if (entryRefused) {
+return;
+}
+boolean renewsProofs = false;
+for (InputProof proof : proofs) {
+renewsProofs |= proof.capture(log.getNowNs());
+}
+sweepIndexes.add(sweepIndex);
+// Progress that renews nothing would only make linked partitions wake each other for ever.
+if ((renewsProofs || sweepIndexes.size() == MAX_SWEEPS_IN_FLIGHT) && log.isApplied(sweepIndex)) {
       progressListener.run();
     }
   }

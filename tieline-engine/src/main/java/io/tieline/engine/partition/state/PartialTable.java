@@ -120,9 +120,7 @@ public final class PartialTable {
       boolean unchanged =
           predecessor != null && predecessor.getAddress().equals(partial.getAddress());
       if (predecessor != null) {
-        WireWriter state = new WireWriter();
-        predecessor.writeState(state);
-        partial.readState(new WireReader(state.toByteArray()));
+        partial.copyState(predecessor);
       }
       if (partial.computedLocally) {
         computeLocally(partial);
