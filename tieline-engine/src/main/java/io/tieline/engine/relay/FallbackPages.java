@@ -29,18 +29,19 @@ final class FallbackPages {
   static final String PAGE_METHOD = "fallback.page";
 
   private static final long FIRST_HOLDER_AGE_NS = 3_500_000_000L;
-  
-/** The golden section of the period, whose multiples spread evenly over it. */
-private static final long PHASE_STEP_NS = FIRST_HOLDER_AGE_NS / 1000 * 618;
 
-private static final long SECOND_HOLDER_AGE_NS = 4_000_000_000L;
+  /** The golden section of the period, whose multiples spread evenly over it. */
+  private static final long PHASE_STEP_NS = FIRST_HOLDER_AGE_NS / 1000 * 618;
+
+  private static final long SECOND_HOLDER_AGE_NS = 4_000_000_000L;
+
   /** A page this old has missed its limit, as in a cut, and no longer hurries. */
-private static final long OVERDUE_AGE_NS = 6_000_000_000L;
+  private static final long OVERDUE_AGE_NS = 6_000_000_000L;
 
-/** A page that no partition has, whose reply shows cheaply that the owner is reachable. */
-private static final int EMPTY_PAGE_INDEX = Integer.MAX_VALUE;
+  /** A page that no partition has, whose reply shows cheaply that the owner is reachable. */
+  private static final int EMPTY_PAGE_INDEX = Integer.MAX_VALUE;
 
-private static final long MIN_AGE_GAIN_NS = 1_000_000_000L;
+  private static final long MIN_AGE_GAIN_NS = 1_000_000_000L;
   private static final long RETRY_DELAY_NS = 500_000_000L;
   private static final long HOLDER_TIMEOUT_NS = 200_000_000L;
   private static final long CALL_TIMEOUT_NS = 3_000_000_000L;
@@ -112,8 +113,8 @@ private static final long MIN_AGE_GAIN_NS = 1_000_000_000L;
     private final Timer ownerTimer = loop.createTimer(this::askReplicas);
     private @Nullable FallbackRows rows;
 
-/** Whether the owner has answered since the page was last requested from it. */
-private boolean ownerReachable;
+    /** Whether the owner has answered since the page was last requested from it. */
+    private boolean ownerReachable;
 
     /** Increases with each step of a renewal, so that the failures of earlier steps are ignored. */
     private int stepNumber;
@@ -146,8 +147,10 @@ private boolean ownerReachable;
           Objects.requireNonNull(directory.getMap()).findPartition(partitionId);
       renewalTimer.scheduleBy(loop.getNowNs() + CALL_TIMEOUT_NS);
       requestPage(
-          partition == null ? List.of() : partition.replicas(), !ownerReachable && rows != null && rows.getAgeNs(loop.getNowNs()) > OVERDUE_AGE_NS, () -> renewalTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS));
-ownerReachable = false;
+          partition == null ? List.of() : partition.replicas(),
+          !ownerReachable && rows != null && rows.getAgeNs(loop.getNowNs()) > OVERDUE_AGE_NS,
+          () -> renewalTimer.scheduleBy(loop.getNowNs() + RETRY_DELAY_NS));
+      ownerReachable = false;
     }
 
     /** {@code failureHandler} runs once every node has failed. */
@@ -164,13 +167,13 @@ ownerReachable = false;
       ControlCallback callback =
           ControlCallback.of(
               reply -> {
-if (!probe) {
-acceptPage(reply.readVarInt(), FallbackRows.read(reply, requestTimeNs));
-} else if (requestStep == stepNumber && !closed) {
-ownerReachable = true;
-scheduleRenewal(alignTime(loop.getNowNs() + FIRST_HOLDER_AGE_NS));
-}
-},
+                if (!probe) {
+                  acceptPage(reply.readVarInt(), FallbackRows.read(reply, requestTimeNs));
+                } else if (requestStep == stepNumber && !closed) {
+                  ownerReachable = true;
+                  scheduleRenewal(alignTime(loop.getNowNs() + FIRST_HOLDER_AGE_NS));
+                }
+              },
               message -> {
                 if (++failureCount[0] == nodeNames.size() && requestStep == stepNumber && !closed) {
                   failureHandler.run();
@@ -192,21 +195,22 @@ scheduleRenewal(alignTime(loop.getNowNs() + FIRST_HOLDER_AGE_NS));
       rows = received;
       boolean first = listHolders(directory, partitionId).indexOf(directory.getSelf().name()) == 0;
       long encodingNs = nowNs - received.getAgeNs(nowNs);
-scheduleRenewal(first ? alignTime(encodingNs + FIRST_HOLDER_AGE_NS) : encodingNs + SECOND_HOLDER_AGE_NS);
-setPageCount(pageCount);
-}
+      scheduleRenewal(
+          first ? alignTime(encodingNs + FIRST_HOLDER_AGE_NS) : encodingNs + SECOND_HOLDER_AGE_NS);
+      setPageCount(pageCount);
+    }
 
-/** Rounds down to this page's phase, so that pages fall due evenly, also after a heal. */
-private long alignTime(long timeNs) {
-long phaseNs = (31L * partitionId + pageIndex) * PHASE_STEP_NS;
-return timeNs - Math.floorMod(timeNs - phaseNs, FIRST_HOLDER_AGE_NS);
-}
+    /** Rounds down to this page's phase, so that pages fall due evenly, also after a heal. */
+    private long alignTime(long timeNs) {
+      long phaseNs = (31L * partitionId + pageIndex) * PHASE_STEP_NS;
+      return timeNs - Math.floorMod(timeNs - phaseNs, FIRST_HOLDER_AGE_NS);
+    }
 
-private void scheduleRenewal(long timeNs) {
-stepNumber++;
-ownerTimer.cancel();
-renewalTimer.cancel();
-renewalTimer.scheduleBy(Math.max(timeNs, loop.getNowNs() + HOLDER_TIMEOUT_NS));
-}
+    private void scheduleRenewal(long timeNs) {
+      stepNumber++;
+      ownerTimer.cancel();
+      renewalTimer.cancel();
+      renewalTimer.scheduleBy(Math.max(timeNs, loop.getNowNs() + HOLDER_TIMEOUT_NS));
+    }
   }
 }

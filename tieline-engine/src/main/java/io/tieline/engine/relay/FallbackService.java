@@ -110,7 +110,7 @@ public final class FallbackService implements FallbackSource {
     ActorIndex index = partitions.findActorIndex(partitionId);
     FallbackPages pages = pagesByPartition.get(partitionId);
     FallbackRows page = pages == null ? null : pages.findPage(pageIndex);
-    if (table != null && index != null) {
+    if (table != null && index != null && table.tryPrepareSweep()) {
       List<ActorAddress> views = listViews(index);
       List<ActorAddress> pageViews =
           views.stream()

@@ -28,7 +28,8 @@ import java.util.function.Function;
  * <p>A transformer links its meters, and a substation and a region link their transformers. A
  * {@code region_local} view links only what its site owns entirely: the substations that lie wholly
  * in the site, and the site's transformers of every other substation. Each site has a {@code
- * region_global} view of each region, which links the inputs of all its {@code region_local} views. Linking those views would add a commit to the lag.
+ * region_global} view of each region, which links the inputs of all its {@code region_local} views.
+ * Linking those views would add a commit to the lag.
  */
 public final class GridGraph {
 
@@ -129,8 +130,9 @@ public final class GridGraph {
             ViewDefinition.LOCAL_VIEWS, localViews.stream().map(ActorAddress::toString).toList());
     addAggregate(
         new ActorAddress(REGION, regionId), findHomeSite(transformers), path, inputs, attributes);
-    List<ActorAddress> globalInputs = localInputsBySite.values().stream().flatMap(List::stream).toList();
-for (String site : sites) {
+    List<ActorAddress> globalInputs =
+        localInputsBySite.values().stream().flatMap(List::stream).toList();
+    for (String site : sites) {
       addAggregate(createGlobalRegionAddress(regionId, site), site, path, globalInputs, attributes);
     }
   }

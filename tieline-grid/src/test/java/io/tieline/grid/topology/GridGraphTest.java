@@ -1,5 +1,4 @@
 package io.tieline.grid.topology;
-import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GridGraphTest {
@@ -59,8 +59,12 @@ class GridGraphTest {
     for (String site : List.of("a", "b", "empty")) {
       String address = "region_global/R1@" + site;
       assertThat(getView(address).site()).isEqualTo(site);
-      assertThat(listInputs(address)).containsExactlyElementsOf(Stream.of("region_local/R1@a", "region_local/R1@b").flatMap(local -> listInputs(local).stream()).toList());
-assertThat(getView(address).attributes()).isEqualTo(getView("region/R1").attributes());
+      assertThat(listInputs(address))
+          .containsExactlyElementsOf(
+              Stream.of("region_local/R1@a", "region_local/R1@b")
+                  .flatMap(local -> listInputs(local).stream())
+                  .toList());
+      assertThat(getView(address).attributes()).isEqualTo(getView("region/R1").attributes());
     }
   }
 

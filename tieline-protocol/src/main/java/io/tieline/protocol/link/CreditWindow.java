@@ -33,14 +33,14 @@ final class CreditWindow {
   private static final long MAX_UNANSWERED_NS = 2_000_000_000L;
 
   /** A round trip this far above the base has probably waited for a retransmission. */
-private static final long STALL_DELAY_NS = 150_000_000L;
+  private static final long STALL_DELAY_NS = 150_000_000L;
 
-private static final long STALL_MEMORY_NS = 15_000_000_000L;
+  private static final long STALL_MEMORY_NS = 15_000_000_000L;
 
-/** On a shorter path, a stall is far more often a pause than a loss. */
-private static final long MIN_REMOTE_ROUND_TRIP_NS = 10_000_000L;
+  /** On a shorter path, a stall is far more often a pause than a loss. */
+  private static final long MIN_REMOTE_ROUND_TRIP_NS = 10_000_000L;
 
-private record Request(long id, long endBytes, long inFlightBytes, long sentNs) {}
+  private record Request(long id, long endBytes, long inFlightBytes, long sentNs) {}
 
   private final PublisherLimits limits;
   private final ArrayDeque<Request> requests = new ArrayDeque<>(4);
@@ -69,8 +69,8 @@ private record Request(long id, long endBytes, long inFlightBytes, long sentNs) 
   private boolean probing;
   private int congestedIntervalsAtMinimum;
 
-private long lastStallNs = Long.MIN_VALUE;
-private long lossyUntilNs = Long.MIN_VALUE;
+  private long lastStallNs = Long.MIN_VALUE;
+  private long lossyUntilNs = Long.MIN_VALUE;
 
   CreditWindow(PublisherLimits limits) {
     this.limits = limits;
@@ -95,11 +95,11 @@ private long lossyUntilNs = Long.MIN_VALUE;
   }
 
   /** Returns whether the connection has stalled repeatedly, and recently. */
-boolean isLossy(long nowNs) {
-return nowNs < lossyUntilNs;
-}
+  boolean isLossy(long nowNs) {
+    return nowNs < lossyUntilNs;
+  }
 
-int getFrameLimitBytes() {
+  int getFrameLimitBytes() {
     return (int) Math.min(windowBytes / 4, 32 << 10);
   }
 
@@ -136,11 +136,13 @@ int getFrameLimitBytes() {
         && answered.inFlightBytes() * 3 <= plateauInFlightBytes) {
       adoptLongerPath(roundTripNs);
     }
-    if (roundTripNs > baseRoundTripNs + STALL_DELAY_NS && answered.sentNs() > lastStallNs && baseRoundTripNs >= MIN_REMOTE_ROUND_TRIP_NS) {
-lossyUntilNs = nowNs < lastStallNs + STALL_MEMORY_NS ? nowNs + STALL_MEMORY_NS : lossyUntilNs;
-lastStallNs = nowNs;
-}
-boolean inBurst = nowNs - lastAnswerNs < BURST_GAP_NS;
+    if (roundTripNs > baseRoundTripNs + STALL_DELAY_NS
+        && answered.sentNs() > lastStallNs
+        && baseRoundTripNs >= MIN_REMOTE_ROUND_TRIP_NS) {
+      lossyUntilNs = nowNs < lastStallNs + STALL_MEMORY_NS ? nowNs + STALL_MEMORY_NS : lossyUntilNs;
+      lastStallNs = nowNs;
+    }
+    boolean inBurst = nowNs - lastAnswerNs < BURST_GAP_NS;
     lastAnswerNs = nowNs;
     burstBalance += inBurst ? 1 : -1;
     if (roundTripNs < getQueuelessRoundTripNs(inBurst) + GROW_BELOW_DELAY_NS

@@ -1,12 +1,11 @@
 package io.tieline.protocol.link;
-import io.tieline.protocol.link.FallbackCodec.Entry;
-import java.util.Arrays;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
-import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.link.FallbackCodec.Entry;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,13 +43,20 @@ public final class FallbackRows {
   public static FallbackRows encodeRows(RowTable ownedTable, List<ActorAddress> views, long nowNs) {
     WireWriter output = new WireWriter();
     FallbackCodec codec = new FallbackCodec();
-long[] row = new long[RowLayout.MAX_LENGTH];
+    long[] row = new long[RowLayout.MAX_LENGTH];
     for (ActorAddress view : views) {
       int slot = ownedTable.acquire(view);
       if (ownedTable.getState(slot) == RowTable.State.PRESENT) {
         int length = ownedTable.readRow(slot, row);
-        codec.writeEntry(output, new Entry(view, ownedTable.getHistoryId(), ownedTable.getVersion(slot), Arrays.copyOf(row, length), ownedTable.getProof(ownedTable.getProofGroup(slot)).shiftTime(-nowNs)));
-}
+        codec.writeEntry(
+            output,
+            new Entry(
+                view,
+                ownedTable.getHistoryId(),
+                ownedTable.getVersion(slot),
+                Arrays.copyOf(row, length),
+                ownedTable.getProof(ownedTable.getProofGroup(slot)).shiftTime(-nowNs)));
+      }
       ownedTable.release(slot);
     }
     return new FallbackRows(nowNs, output.toByteArray());
@@ -73,17 +79,18 @@ long[] row = new long[RowLayout.MAX_LENGTH];
   /** Returns the row of {@code view} alone, or null. */
   public @Nullable FallbackRows findRow(ActorAddress view) {
     Entry entry = getEntries().get(view);
-if (entry == null) {
-return null;
-}
-WireWriter output = new WireWriter();
-new FallbackCodec().writeEntry(output, entry);
-return new FallbackRows(encodingTimeNs, output.toByteArray());
+    if (entry == null) {
+      return null;
+    }
+    WireWriter output = new WireWriter();
+    new FallbackCodec().writeEntry(output, entry);
+    return new FallbackRows(encodingTimeNs, output.toByteArray());
   }
 
   /** Fills those copies of {@code table} that have never had a row. */
   void fillCopies(CopyTable table) {
-    getEntries().forEach((view, entry) -> {
+    getEntries()
+        .forEach((view, entry) -> {
           Copy copy = table.findCopy(view);
           if (copy != null && copy.state == RowTable.State.PENDING) {
             fillCopy(copy, entry);
@@ -92,9 +99,9 @@ return new FallbackRows(encodingTimeNs, output.toByteArray());
   }
 
   private void fillCopy(Copy copy, Entry entry) {
-copy.table.setHistory(copy, entry.historyId);
-Proof proof = entry.proof
-            .convertTimes(offsetNs -> encodingTimeNs + ClockDrift.getLowerBound(offsetNs));
+    copy.table.setHistory(copy, entry.historyId);
+    Proof proof =
+        entry.proof.convertTimes(offsetNs -> encodingTimeNs + ClockDrift.getLowerBound(offsetNs));
     copy.table.rows.setRow(copy.slot, entry.version, entry.row, entry.row.length);
     copy.table.joinSource(copy, new ProofSource(proof));
     // The earlier subscription stated no version, so its publisher could send a lower one.
@@ -102,14 +109,14 @@ Proof proof = entry.proof
   }
 
   private Map<ActorAddress, Entry> getEntries() {
-if (entries == null) {
-entries = new LinkedHashMap<>();
-FallbackCodec codec = new FallbackCodec();
-for (WireReader input = new WireReader(bytes); input.hasRemaining(); ) {
-Entry entry = codec.readEntry(input);
-entries.put(entry.address, entry);
-}
-}
-return entries;
+    if (entries == null) {
+      entries = new LinkedHashMap<>();
+      FallbackCodec codec = new FallbackCodec();
+      for (WireReader input = new WireReader(bytes); input.hasRemaining(); ) {
+        Entry entry = codec.readEntry(input);
+        entries.put(entry.address, entry);
+      }
+    }
+    return entries;
   }
 }

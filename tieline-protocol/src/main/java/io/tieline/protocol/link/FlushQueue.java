@@ -16,9 +16,9 @@ final class FlushQueue {
   private static final int MAX_PUBLISHERS_PER_FLUSH = 128;
 
   /** Unused budget is kept this long, so frames that are rare on average never wait. */
-private static final long BURST_NS = 10_000_000;
+  private static final long BURST_NS = 10_000_000;
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final Predicate<Publisher> flusher;
   private final LongSupplier frameIntervalNs;
   private final ArrayDeque<Publisher> waitingPublishers = new ArrayDeque<>();
@@ -51,7 +51,9 @@ private final EventLoop loop;
         count--) {
       frameCount += flusher.test(waitingPublishers.remove()) ? 1 : 0;
     }
-    nextFlushNs = Math.max(nextFlushNs, loop.getNowNs() - BURST_NS) + frameCount * frameIntervalNs.getAsLong();
+    nextFlushNs =
+        Math.max(nextFlushNs, loop.getNowNs() - BURST_NS)
+            + frameCount * frameIntervalNs.getAsLong();
     if (!waitingPublishers.isEmpty()) {
       flushTimer.scheduleBy(nextFlushNs);
     }

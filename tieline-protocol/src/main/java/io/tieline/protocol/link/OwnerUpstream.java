@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fills a table from the partition that this node owns, one whole sweep per callback.
  *
- * <p>A sweep follows each commit that changes a linked row. Proofs alone wait briefly for such a commit.
+ * <p>A sweep follows each commit that changes a linked row. Proofs alone wait briefly for such a
+ * commit.
  */
 final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** The time after a sweep until proofs are renewed without a changed row. */
-private static final long PROOF_DELAY_NS = 20_000_000L;
+  private static final long PROOF_DELAY_NS = 20_000_000L;
 
   /** How many rows are read before the first is compared, so that their cache misses overlap. */
   private static final int BATCH_ROW_COUNT = 32;
@@ -39,18 +40,16 @@ private static final long PROOF_DELAY_NS = 20_000_000L;
     }
   }
 
-  
-
   final RowTable ownedTable;
 
   private final EventLoop loop;
   private final CopyTable table;
   private final Timer sweepTimer;
-  
-/** By the owner's number. */
-private final Map<Integer, OwnerGroup> groups = new HashMap<>();
 
-/** The slots that the next sweep copies. */
+  /** By the owner's number. */
+  private final Map<Integer, OwnerGroup> groups = new HashMap<>();
+
+  /** The slots that the next sweep copies. */
   private final BitSet dueSlots = new BitSet();
 
   private final int[] batchSlots = new int[BATCH_ROW_COUNT];
@@ -59,7 +58,6 @@ private final Map<Integer, OwnerGroup> groups = new HashMap<>();
 
   // By the owner's slot.
   private final BitSet acquiredSlots = new BitSet();
-  
 
   /** The slots whose copy may be of another history than {@link #historyId}. */
   private final BitSet uncheckedSlots = new BitSet();
@@ -73,13 +71,13 @@ private final Map<Integer, OwnerGroup> groups = new HashMap<>();
 
   private long sweepNumber;
   private long historyId;
-private long nextProofNs;
+  private long nextProofNs;
 
   OwnerUpstream(EventLoop loop, RowTable ownedTable, CopyTable table) {
     this.loop = loop;
     this.ownedTable = ownedTable;
     this.table = table;
-    
+
     sweepTimer = loop.createTimer(this::runSweep);
     ownedTable.addListener(this);
     table.listCopies().forEach(this::addCopy);
@@ -98,7 +96,7 @@ private long nextProofNs;
     copy.upstreamId = slot;
     table.setRefused(copy, false);
     acquiredSlots.set(slot);
-    
+
     dueSlots.set(slot);
     uncheckedSlots.set(slot);
     onUpdate();
@@ -127,10 +125,10 @@ private long nextProofNs;
   @Override
   public void onValuesChanged(int slot, long changedMask) {
     if (acquiredSlots.get(slot)) {
-changedMasks[slot] |= changedMask;
-dueSlots.set(slot);
-}
-}
+      changedMasks[slot] |= changedMask;
+      dueSlots.set(slot);
+    }
+  }
 
   @Override
   public void onUpdate() {
@@ -138,6 +136,9 @@ dueSlots.set(slot);
   }
 
   private void runSweep() {
+    if (!ownedTable.tryPrepareSweep()) {
+      return;
+    }
     sweepNumber++;
     if (historyId != ownedTable.getHistoryId()) {
       historyId = ownedTable.getHistoryId();
@@ -145,15 +146,14 @@ dueSlots.set(slot);
       dueSlots.or(acquiredSlots);
     }
     // The rows come first: a copy that leaves a group must not get that group's next proof.
-copyRows(dueSlots);
-renewProofs();
-nextProofNs = loop.getNowNs() + PROOF_DELAY_NS;
-table.commitChanges();
+    copyRows(dueSlots);
+    renewProofs();
+    nextProofNs = loop.getNowNs() + PROOF_DELAY_NS;
+    table.commitChanges();
   }
 
   private void renewProofs() {
-    for (Iterator<OwnerGroup> iterator = groups.values().iterator();
-        iterator.hasNext(); ) {
+    for (Iterator<OwnerGroup> iterator = groups.values().iterator(); iterator.hasNext(); ) {
       OwnerGroup group = iterator.next();
       if (group.memberCount == 0) {
         iterator.remove();
@@ -234,8 +234,7 @@ table.commitChanges();
 
   private void joinGroup(int slot, int number) {
     OwnerGroup group =
-        groups
-            .computeIfAbsent(number, key -> new OwnerGroup(key, ownedTable.getProof(key)));
+        groups.computeIfAbsent(number, key -> new OwnerGroup(key, ownedTable.getProof(key)));
     setGroup(slot, group);
     if (readProof(group).hasOlderTime(group.source.proof)) {
       table.setProof(group.source, group.currentProof.combineWith(group.source.proof));

@@ -69,9 +69,9 @@ public record Proof(
    */
   public Proof combineWith(Proof other) {
     if (hasFeedTime() && !other.hasOlderTime(this) && (hasFeeds || !other.hasFeeds)) {
-return this;
-}
-boolean otherHasOlderEstimate =
+      return this;
+    }
+    boolean otherHasOlderEstimate =
         !other.hasFeedTime()
             && (hasFeedTime() || other.estimatedWallClockMs < estimatedWallClockMs);
     boolean otherIsOlder = other.timeNs < timeNs || (!other.hasTime() && otherHasOlderEstimate);

@@ -23,7 +23,7 @@ final class Publisher {
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
   private static final long LOSSY_SWEEP_INTERVAL_NS = 30_000_000;
-private static final long HEARTBEAT_AFTER_NS = LinkCache.TICK_NS * 4 / 5;
+  private static final long HEARTBEAT_AFTER_NS = LinkCache.TICK_NS * 4 / 5;
 
   /** The streams of one priority that have work, served in turn. */
   private static final class PriorityClass {
@@ -103,11 +103,11 @@ private static final long HEARTBEAT_AFTER_NS = LinkCache.TICK_NS * 4 / 5;
   }
 
   /** Each lost frame stalls those behind it, so a lossy connection gets fewer frames. */
-long getSweepIntervalNs() {
-return Math.max(sweepIntervalNs, window.isLossy(loop.getNowNs()) ? LOSSY_SWEEP_INTERVAL_NS : 0);
-}
+  long getSweepIntervalNs() {
+    return Math.max(sweepIntervalNs, window.isLossy(loop.getNowNs()) ? LOSSY_SWEEP_INTERVAL_NS : 0);
+  }
 
-Proof convertProof(Proof proof) {
+  Proof convertProof(Proof proof) {
     return proof.convertTimes(this::convertTime);
   }
 

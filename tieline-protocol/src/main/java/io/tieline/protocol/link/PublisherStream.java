@@ -38,7 +38,7 @@ final class PublisherStream {
 
   private static final int MAX_PROOFS_PER_ROW = 4;
 
-final StreamKind kind;
+  final StreamKind kind;
 
   /** Whether the publisher has the stream in its queue. */
   boolean scheduled;

@@ -20,7 +20,7 @@ public final class RowStore {
 
   private static final long[] NO_ROW = {};
 
-private final RowDelta computedDelta = new RowDelta();
+  private final RowDelta computedDelta = new RowDelta();
   private final WireWriter encodedDelta = new WireWriter(2 * MAX_DELTA_BYTES);
   private final long[] mergedDifferences = new long[PartialLayout.MAX_LENGTH];
 
@@ -34,7 +34,6 @@ private final RowDelta computedDelta = new RowDelta();
   /** Whether a consumer has taken the present version, which is then the next base. */
   private boolean[] consumed = {};
 
-  
   private byte[] deltaLengths = {};
   private byte[] deltas = {};
 
@@ -68,7 +67,7 @@ private final RowDelta computedDelta = new RowDelta();
 
   public int readRow(int slot, long[] destination) {
     System.arraycopy(rows[slot], 0, destination, 0, rows[slot].length);
-return rows[slot].length;
+    return rows[slot].length;
   }
 
   /** Replaces the row with the first {@code length} values of {@code row}. */
@@ -79,9 +78,9 @@ return rows[slot].length;
   /** Of the first 64 values of {@code row}, only those in {@code changedMask} may differ. */
   void setRow(int slot, long version, long[] row, int length, long changedMask) {
     long mask = length == rows[slot].length ? changedMask : ALL_VALUES;
-if (length != rows[slot].length) {
+    if (length != rows[slot].length) {
       rows[slot] = new long[length];
-clearDelta(slot);
+      clearDelta(slot);
     }
     RowDelta delta = computedDelta;
     delta.count = 0;
@@ -98,8 +97,6 @@ clearDelta(slot);
     addDifferences(slot, delta);
     encodeDelta(slot, delta);
   }
-
-  
 
   /** Applies {@code delta}, which was decoded from the given range of {@code bytes}. */
   void applyDelta(int slot, RowDelta delta, byte[] bytes, int offset, int length) {

@@ -56,9 +56,15 @@ public interface RowTable {
   /** Decrements the reference count; at zero the slot may be reused. */
   void release(int slot);
 
-  State getState(int slot);
+  /**
+   * Completes a publication that has reached only some rows. Call it before a sweep, which must not
+   * run if the result is false.
+   */
+  default boolean tryPrepareSweep() {
+    return true;
+  }
 
-  
+  State getState(int slot);
 
   long getVersion(int slot);
 

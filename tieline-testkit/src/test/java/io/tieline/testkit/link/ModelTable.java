@@ -98,8 +98,6 @@ final class ModelTable extends ObservableRowTable {
     return slots.get(slot).state;
   }
 
-  
-
   @Override
   public long getVersion(int slot) {
     return slots.get(slot).version;

@@ -34,6 +34,9 @@ final class MirrorTable extends ObservableRowTable {
 
   /** Copies every acquired row, and the proofs, from the table of the partition's owner. */
   void copyFrom(RowTable owned) {
+    if (!owned.tryPrepareSweep()) {
+      return;
+    }
     long[] row = new long[PartialLayout.MAX_LENGTH];
     Map<Integer, Proof> ownedProofs = new HashMap<>();
     for (int slot = 0; slot < copies.size(); slot++) {

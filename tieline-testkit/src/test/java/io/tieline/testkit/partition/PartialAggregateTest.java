@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ViewDefinition;
 import io.tieline.protocol.link.ViewStatus;
+import io.tieline.testkit.partition.ScriptedCluster.Reading;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,5 +75,40 @@ class PartialAggregateTest {
         .containsEntry("stale_input_count", expectedCount)
         .containsEntry("stale_power_w", expectedPowerW);
     assertThat(cluster.read("region/R").status() == ViewStatus.STALE).isEqualTo(expectedCount > 0);
+  }
+
+  @Test
+  void partialThatIsReadDuringABacklogHasEveryMemberOfItsVersion() {
+    List<ViewDefinition> transformers =
+        List.of(
+            createLargeTransformer("A", 50),
+            createLargeTransformer("B", 50),
+            createLargeTransformer("C", 2_000));
+    ScriptedCluster busy =
+        new ScriptedCluster(
+            List.of(
+                List.of(createView("region/R", "transformer/A", "transformer/B", "transformer/C")),
+                transformers));
+    List<Reading> readings =
+        transformers.stream()
+            .flatMap(view -> view.sourceIds().stream())
+            .map(id -> createReading(id, 1, 1))
+            .toList();
+    ScriptedPartition partition = busy.getPartition(1);
+    partition.stalled = true;
+    busy.submit(1, "", false, readings);
+    int proposalCount = partition.getReplica().proposals.size();
+    for (int count = 0; count < 200; count++) {
+      busy.submit(1, "", false, readings);
+    }
+    partition.commitProposals(proposalCount);
+    busy.runForMs(400);
+
+    assertThat(busy.read("region/R").value()).containsEntry("power_w", 2_100L);
+  }
+
+  private static ViewDefinition createLargeTransformer(String id, int meterCount) {
+    return createTransformer(
+        id, 0, IntStream.range(0, meterCount).mapToObj(index -> id + index).toArray(String[]::new));
   }
 }

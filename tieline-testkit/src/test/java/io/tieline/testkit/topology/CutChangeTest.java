@@ -150,7 +150,12 @@ final class CutChangeTest {
     for (String site : GridDraft.SITES) {
       String view = "region_global/R0@" + site;
       long readingCount = fixture.getSnapshot(site, view).getField("reading_count");
-long cutInputCount = draft.buildGraph(Map.of()).views().stream().filter(local -> local.address().toString().startsWith("region_local/R0@")).filter(local -> local.site().equals("c") != site.equals("c")).mapToLong(local -> local.inputs().size()).sum();
+      long cutInputCount =
+          draft.buildGraph(Map.of()).views().stream()
+              .filter(local -> local.address().toString().startsWith("region_local/R0@"))
+              .filter(local -> local.site().equals("c") != site.equals("c"))
+              .mapToLong(local -> local.inputs().size())
+              .sum();
       fixture.world.runFor(1_000 * MS);
       assertThat(fixture.getFreshness(site, view).reason())
           .isEqualTo(StaleReason.INPUT_UNREACHABLE);

@@ -130,7 +130,7 @@ final class FeedMonitor {
 
   private long releaseNs = Long.MIN_VALUE;
   private long importNumber;
-private long revision;
+  private long revision;
   private long publicationNumber;
 
   /**
@@ -201,7 +201,7 @@ private long revision;
               importedProofs.getTimeNs(feed.getName()),
               local == null ? Long.MAX_VALUE : getPublishedNs(local));
       proof.provenNs = proof.confirmedNs;
-revision++;
+      revision++;
       proofs.put(feed.getName(), proof);
     }
   }
@@ -308,7 +308,7 @@ revision++;
    */
   void onViewsPublished() {
     publicationNumber++;
-revision += unpublishedLosses.size();
+    revision += unpublishedLosses.size();
     unpublishedLosses.removeIf(name -> {
       Feed feed = feeds.findFeed(name);
       return feed == null || feed.isLost();
@@ -316,11 +316,11 @@ revision += unpublishedLosses.size();
   }
 
   /** Returns a number that changes whenever a proof changes other than by a confirmation. */
-long getRevision() {
-return revision + feeds.getRevision();
-}
+  long getRevision() {
+    return revision + feeds.getRevision();
+  }
 
-private long getPublishedNs(FeedProof proof) {
+  private long getPublishedNs(FeedProof proof) {
     return proof.publicationNumber == publicationNumber ? proof.publishedNs : proof.confirmedNs;
   }
 

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 
 /** An owner's link to one partial of another partition. */
 final class InputLink {
-  
+
   final RowTable table;
   final int slot;
 
@@ -27,10 +27,10 @@ final class InputLink {
   boolean changed = true;
 
   /** The state once all written records are applied. */
-private Partial partial;
+  private Partial partial;
 
-private final Partial appliedPartial;
-private final OwnerLog log;
+  private final Partial appliedPartial;
+  private final OwnerLog log;
   private final long inheritedProofWallClockMs;
 
   /**
@@ -55,7 +55,7 @@ private final OwnerLog log;
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     this.log = log;
     appliedPartial = partial;
-this.partial = partial.createCopy();
+    this.partial = partial.createCopy();
     this.table = table;
     this.updateNs = updateNs;
     proof = Proof.NONE.withRetention(partial.getRetention());
@@ -66,7 +66,7 @@ this.partial = partial.createCopy();
 
   /**
    * Captures {@link #proof}, and writes the records that make the logged partial equal to the
-   * table's. 
+   * table's.
    */
   void writeChanges(WireWriter output, long[] scratchRow) {
     Proof tableProof = findProof(slot);
@@ -95,12 +95,12 @@ this.partial = partial.createCopy();
   }
 
   /** Forgets the records of a refused entry. All others must be applied. */
-void discardRecords() {
-partial = appliedPartial.createCopy();
-changed = true;
-}
+  void discardRecords() {
+    partial = appliedPartial.createCopy();
+    changed = true;
+  }
 
-long getLoggedProofWallClockMs() {
+  long getLoggedProofWallClockMs() {
     return partial.getStatus() == Status.FRESH
         ? inheritedProofWallClockMs
         : partial.getProofWallClockMs();
@@ -126,7 +126,7 @@ long getLoggedProofWallClockMs() {
       return false;
     }
     InputCodec.writeRow(output, partial, version, row, length);
-changed = false;
+    changed = false;
     return true;
   }
 

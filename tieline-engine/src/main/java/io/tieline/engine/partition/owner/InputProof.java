@@ -1,9 +1,9 @@
 package io.tieline.engine.partition.owner;
-import java.util.ArrayList;
 
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.Retention;
 import io.tieline.protocol.link.StaleReason;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The combined proof of the partials of one view. */
@@ -17,8 +17,8 @@ final class InputProof {
   private Proof applied;
   private Proof captured;
 
-/** The proofs of the sweeps in flight, oldest first. */
-private final List<Proof> pendingProofs = new ArrayList<>();
+  /** The proofs of the sweeps in flight, oldest first. */
+  private final List<Proof> pendingProofs = new ArrayList<>();
 
   /** {@code number} is dense among the partition's instances. */
   InputProof(int number, List<InputLink> links) {
@@ -62,15 +62,17 @@ private final List<Proof> pendingProofs = new ArrayList<>();
               : restrictRetention(loggedEstimate, links);
     }
     Proof previous = captured;
-captured = combined.retainTimes(previous)
+    captured =
+        combined
+            .retainTimes(previous)
             .withReason(keepsReason ? oldest.proof.reason() : StaleReason.INPUT_UNREACHABLE);
     if (captured.hasOlderTime(previous)) {
-// The rows of a sweep can be published before its proof counts.
-applied = captured.combineWith(applied);
-pendingProofs.replaceAll(captured::combineWith);
-}
-pendingProofs.add(captured);
-return !captured.equals(previous);
+      // The rows of a sweep can be published before its proof counts.
+      applied = captured.combineWith(applied);
+      pendingProofs.replaceAll(captured::combineWith);
+    }
+    pendingProofs.add(captured);
+    return !captured.equals(previous);
   }
 
   /** Combines {@code estimate} with the proof of each link that limits the retention. */

@@ -59,6 +59,9 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   /** The view of each slot, or {@link #NONE}; spares a sweep a cache miss on each {@link Slot}. */
   private final IntArrayList viewsBySlot = new IntArrayList();
 
+  /** Whether a partial may lack members of its version, or a view its new proof group. */
+  private boolean partlyPublished;
+
   OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds) {
     this.feeds = feeds;
     this.log = log;
@@ -135,6 +138,11 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   }
 
   @Override
+  public boolean tryPrepareSweep() {
+    return !partlyPublished || graph.runGuarded(graph::publishViews);
+  }
+
+  @Override
   public State getState(int number) {
     int view = viewsBySlot.getInt(number);
     if (view != NONE) {
@@ -146,8 +154,6 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     }
     return getSlot(number).source ? State.PRESENT : State.GONE;
   }
-
-  
 
   @Override
   public long getHistoryId() {
@@ -223,6 +229,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   @Override
   public void onViewPublished(int view, long changedMask) {
+    partlyPublished = true;
     if ((changedMask & 1L << RowLayout.TOPOLOGY_VERSION) != 0) {
       withheldViews.setWithheld(view, graph.getViews().hasMixedInputs(view));
     }
@@ -236,6 +243,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   public void onViewsPublished() {
     feeds.onViewsPublished();
     groups.regroupViews(this::republishView);
+    partlyPublished = false;
     groups.renewProofs(groups.getOwnerProof());
   }
 

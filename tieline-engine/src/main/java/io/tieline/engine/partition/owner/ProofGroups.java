@@ -1,21 +1,21 @@
 package io.tieline.engine.partition.owner;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import io.tieline.protocol.link.StaleReason;
 
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.ViewNode;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;
+import io.tieline.protocol.link.StaleReason;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups the rows of a partition by what their proofs depend on.
@@ -33,17 +33,15 @@ final class ProofGroups {
     private int referenceCount;
     private Proof proof = Proof.NONE;
     private long proofEpoch;
-private Proof feedProof = Proof.NONE;
-private long feedEpoch;
+    private Proof feedProof = Proof.NONE;
+    private long feedEpoch;
 
-/** The numbers of the input proofs among {@link #dependencies}. */
-private int[] inputNumbers = {};
+    /** The numbers of the input proofs among {@link #dependencies}. */
+    private int[] inputNumbers = {};
 
     private Group(int number) {
       this.number = number;
     }
-
-    
 
     int getNumber() {
       return number;
@@ -51,14 +49,15 @@ private int[] inputNumbers = {};
   }
 
   /** The delay of the next confirmations for each feed proof that was combined, and its limit. */
-private static final long FEED_DELAY_NS = 100_000;
+  private static final long FEED_DELAY_NS = 100_000;
 
-private static final long MAX_FEED_DELAY_NS = 50_000_000;
-private static final Proof UNLIMITED = new Proof(Long.MAX_VALUE, 0, StaleReason.OWNER_UNREACHABLE);
+  private static final long MAX_FEED_DELAY_NS = 50_000_000;
+  private static final Proof UNLIMITED =
+      new Proof(Long.MAX_VALUE, 0, StaleReason.OWNER_UNREACHABLE);
 
-private final ActorGraph graph;
+  private final ActorGraph graph;
   private final OwnerLog log;
-private final FeedMonitor feeds;
+  private final FeedMonitor feeds;
   private final RemoteInputs inputs;
   private final List<Group> groups = new ArrayList<>();
   private final Map<BitSet, Group> groupsByDependencies = new HashMap<>();
@@ -68,15 +67,15 @@ private final FeedMonitor feeds;
   private final BitSet scratch = new BitSet();
   private Proof ownerProof = Proof.NONE;
   private long epoch = 1;
-private @Nullable Proof[] feedProofs = {};
-private long feedEpoch = 1;
-private long feedEpochNs;
-private long feedRevision = -1;
-private long combinedFeedCount;
+  private @Nullable Proof[] feedProofs = {};
+  private long feedEpoch = 1;
+  private long feedEpochNs;
+  private long feedRevision = -1;
+  private long combinedFeedCount;
 
   ProofGroups(ActorGraph graph, OwnerLog log, FeedMonitor feeds, RemoteInputs inputs) {
     this.graph = graph;
-this.log = log;
+    this.log = log;
     this.feeds = feeds;
     this.inputs = inputs;
     groupsByView = new Group[graph.getViews().getCount()];
@@ -137,23 +136,27 @@ this.log = log;
     }
   }
 
-  /** Starts a new epoch, in which each group's proof is computed again when it is first read. Confirmations only raise proofs, so with many feeds they count after a delay. */
+  /**
+   * Starts a new epoch, in which each group's proof is computed again when it is first read.
+   * Confirmations only raise proofs, so with many feeds they count after a delay.
+   */
   void renewProofs(Proof ownerProof) {
     this.ownerProof = ownerProof;
     epoch++;
-if (log.getNowNs() - feedEpochNs >= Math.min(MAX_FEED_DELAY_NS, combinedFeedCount * FEED_DELAY_NS)) {
-discardFeedProofs();
-}
-}
+    if (log.getNowNs() - feedEpochNs
+        >= Math.min(MAX_FEED_DELAY_NS, combinedFeedCount * FEED_DELAY_NS)) {
+      discardFeedProofs();
+    }
+  }
 
-private void discardFeedProofs() {
-epoch++;
-feedEpoch++;
-feedEpochNs = log.getNowNs();
-feedRevision = feeds.getRevision();
-combinedFeedCount = 0;
-Arrays.fill(feedProofs, null);
-}
+  private void discardFeedProofs() {
+    epoch++;
+    feedEpoch++;
+    feedEpochNs = log.getNowNs();
+    feedRevision = feeds.getRevision();
+    combinedFeedCount = 0;
+    Arrays.fill(feedProofs, null);
+  }
 
   Proof getOwnerProof() {
     return ownerProof;
@@ -161,44 +164,44 @@ Arrays.fill(feedProofs, null);
 
   Proof getProof(int groupNumber) {
     if (feedRevision != feeds.getRevision()) {
-discardFeedProofs();
-}
-Group group = groups.get(groupNumber);
+      discardFeedProofs();
+    }
+    Group group = groups.get(groupNumber);
     if (group.proofEpoch != epoch) {
       if (group.feedEpoch != feedEpoch) {
-group.feedProof = combineFeeds(group.dependencies);
-group.feedEpoch = feedEpoch;
-}
-Proof proof = ownerProof.combineWith(group.feedProof);
-for (int inputNumber : group.inputNumbers) {
-proof = proof.combineWith(inputs.getProof(inputNumber));
-}
-group.proof = proof;
+        group.feedProof = combineFeeds(group.dependencies);
+        group.feedEpoch = feedEpoch;
+      }
+      Proof proof = ownerProof.combineWith(group.feedProof);
+      for (int inputNumber : group.inputNumbers) {
+        proof = proof.combineWith(inputs.getProof(inputNumber));
+      }
+      group.proof = proof;
       group.proofEpoch = epoch;
     }
     return group.proof;
   }
 
   private Proof combineFeeds(BitSet dependencies) {
-if (feedProofs.length <= dependencies.length() / 2) {
-feedProofs = Arrays.copyOf(feedProofs, dependencies.length() / 2 + 1);
-}
-Proof proof = UNLIMITED;
-for (int bit = dependencies.nextSetBit(0); bit >= 0; bit = dependencies.nextSetBit(bit + 1)) {
-if (bit % 2 == 0) {
-Proof feedProof = feedProofs[bit / 2];
-if (feedProof == null) {
-feedProof = feeds.getProof(bit / 2);
-feedProofs[bit / 2] = feedProof;
-}
-proof = proof.combineWith(feedProof);
-combinedFeedCount++;
-}
-}
-return proof;
-}
+    if (feedProofs.length <= dependencies.length() / 2) {
+      feedProofs = Arrays.copyOf(feedProofs, dependencies.length() / 2 + 1);
+    }
+    Proof proof = UNLIMITED;
+    for (int bit = dependencies.nextSetBit(0); bit >= 0; bit = dependencies.nextSetBit(bit + 1)) {
+      if (bit % 2 == 0) {
+        Proof feedProof = feedProofs[bit / 2];
+        if (feedProof == null) {
+          feedProof = feeds.getProof(bit / 2);
+          feedProofs[bit / 2] = feedProof;
+        }
+        proof = proof.combineWith(feedProof);
+        combinedFeedCount++;
+      }
+    }
+    return proof;
+  }
 
-private void collectDependencies(int view) {
+  private void collectDependencies(int view) {
     scratch.clear();
     ViewNode node = graph.getViews().getNode(view);
     for (int index = 0; index < node.sources().size(); index++) {
@@ -230,8 +233,9 @@ private void collectDependencies(int view) {
       }
       group.dependencies = (BitSet) scratch.clone();
       group.proofEpoch = 0;
-group.feedEpoch = 0;
-group.inputNumbers = scratch.stream().filter(bit -> bit % 2 == 1).map(bit -> bit / 2).toArray();
+      group.feedEpoch = 0;
+      group.inputNumbers =
+          scratch.stream().filter(bit -> bit % 2 == 1).map(bit -> bit / 2).toArray();
       groupsByDependencies.put(group.dependencies, group);
     }
     group.referenceCount++;

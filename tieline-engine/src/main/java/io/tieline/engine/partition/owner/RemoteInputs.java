@@ -1,5 +1,4 @@
 package io.tieline.engine.partition.owner;
-import java.util.ArrayDeque;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -12,6 +11,7 @@ import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;
 import io.tieline.protocol.link.RowTables;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +24,13 @@ import org.jspecify.annotations.Nullable;
  * Copies the partials of other partitions from their tables into the log.
  *
  * <p>A sweep captures the tables' proofs, and proposes every changed row and status. The captured
- * proofs count once those entries are applied. Few sweeps are in flight, so changes coalesce while commits are slow. A sweep
- * starts just before a round of replication, so that no row waits for two.
+ * proofs count once those entries are applied. Few sweeps are in flight, so changes coalesce while
+ * commits are slow. A sweep starts just before a round of replication, so that no row waits for
+ * two.
  */
 final class RemoteInputs {
   private static final int MAX_ENTRY_BYTES = 256 << 10;
-private static final int MAX_SWEEPS_IN_FLIGHT = 4;
+  private static final int MAX_SWEEPS_IN_FLIGHT = 4;
 
   private final OwnerLog log;
   private final Runnable progressListener;
@@ -42,11 +43,11 @@ private static final int MAX_SWEEPS_IN_FLIGHT = 4;
   private final Int2ObjectHashMap<InputProof> proofsByView = new Int2ObjectHashMap<>();
   private final WireWriter records = new WireWriter();
   private final long[] row = new long[PartialLayout.MAX_LENGTH];
-  
-/** The last entry of each sweep in flight. */
-private final ArrayDeque<Long> sweepIndexes = new ArrayDeque<>();
 
-private boolean entryRefused;
+  /** The last entry of each sweep in flight. */
+  private final ArrayDeque<Long> sweepIndexes = new ArrayDeque<>();
+
+  private boolean entryRefused;
   private boolean sweepRequested;
   private boolean sweepScheduled;
   private long sweepIndex;
@@ -129,7 +130,7 @@ private boolean entryRefused;
   /** Completes the sweeps that are applied. Call it after the views are published. */
   void onProgress() {
     while (!sweepIndexes.isEmpty() && log.isApplied(sweepIndexes.element())) {
-sweepIndexes.remove();
+      sweepIndexes.remove();
       proofs.forEach(InputProof::commit);
       if (sweepRequested) {
         requestSweep();
@@ -144,22 +145,23 @@ sweepIndexes.remove();
     sweepScheduled = false;
     sweepRequested = false;
     if (entryRefused) {
-if (!log.isApplied(sweepIndex)) {
-return;
-}
-links.forEach(InputLink::discardRecords);
-}
-entryRefused = !proposeChanges();
-if (entryRefused) {
-return;
-}
-boolean renewsProofs = false;
-for (InputProof proof : proofs) {
-renewsProofs |= proof.capture(log.getNowNs());
-}
-sweepIndexes.add(sweepIndex);
-// Progress that renews nothing would only make linked partitions wake each other for ever.
-if ((renewsProofs || sweepIndexes.size() == MAX_SWEEPS_IN_FLIGHT) && log.isApplied(sweepIndex)) {
+      if (!log.isApplied(sweepIndex)) {
+        return;
+      }
+      links.forEach(InputLink::discardRecords);
+    }
+    entryRefused = !proposeChanges();
+    if (entryRefused) {
+      return;
+    }
+    boolean renewsProofs = false;
+    for (InputProof proof : proofs) {
+      renewsProofs |= proof.capture(log.getNowNs());
+    }
+    sweepIndexes.add(sweepIndex);
+    // Progress that renews nothing would only make linked partitions wake each other for ever.
+    if ((renewsProofs || sweepIndexes.size() == MAX_SWEEPS_IN_FLIGHT)
+        && log.isApplied(sweepIndex)) {
       progressListener.run();
     }
   }

@@ -101,8 +101,8 @@ public final class FeedTable {
   private final Map<String, Feed> feedsByName = new HashMap<>();
   private long lastJoinNumber;
 
-/** Counts the changes of status on this replica. It is not part of the replicated state. */
-long statusChangeCount;
+  /** Counts the changes of status on this replica. It is not part of the replicated state. */
+  long statusChangeCount;
 
   FeedTable() {
     feedsById.add(null);
@@ -125,11 +125,11 @@ long statusChangeCount;
   }
 
   /** Returns a number that changes when a source joins a feed, or a feed is lost or restored. */
-public long getRevision() {
-return lastJoinNumber + statusChangeCount;
-}
+  public long getRevision() {
+    return lastJoinNumber + statusChangeCount;
+  }
 
-public boolean isEmpty() {
+  public boolean isEmpty() {
     return feedsByName.isEmpty();
   }
 

@@ -7,7 +7,9 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 
 /**
- * The records of an {@link EntryType#INPUTS} entry. A row is coded as differences from the previous one. The owner therefore passes a {@linkplain Partial#createCopy copy} of the partial, which each record changes as it is written.
+ * The records of an {@link EntryType#INPUTS} entry. A row is coded as differences from the previous
+ * one. The owner therefore passes a {@linkplain Partial#createCopy copy} of the partial, which each
+ * record changes as it is written.
  */
 public final class InputCodec {
   private static final int KIND_ROW = 0;
@@ -29,10 +31,10 @@ public final class InputCodec {
       }
     }
     output.writeByte(length);
-partial.version = version;
-partial.row = length == partial.row.length ? partial.row : new long[length];
-System.arraycopy(row, 0, partial.row, 0, length);
-}
+    partial.version = version;
+    partial.row = length == partial.row.length ? partial.row : new long[length];
+    System.arraycopy(row, 0, partial.row, 0, length);
+  }
 
   /** {@code proofWallClockMs} is the wall-clock time of the last proof; 0 if unknown or fresh. */
   public static void writeStatus(
@@ -40,8 +42,8 @@ System.arraycopy(row, 0, partial.row, 0, length);
     writeKey(output, partial.index, KIND_STATUS)
         .writeByte(status.ordinal())
         .writeVarLong(proofWallClockMs);
-partial.status = status;
-partial.proofWallClockMs = proofWallClockMs;
+    partial.status = status;
+    partial.proofWallClockMs = proofWallClockMs;
   }
 
   /** Records what the readers of the parent may retain, for an owner that has no link yet. */
@@ -50,8 +52,8 @@ partial.proofWallClockMs = proofWallClockMs;
     writeKey(output, partial.index, KIND_RETENTION)
         .writeLong(historyId)
         .writeByte(retention.ordinal());
-partial.historyId = historyId;
-partial.retention = retention;
+    partial.historyId = historyId;
+    partial.retention = retention;
   }
 
   /** Records that an owned view has a proof that covers its new inputs. */

@@ -121,19 +121,19 @@ public final class Partial {
   }
 
   /** Returns an independent copy, for the state that proposed records will produce. */
-public Partial createCopy() {
-Partial copy = new Partial(index, parent, members, partitionId, address);
-copy.copyState(this);
-return copy;
-}
+  public Partial createCopy() {
+    Partial copy = new Partial(index, parent, members, partitionId, address);
+    copy.copyState(this);
+    return copy;
+  }
 
-void copyState(Partial other) {
-WireWriter state = new WireWriter();
-other.writeState(state);
-readState(new WireReader(state.toByteArray()));
-}
+  void copyState(Partial other) {
+    WireWriter state = new WireWriter();
+    other.writeState(state);
+    readState(new WireReader(state.toByteArray()));
+  }
 
-void writeState(WireWriter output) {
+  void writeState(WireWriter output) {
     output.writeVarLong(version).writeBoolean(computedLocally).writeByte(status.ordinal());
     output.writeVarLong(proofWallClockMs).writeLong(historyId).writeByte(retention.ordinal());
     output.writeVarLong(row.length);

@@ -4,8 +4,6 @@ import io.tieline.engine.partition.state.Partial.Status;
 import io.tieline.protocol.link.PartialAddress;
 import io.tieline.protocol.link.PartialLayout;
 import io.tieline.protocol.link.RowLayout;
-import io.tieline.runtime.wire.WireReader;
-import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -207,7 +207,7 @@ final class SourceStatuses {
       replaceFeedStatus(feed, status == FeedStatus.RETIRED || feed.isLost() ? SILENT : 0, version);
     } else if (feed.isLost() != (status == FeedStatus.LOST)) {
       feed.setStatus(status == FeedStatus.LOST, proofWallClockMs);
-graph.getFeeds().statusChangeCount++;
+      graph.getFeeds().statusChangeCount++;
       replaceFeedStatus(feed, createActiveStatus(feed), version);
     }
   }

@@ -21,7 +21,7 @@ public interface Scenario {
     SortedMap<String, Scenario> scenarios = new TreeMap<>();
     scenarios.put("steady", new SteadyScenario(false));
     scenarios.put("all-transformers", new AllTransformersScenario());
-scenarios.put("burst", new SteadyScenario(true));
+    scenarios.put("burst", new SteadyScenario(true));
     scenarios.put("capacity", new CapacityScenario());
     scenarios.put("crash", new CrashScenario());
     scenarios.put("faults", new FaultScenario(List.of()));
