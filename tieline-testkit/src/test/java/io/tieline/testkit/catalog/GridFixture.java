@@ -54,6 +54,8 @@ final class GridFixture {
     cluster.getNetwork().setBaseConditions(PathConditions.LOCAL, PathConditions.withDelay(40 * MS));
     graph = GridGraph.build(TopologyGenerator.generate(shape));
     shape.listSites().forEach(site -> cluster.addNodes(site, nodesPerSite));
+    // The catalog ignores the utilization of a process that is still warming up.
+    cluster.listNodes().forEach(node -> node.getLoop().addBusyTime(60 * SECOND));
     admin = cluster.createAdminClient(HOME);
   }
 

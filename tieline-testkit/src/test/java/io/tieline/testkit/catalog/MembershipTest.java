@@ -62,7 +62,7 @@ final class MembershipTest {
   @Test
   void spreadsPartitionsOverAddedNodesAndThenStops() {
     GridFixture grid = startSixPartitions(2);
-    grid.setUtilizationPerPartition(partitionId -> 0.65);
+    grid.setUtilizationPerPartition(partitionId -> 0.8);
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME).subList(0, 10));
     for (int count = 0; count < 3; count++) {
       grid.addNode();

@@ -37,16 +37,15 @@ final class ReplicaSetTest {
   void leadershipSpreadsNearSaturationAndReturnsAfterIt() {
     GridFixture grid = startWithOneLeader(1, 3);
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
-    grid.setUtilizationPerPartition(partitionId -> 0.09);
+    grid.setUtilizationPerPartition(partitionId -> 0.12);
     grid.world.runFor(25 * SECOND);
     assertThat(countLeaders(grid)).isEqualTo(1);
 
-    grid.setUtilizationPerPartition(partitionId -> 0.15);
-    grid.world.runFor(3 * SECOND);
+    grid.setUtilizationPerPartition(partitionId -> 0.16);
+    grid.world.runFor(4 * SECOND);
     assertThat(countLeaders(grid)).isEqualTo(3);
 
     long version = grid.getHomeSite().version();
-    grid.setUtilizationPerPartition(partitionId -> 0.12);
     grid.world.runFor(40 * SECOND);
     assertThat(grid.getHomeSite().version()).isEqualTo(version);
 

@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
  * only if both together would stay well below the utilization at which leadership spreads.
  */
 final class ConsolidationPlanner {
-  private static final double MAX_MERGED_UTILIZATION = 0.45;
+  /** The sum overstates the merged utilization, because it counts the cost of rounds twice. */
+  private static final double MAX_MERGED_UTILIZATION = 0.6;
 
   private final SiteMap site;
   private final SiteObserver observer;

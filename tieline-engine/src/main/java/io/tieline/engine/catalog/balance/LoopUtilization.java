@@ -7,13 +7,12 @@ final class LoopUtilization {
   /** The number of rounds that {@link #getPeak} covers. */
   static final int SAMPLE_COUNT = 20;
 
-  /** Two saturated rounds of three exceed this. */
-  private static final double NEAR_SATURATION = 0.6;
+  private static final double NEAR_SATURATION = 0.75;
 
   private static final int RECENT_SAMPLE_COUNT = 3;
 
-  /** Until a loop has run for this long, uncompiled code saturates it at any load. */
-  private static final long WARM_UP_BUSY_NS = 10_000_000_000L;
+  /** Until a loop has run for this long, look-ups and uncompiled code saturate it at any load. */
+  private static final long WARM_UP_BUSY_NS = 25_000_000_000L;
 
   /** Newest first. */
   private final double[] samples = new double[SAMPLE_COUNT];
