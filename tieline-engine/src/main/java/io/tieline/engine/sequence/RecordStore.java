@@ -1,5 +1,6 @@
 package io.tieline.engine.sequence;
 
+import io.tieline.engine.sequence.ChunkPool.Chunk;
 import java.util.Arrays;
 
 /**
@@ -11,37 +12,38 @@ import java.util.Arrays;
  */
 final class RecordStore {
   private static final int MIN_SLOT_BYTES = 16;
-  private static final int CHUNK_BYTES = 8192;
   private static final int SIZE_CLASS_COUNT = 32;
 
-  /** The slots of one size, in chunks of {@code 1 << chunkShift} slots. */
+  /** The slots of one size, in chunks of {@code chunkSlotCount} slots. */
   private static final class Slab {
     final int slotBytes;
-    final int chunkShift;
-    byte[][] chunks = new byte[1][];
+    final int chunkSlotCount;
+    final ChunkPool pool;
+    Chunk[] chunks = new Chunk[1];
     int[] handles = new int[1];
     int count;
 
-    Slab(int sizeClass) {
+    Slab(int sizeClass, ChunkPool pool) {
+      this.pool = pool;
       slotBytes = (MIN_SLOT_BYTES + (sizeClass & 1) * MIN_SLOT_BYTES / 2) << (sizeClass >> 1);
-      chunkShift = 31 - Integer.numberOfLeadingZeros(Math.max(1, CHUNK_BYTES / slotBytes));
+      chunkSlotCount = Math.max(1, ChunkPool.CHUNK_BYTES / slotBytes);
     }
 
     byte[] getArray(int slot) {
-      return chunks[slot >> chunkShift];
+      return chunks[slot / chunkSlotCount].array();
     }
 
     int getOffset(int slot) {
-      return (slot & ((1 << chunkShift) - 1)) * slotBytes;
+      return chunks[slot / chunkSlotCount].offset() + slot % chunkSlotCount * slotBytes;
     }
 
     int allocateSlot(int handle) {
       if (count == handles.length) {
         handles = Arrays.copyOf(handles, count + count / 2 + 1);
-        chunks = Arrays.copyOf(chunks, (handles.length >> chunkShift) + 1);
+        chunks = Arrays.copyOf(chunks, handles.length / chunkSlotCount + 1);
       }
-      if (chunks[count >> chunkShift] == null) {
-        chunks[count >> chunkShift] = new byte[slotBytes << chunkShift];
+      if (chunks[count / chunkSlotCount] == null) {
+        chunks[count / chunkSlotCount] = pool.allocateChunk(slotBytes);
       }
       handles[count] = handle;
       return count++;
@@ -54,8 +56,9 @@ final class RecordStore {
           getArray(count), getOffset(count), getArray(slot), getOffset(slot), slotBytes);
       handles[slot] = handles[count];
       // One empty chunk stays, so a count that alternates at a chunk's boundary allocates nothing.
-      int unusedChunk = (count >> chunkShift) + 1;
-      if (unusedChunk < chunks.length) {
+      int unusedChunk = count / chunkSlotCount + 1;
+      if (unusedChunk < chunks.length && chunks[unusedChunk] != null) {
+        pool.freeChunk(chunks[unusedChunk], slotBytes);
         chunks[unusedChunk] = null;
       }
       return handles[slot];
@@ -71,7 +74,8 @@ final class RecordStore {
   private long totalBytes;
 
   RecordStore() {
-    Arrays.setAll(slabs, Slab::new);
+    ChunkPool pool = new ChunkPool();
+    Arrays.setAll(slabs, sizeClass -> new Slab(sizeClass, pool));
   }
 
   /** Sets the length that the index gets when it next grows. */
