@@ -56,6 +56,9 @@ final class Gateway {
   private final List<Interruption> interruptions = new ArrayList<>();
   private long stopEndNs;
 
+  /** The readings with which this gateway may have taken a meter from another, or from none. */
+  private final List<Measurement> joiningReadings = new ArrayList<>();
+
   /** The latest time at which a request to retire the feed may take effect. */
   private long retirementDeadlineNs = -1;
 
@@ -110,6 +113,9 @@ final class Gateway {
   }
 
   void sendReading(MeterTruth meter, Measurement reading, boolean backfill) {
+    if (!backfill && !meter.hasJoined(this, reading)) {
+      joiningReadings.add(reading);
+    }
     if (!reading.hasResult() || reading.mayBeLost) {
       reading.isSentAsBackfill |= backfill;
       reading.isSentAsCurrent |= !backfill;
@@ -205,6 +211,12 @@ final class Gateway {
                 retiredUntilNs = restartNs;
               }
             });
+  }
+
+  /** A new owner keeps no proof of a feed that gained a source after its last logged confirmation. */
+  boolean mayLackProofSince(long timeNs) {
+    return isFeed && disruptions.hasOwnerChangedSince(timeNs)
+        && joiningReadings.stream().anyMatch(reading -> Math.min(reading.acknowledgedNs, reading.rejectedNs) >= timeNs);
   }
 
   boolean mayBeRetiredSince(long timeNs) {

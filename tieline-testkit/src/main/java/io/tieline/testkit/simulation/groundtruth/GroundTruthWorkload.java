@@ -1,5 +1,7 @@
 package io.tieline.testkit.simulation.groundtruth;
 
+import java.util.Optional;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
@@ -50,12 +52,14 @@ public final class GroundTruthWorkload {
   private final RandomGenerator random;
   private final Disruptions disruptions;
   private final long silentAfterNs;
+  private final List<Integer> partitionIds;
   private final List<Gateway> gateways = new ArrayList<>();
   private final Map<String, MeterDevice> devices = new LinkedHashMap<>();
   private final Map<ActorAddress, ViewTruth> views = new LinkedHashMap<>();
   private final Map<String, RuleTruth> rules = new LinkedHashMap<>();
   private final Map<String, Long> clockErrorsNs = new HashMap<>();
   private final List<Link> links = new ArrayList<>();
+  private List<Optional<SimulatedNode>> owners = List.of();
   private long readCount;
 
   public GroundTruthWorkload(
@@ -65,6 +69,7 @@ public final class GroundTruthWorkload {
     world = cluster.getWorld();
     random = world.getRandom().split();
     silentAfterNs = silentAfterMs * NS_PER_MS;
+    partitionIds = cluster.getNewestMap(cluster.listSites().getFirst()).getSites().stream().flatMap(site -> site.partitions().stream()).map(partition -> partition.id()).toList();
     for (String site : cluster.listSites()) {
       addDevices(
           site,
@@ -305,8 +310,17 @@ public final class GroundTruthWorkload {
     world.schedule(RuleTruth.SAMPLE_INTERVAL_NS, this::sampleRules);
   }
 
+  private void detectOwnerChange() {
+    List<Optional<SimulatedNode>> previous = owners;
+    owners = partitionIds.stream().map(id -> Optional.ofNullable(cluster.findOwner(id))).toList();
+    if (!owners.equals(previous)) {
+      disruptions.recordOwnerChange(world.getTimeNs());
+    }
+  }
+
   private void checkReads() {
     long nowNs = world.getTimeNs();
+    detectOwnerChange();
     for (Link link : links) {
       ViewSnapshot snapshot = link.subscription().getSnapshot();
       SimulatedLoop loop = link.reader().getLoop();

@@ -39,6 +39,7 @@ public final class Disruptions {
   private final Map<String, Long> slowNodeEndTimesNs = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
+  private long ownerChangeNs;
   private long crossSiteExemptionNs;
   private long pairCutEndNs = -RECOVERY_NS;
 
@@ -51,6 +52,14 @@ public final class Disruptions {
   public void exemptSite(String site, long untilNs) {
     siteExemptionsNs.merge(site, untilNs, Math::max);
     exemptCrossSiteLinks(untilNs);
+  }
+
+  public void recordOwnerChange(long nowNs) {
+    ownerChangeNs = nowNs;
+  }
+
+  public boolean hasOwnerChangedSince(long timeNs) {
+    return ownerChangeNs >= timeNs;
   }
 
   public boolean hasSlowNode(String site, long nowNs) {
