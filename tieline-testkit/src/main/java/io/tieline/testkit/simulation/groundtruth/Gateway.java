@@ -213,10 +213,14 @@ final class Gateway {
             });
   }
 
-  /** A new owner keeps no proof of a feed that gained a source after its last logged confirmation. */
+  /**
+   * A new owner keeps no proof of a feed that gained a source after its last logged confirmation.
+   */
   boolean mayLackProofSince(long timeNs) {
-    return isFeed && disruptions.hasOwnerChangedSince(timeNs)
-        && joiningReadings.stream().anyMatch(reading -> Math.min(reading.acknowledgedNs, reading.rejectedNs) >= timeNs);
+    return isFeed
+        && disruptions.hasOwnerChangedSince(timeNs)
+        && joiningReadings.stream()
+            .anyMatch(reading -> Math.min(reading.acknowledgedNs, reading.rejectedNs) >= timeNs);
   }
 
   boolean mayBeRetiredSince(long timeNs) {

@@ -1,7 +1,5 @@
 package io.tieline.testkit.simulation.groundtruth;
 
-import java.util.Optional;
-import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Graph;
 import io.tieline.api.ViewDefinition;
@@ -16,6 +14,7 @@ import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
 import io.tieline.testkit.simulation.workload.ReadingWriter;
@@ -29,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -40,7 +40,7 @@ public final class GroundTruthWorkload {
   private static final long NS_PER_MS = 1_000_000;
   private static final long MEAN_READ_INTERVAL_NS = 120 * NS_PER_MS;
   private static final long RATING_VA = 250_000;
-  private static final long[] HOLDS_MS = {0, 500, 2_000, 4_000};
+  private static final long[] HOLDS_MS = {0, 500, 2_000, 4_000, 11_000};
 
   /** Longer than any run, so no command expires. */
   private static final long EXPIRY_MS = 300_000;
@@ -69,7 +69,11 @@ public final class GroundTruthWorkload {
     world = cluster.getWorld();
     random = world.getRandom().split();
     silentAfterNs = silentAfterMs * NS_PER_MS;
-    partitionIds = cluster.getNewestMap(cluster.listSites().getFirst()).getSites().stream().flatMap(site -> site.partitions().stream()).map(partition -> partition.id()).toList();
+    partitionIds =
+        cluster.getNewestMap(cluster.listSites().getFirst()).getSites().stream()
+            .flatMap(site -> site.partitions().stream())
+            .map(partition -> partition.id())
+            .toList();
     for (String site : cluster.listSites()) {
       addDevices(
           site,

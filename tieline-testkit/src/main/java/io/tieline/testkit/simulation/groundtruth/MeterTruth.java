@@ -136,7 +136,9 @@ final class MeterTruth implements ReadingHistory {
             .anyMatch(later -> later.mayConflict && later.sentNs != NEVER);
   }
 
-  /** Returns whether the last current reading before {@code reading} came through {@code gateway}. */
+  /**
+   * Returns whether the last current reading before {@code reading} came through {@code gateway}.
+   */
   boolean hasJoined(Gateway gateway, Measurement reading) {
     return measurements.subList(0, reading.number - 1).reversed().stream()
         .filter(earlier -> earlier.isSentAsCurrent && earlier.acknowledgedNs != NEVER)
@@ -252,7 +254,8 @@ final class MeterTruth implements ReadingHistory {
         bounds.mayBeUnreachable |=
             previous.mayBeLost(fromNs, toNs) || (isSuccessorLost && previous.isFeed());
         bounds.mayHaveUnconfirmedFeed |=
-(previous.isFeed() && reading.joinedNs > fromNs - FIRST_CONFIRMATION_NS) || previous.mayLackProofSince(fromNs - FIRST_CONFIRMATION_NS);
+            (previous.isFeed() && reading.joinedNs > fromNs - FIRST_CONFIRMATION_NS)
+                || previous.mayLackProofSince(fromNs - FIRST_CONFIRMATION_NS);
         hasExpiredFeed &= previous.hasExpiredProof(toNs);
         mustBeUnreachable &=
             previous.mustBeLost(toNs) && reading.joinedNs < toNs - Gateway.LOSS_LIMIT_NS;

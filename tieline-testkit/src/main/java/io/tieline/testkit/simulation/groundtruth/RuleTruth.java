@@ -90,7 +90,7 @@ final class RuleTruth {
     long deadlineNs = holdNs + MAX_AGE_NS + silentAfterNs * 2 / 3 + DECISION_NS;
     // A source that turns held restarts a hold that began after the source's last reading.
     if (isCommandDue(nowNs - deadlineNs, false)
-        || isCommandDue(nowNs - deadlineNs - silentAfterNs - MAX_AGE_NS, true)) {
+        || isCommandDue(nowNs - deadlineNs - silentAfterNs * 2 / 3 - MAX_AGE_NS, true)) {
       throw new Violation(
           "MISSING_COMMAND",
           "live values have justified "
