@@ -1,5 +1,7 @@
 package io.tieline.engine.partition;
 
+import io.tieline.runtime.wire.WireWriter;
+import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.InputList;
 import io.tieline.engine.partition.state.ActorGraph;
@@ -40,6 +42,21 @@ public final class ActorIndex {
     List<String> ids = new ArrayList<>();
     forEachId(typeIndex, ids::add);
     return ids.stream().filter(id -> id.compareTo(afterId) > 0).sorted().limit(limit).toList();
+  }
+
+  /** Returns the reply of {@link LookupCodec#ID_RANGE_METHOD}. */
+  public WireWriter encodeIdRange(int typeIndex, int firstHandle) {
+    SourceTable sources = graph.getSources();
+    WireWriter output = new WireWriter();
+    int count = Math.min(LookupCodec.RANGE_HANDLE_COUNT, sources.getCount() - firstHandle);
+    for (int handle = firstHandle; handle < firstHandle + count; handle++) {
+      if (sources.getTypeIndex(handle) == typeIndex && !sources.isRemoved(handle)) {
+        sources.writeId(handle, output);
+      } else {
+        output.writeByte(0);
+      }
+    }
+    return output;
   }
 
   private boolean hasType(int typeIndex) {

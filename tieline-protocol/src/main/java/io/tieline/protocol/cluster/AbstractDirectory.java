@@ -1,5 +1,6 @@
 package io.tieline.protocol.cluster;
 
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.Directory.LocationListener;
 import io.tieline.runtime.EventLoop;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class AbstractDirectory implements Directory {
   private static final long FIRST_MAP_TIMEOUT_NS = 900_000_000;
+  private static final long ID_RANGE_TIMEOUT_NS = 10_000_000_000L;
   private static final long FALLBACK_TIMEOUT_NS = 5_000_000_000L;
 
   private final EventLoop loop;
@@ -120,6 +122,17 @@ public abstract class AbstractDirectory implements Directory {
       control.call(
           node.endpoint(), LookupCodec.LOCATE_FALLBACK_METHOD, body, FALLBACK_TIMEOUT_NS, callback);
     }
+  }
+
+  @Override
+  public final void fetchIdRange(int typeIndex, long firstLocation, Consumer<@Nullable WireReader> callback) {
+    NodeInfo node = findOwner(Directory.getPartitionId(firstLocation));
+    if (node == null) {
+      callback.accept(null);
+      return;
+    }
+    control.call(node.endpoint(), LookupCodec.ID_RANGE_METHOD, new WireWriter().writeVarLong(typeIndex).writeVarLong(firstLocation), ID_RANGE_TIMEOUT_NS,
+        ControlCallback.of(callback::accept, message -> callback.accept(null)));
   }
 
   /** Returns the nodes that {@link #locateFallbackRows} asks: by default, one of each site. */

@@ -1,5 +1,6 @@
 package io.tieline.protocol.cluster;
 
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.api.ActorAddress;
 import java.util.List;
 import java.util.function.Consumer;
@@ -72,6 +73,11 @@ public interface Directory {
    * guess, the guess moves to {@code ownerHint}, or to the next replica if that is empty.
    */
   void reportNotOwner(int partitionId, String nodeName, String ownerHint);
+
+  /** Passes the reply of {@link LookupCodec#ID_RANGE_METHOD} to {@code callback}, or null after a failure. */
+  default void fetchIdRange(int typeIndex, long firstLocation, Consumer<@Nullable WireReader> callback) {
+    callback.accept(null);
+  }
 
   /** Receives the answers of {@link #locate}. */
   @FunctionalInterface

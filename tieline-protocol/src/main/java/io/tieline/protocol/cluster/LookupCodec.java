@@ -34,6 +34,14 @@ public final class LookupCodec {
   /** Request: a list of addresses. Reply: the matches among the site's fallback rows. */
   public static final String LOCATE_FALLBACK_METHOD = "site.locate_fallback";
 
+  /**
+   * Request, to a replica: type index, the location of the first handle. Reply: for up to {@link #RANGE_HANDLE_COUNT} handles, a
+   * length byte and the id; an empty id if the handle has no source of the type.
+   */
+  public static final String ID_RANGE_METHOD = "replica.id_range";
+
+  public static final int RANGE_HANDLE_COUNT = 4096;
+
   /** The limit on the ids in one request or reply, which keeps a node's work near 2 ms. */
   public static final int MAX_ID_COUNT = 4096;
 

@@ -263,16 +263,20 @@ public final class IngestRouter {
 
   SourceTable getSourceTable(int typeIndex) {
     SourceTable table = sourceTables.get(typeIndex);
-    if (table == null || (!table.isPinned() && exceedsLimit(table))) {
+    if (table == null || (!table.isPinned() && exceedsLimit(table, 1))) {
       table = new SourceTable(loop.getRandom().nextLong());
       sourceTables.put(typeIndex, table);
     }
     return table;
   }
 
-  private boolean exceedsLimit(SourceTable table) {
-    return table.getCount() > MAX_CACHED_SOURCES
-        || table.estimateBytes() > HeapShare.ROUTES.computeBytes(loop.getMaxHeapBytes());
+  /** Returns whether {@code table} may take routes that no event has asked for. */
+  boolean hasSpareCapacity(SourceTable table) {
+    return !exceedsLimit(table, 2);
+  }
+
+  private boolean exceedsLimit(SourceTable table, long factor) {
+    return factor * table.getCount() > MAX_CACHED_SOURCES || factor * table.estimateBytes() > HeapShare.ROUTES.computeBytes(loop.getMaxHeapBytes());
   }
 
   /** Moves the events that wait for a stalled partition to the new routes of their sources. */

@@ -138,7 +138,7 @@ public final class IngestStream {
       return Admission.UNREGISTERED;
     }
     long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
-    if (route == SourceTable.NO_ROUTE) {
+    if (route == SourceTable.NO_ROUTE || locator.hasEarlierLookup(source)) {
       long idRange = ~rows[offset + EventBuffer.SOURCE];
       int idOffset = (int) (idRange >>> 32);
       int idLength = (int) idRange;

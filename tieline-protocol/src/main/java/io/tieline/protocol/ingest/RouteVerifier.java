@@ -29,6 +29,8 @@ final class RouteVerifier {
 
   private static final long RETRY_INTERVAL_NS = 3_000_000_000L;
 
+  final RoutePrefetcher prefetcher;
+
   private final IngestRouter router;
   private final int typeIndex;
   private final SourceTable sources;
@@ -55,6 +57,7 @@ final class RouteVerifier {
     this.typeIndex = typeIndex;
     this.router = router;
     this.sources = sources;
+    prefetcher = new RoutePrefetcher(router, typeIndex, sources, this);
     timer = router.loop.createTimer(this::runStep);
   }
 

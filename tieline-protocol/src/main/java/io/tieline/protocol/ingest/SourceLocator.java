@@ -130,7 +130,17 @@ final class SourceLocator {
 
   /** Returns whether a lookup is in progress that has not yet failed to reach a site. */
   boolean hasFirstAttempts() {
-    return !newLookups.isEmpty() || unansweredIdCount > 0;
+    return !newLookups.isEmpty() || unansweredIdCount > 0 || stream.verifier.prefetcher.isDownloading();
+  }
+
+  /** Returns whether the source's route was downloaded while earlier events still wait for a look-up. */
+  boolean hasEarlierLookup(int source) {
+    BitSet lookedUpSources = stream.verifier.prefetcher.lookedUpSources;
+    if (lookups.isEmpty() || !lookedUpSources.get(source)) {
+      return false;
+    }
+    lookedUpSources.set(source, lookups.containsKey(stream.sources.getId(source)));
+    return lookedUpSources.get(source);
   }
 
   /** Starts to locate a source before it has events. */
@@ -144,7 +154,7 @@ final class SourceLocator {
       if (unreachableCount >= router.getFreeCount() / 2) {
         return IngestStream.Admission.REFUSED;
       }
-    } else if (!hasSpace()) {
+    } else if (!hasSpace() || (waitingCount >= MAX_IDS_PER_CALL && stream.verifier.prefetcher.isDownloading())) {
       return IngestStream.Admission.BUSY;
     }
     addEvent(getLookup(id, false), rows, offset, tag, router.loop.getNowNs());
@@ -235,6 +245,7 @@ final class SourceLocator {
     if (lookup == null) {
       lookup = new Lookup(id);
       lookups.put(id, lookup);
+ stream.verifier.prefetcher.onLookupStarted(id);
       if (delayed) {
         delayLookup(
             lookup,
@@ -405,6 +416,7 @@ final class SourceLocator {
   private int cacheRoute(String id, long location) {
     int source = stream.sources.addSource(id);
     stream.verifier.setLocation(source, location);
+    stream.verifier.prefetcher.onLocated(location);
     return source;
   }
 }

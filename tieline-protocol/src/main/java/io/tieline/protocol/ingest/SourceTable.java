@@ -178,14 +178,24 @@ final class SourceTable {
   /** Returns the source's number, and adds it without a route if it is new. */
   int addSource(String id) {
     byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    int hash = computeHash(bytes, 0, bytes.length);
-    int source = findSource(hash, bytes, 0, bytes.length);
+    return addSource(computeHash(bytes, 0, bytes.length), bytes, 0, bytes.length);
+  }
+
+  /** Loads the slots of the first {@code hashCount} hashes, so that their cache misses overlap. */
+  void loadSlots(int[] hashes, int hashCount) {
+    for (int index = 0; index < hashCount; index++) {
+      prefetchChecksum += slots[hashes[index] & (slots.length - 1)];
+    }
+  }
+
+  int addSource(int hash, byte[] id, int offset, int length) {
+    int source = findSource(hash, id, offset, length);
     if (source >= 0) {
       return source;
     }
-    ensureCapacity(bytes.length);
-    System.arraycopy(bytes, 0, idBytes, idOffsets[count], bytes.length);
-    idOffsets[count + 1] = idOffsets[count] + bytes.length;
+    ensureCapacity(length);
+    System.arraycopy(id, offset, idBytes, idOffsets[count], length);
+    idOffsets[count + 1] = idOffsets[count] + length;
     routes[count] = NO_ROUTE;
     insertSlot((long) hash << 32 | (count + 1));
     return count++;
@@ -220,7 +230,7 @@ final class SourceTable {
     slots[index] = slot;
   }
 
-  private int computeHash(byte[] id, int offset, int length) {
+  int computeHash(byte[] id, int offset, int length) {
     return (int) (IdHash.computeHash(hashSeed, id, offset, length) >>> 32);
   }
 }

@@ -1,5 +1,6 @@
 package io.tieline.testkit.catalog;
 
+import java.util.stream.LongStream;
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.METER_TYPE;
 import static io.tieline.testkit.catalog.GridFixture.MS;
@@ -43,6 +44,23 @@ final class LookupTest {
       listed.addAll(grid.cluster.waitForResult(result));
     }
     assertThat(listed).isEqualTo(ids.stream().sorted().toList());
+  }
+
+  @Test
+  void idRangeAgreesWithLookups() {
+    GridFixture grid = new GridFixture(8, 1, 3, 200).initialize();
+    Directory directory = grid.cluster.addClient(HOME).getDirectory();
+    long location = grid.locateMeters(directory, grid.listMeters(HOME)).locations()[0];
+    CompletableFuture<List<String>> result = new CompletableFuture<>();
+    directory.fetchIdRange(METER_TYPE, location, reply -> {
+      List<String> ids = new ArrayList<>();
+      while (Objects.requireNonNull(reply).hasRemaining()) {
+        ids.add(reply.readString());
+      }
+      result.complete(ids);
+    });
+    List<String> ids = grid.cluster.waitForResult(result);
+    assertThat(grid.locateMeters(directory, ids).locations()).hasSizeGreaterThan(1).isEqualTo(LongStream.range(location, location + ids.size()).toArray());
   }
 
   @Test

@@ -63,6 +63,7 @@ final class ReplicaQueryServer {
     this.replication = replication;
     this.partitions = partitions;
     this.proofWaiter = proofWaiter;
+    server.register(LookupCodec.ID_RANGE_METHOD, Role.VIEWER, this::handleIdRange);
     server.register(
         FIND_METHOD, Role.NODE, (request, reply) -> handleQuery(request, reply, this::findIds));
     server.register(
@@ -90,6 +91,17 @@ final class ReplicaQueryServer {
       if (handle >= 0) {
         locations[position] = Directory.createLocation(partitionId, handle);
       }
+    }
+  }
+
+  private void handleIdRange(WireReader request, ControlCallback reply) {
+    int typeIndex = request.readIndex(countTypes());
+    long location = request.readVarLong();
+    ActorIndex index = partitions.findRecentActorIndex(Directory.getPartitionId(location));
+    if (index == null || Directory.getHandle(location) < 0) {
+      reply.onFailure("node " + directory.getSelf().name() + " has no replica with the location " + location);
+    } else {
+      reply.onSuccess(index.encodeIdRange(typeIndex, Directory.getHandle(location)));
     }
   }
 

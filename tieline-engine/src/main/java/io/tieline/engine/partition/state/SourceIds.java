@@ -86,6 +86,10 @@ final class SourceIds {
     return new String(keys, getIdOffset(handle), getIdLength(handle), StandardCharsets.UTF_8);
   }
 
+  void writeId(int handle, WireWriter output) {
+ output.writeByte(getIdLength(handle)).writeRaw(keys, getIdOffset(handle), getIdLength(handle));
+ }
+
   /** Appends the id to {@code text}. An ASCII id needs no allocation. */
   void appendId(int handle, StringBuilder text) {
     int end = getIdOffset(handle) + getIdLength(handle);
