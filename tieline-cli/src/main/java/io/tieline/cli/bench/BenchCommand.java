@@ -140,7 +140,7 @@ public final class BenchCommand implements Callable<Integer> {
                     ? warmUpSeconds
                     : Math.clamp(2L * seconds, MIN_WARM_UP_SECONDS, MAX_DEFAULT_WARM_UP_SECONDS)),
             traffic.getGatewaysPerSite(),
-            traffic.getFeedsPerGateway(),
+            traffic.getGatewayOptions(),
             subscriberCount,
             traffic.getSequenceMode(),
             createTarget(scenario),

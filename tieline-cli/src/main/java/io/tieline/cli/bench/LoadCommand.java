@@ -91,7 +91,7 @@ public final class LoadCommand implements Callable<Integer> {
             traffic.getShard(),
             false,
             traffic.getGatewaysPerSite(),
-            traffic.getFeedsPerGateway(),
+            traffic.getGatewayOptions(),
             traffic.getSequenceMode(),
             null);
     ClusterAccess cluster = new ClusterAccess(connection.getUrls(), connection.getCredentials());

@@ -1,5 +1,6 @@
 package io.tieline.cli.bench;
 
+import io.tieline.devtools.load.GatewayOptions;
 import io.tieline.cli.PositiveIntegerConverter;
 import io.tieline.devtools.load.SequenceMode;
 import io.tieline.devtools.load.Shard;
@@ -28,6 +29,10 @@ final class TrafficOptions {
           "Feeds in each gateway's Java client; neighbouring meters use different ones (default: 1).")
   private int feedsPerGateway = 1;
 
+  @Option(names = "--gateway-lifetime-seconds", paramLabel = "N", converter = PositiveIntegerConverter.class,
+      description = "Replace each gateway's client about this often (default: never).")
+  private int gatewayLifetimeSeconds;
+
   @Option(
       names = "--shard",
       paramLabel = "I/N",
@@ -38,10 +43,10 @@ final class TrafficOptions {
 
   @Option(
       names = "--sequences",
-      paramLabel = "counter|timestamp",
+      paramLabel = "counter|timestamp|mixed",
       defaultValue = "counter",
       description =
-          "With timestamp, readings have no sequence, their timestamps have jitter, and some are skipped (default: counter).")
+          "With timestamp, readings have no sequence, their timestamps have jitter, and some are skipped. With mixed, about half of the gateways do that (default: counter).")
   private SequenceMode sequenceMode;
 
   SequenceMode getSequenceMode() {
@@ -57,8 +62,8 @@ final class TrafficOptions {
     return gatewaysPerSite;
   }
 
-  int getFeedsPerGateway() {
-    return feedsPerGateway;
+  GatewayOptions getGatewayOptions() {
+    return new GatewayOptions(feedsPerGateway, gatewayLifetimeSeconds);
   }
 
   Shard getShard() {

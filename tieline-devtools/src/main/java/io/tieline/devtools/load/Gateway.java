@@ -26,10 +26,15 @@ import org.HdrHistogram.Recorder;
  * time may use it.
  */
 final class Gateway implements AutoCloseable {
+  private static final Duration RESTART_FLUSH_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_LATENCY_SAMPLES_PER_TICK = 4;
 
   /** The most resent readings per current one. */
   private static final int MAX_BACKFILL_FACTOR = 8;
+
+  private interface SinkFactory {
+ ReadingSink openSink() throws IOException, InterruptedException;
+ }
 
   /** A marker meter and its next marker. */
   private static final class PendingMarker {
@@ -51,9 +56,12 @@ final class Gateway implements AutoCloseable {
   private final List<PendingMarker> markers = new ArrayList<>();
   private final BitSet markerMeters = new BitSet();
   private final ReadingGenerator generator;
-  private final ReadingSink sink;
+  private final SinkFactory sinkFactory;
+  private final long lifetimeNs;
+ private final SplittableRandom random;
   private final boolean numbered;
   private final long wallClockOffsetMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+  private volatile ReadingSink sink;
   private long nextSampleBits;
   private long tick;
   private final ReplayBuffer replayBuffer = new ReplayBuffer();
@@ -67,7 +75,7 @@ final class Gateway implements AutoCloseable {
       throws IOException, InterruptedException {
     this.markerPlan = markerPlan;
     String firstId = transformers.getFirst().id();
-    SplittableRandom random = new SplittableRandom(options.seed() * 31 + firstId.hashCode());
+    random = new SplittableRandom(options.seed() * 31 + firstId.hashCode());
     states = new MeterStates(transformers, random);
     if (states.count > ReadingTag.MAX_METER_COUNT) {
       throw new IllegalArgumentException(
@@ -89,18 +97,20 @@ final class Gateway implements AutoCloseable {
     String site = transformers.getFirst().site();
     String feed = "load-" + Integer.toHexString(firstId.hashCode());
     EventFormat httpFormat = options.httpFormat();
-    sink =
+    sinkFactory = () ->
         httpFormat == null
-            ? new BinarySink(cluster, site, feed, options.feedsPerGateway(), meterIds, counters)
+            ? new BinarySink(cluster, site, feed, options.gatewayOptions().feedCount(), meterIds, counters)
             : new HttpSink(cluster, httpFormat, site, feed, meterIds, counters);
-    numbered = options.sequenceMode() == SequenceMode.COUNTER;
+    sink = sinkFactory.openSink();
+    lifetimeNs = Duration.ofSeconds(options.gatewayOptions().lifetimeSeconds()).toNanos();
+    numbered = options.sequenceMode() == SequenceMode.MIXED ? random.nextBoolean() : options.sequenceMode() == SequenceMode.COUNTER;
     // Microseconds are above the counters of earlier runs.
     long firstSequence = System.currentTimeMillis() * (numbered ? 1_000 : 1);
     generator =
         new ReadingGenerator(
             states,
             markerMeters,
-            options.sequenceMode(),
+numbered ? SequenceMode.COUNTER : SequenceMode.TIMESTAMP,
             firstSequence,
             random,
             this::writeReading);
@@ -175,7 +185,7 @@ final class Gateway implements AutoCloseable {
    * markerStartNs}.
    */
   void sendTraffic(Schedule schedule, long markerStartNs, BooleanSupplier stopped)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     PriorityQueue<PendingMarker> queue =
         new PriorityQueue<>(Comparator.comparingLong(marker -> marker.dueNs));
     for (PendingMarker marker : markers) {
@@ -186,9 +196,14 @@ final class Gateway implements AutoCloseable {
       queue.add(marker);
     }
     long sentCount = 0;
+ long restartNs = lifetimeNs == 0 ? Long.MAX_VALUE : schedule.startNs() + random.nextLong(lifetimeNs);
     for (long tickNs = waitForTick(schedule.startNs());
         !stopped.getAsBoolean();
         tickNs = waitForTick(tickNs)) {
+      if (tickNs >= restartNs) {
+        restartNs += lifetimeNs;
+        restartSink();
+      }
       long dueCount = schedule.countDueEvents(tickNs);
       long sampleStride = 1 + (dueCount - sentCount) / MAX_LATENCY_SAMPLES_PER_TICK;
       resendReadings(MAX_BACKFILL_FACTOR * (dueCount - sentCount));
@@ -208,6 +223,14 @@ final class Gateway implements AutoCloseable {
         marker.dueNs = markerSchedule.getDueTimeNs(marker.markerIndex);
         queue.add(marker);
       }
+    }
+  }
+
+  /** Readings that fall due meanwhile wait for the new client, which locates every meter again. */
+  private void restartSink() throws IOException, InterruptedException {
+    if (sink.flush(RESTART_FLUSH_TIMEOUT)) {
+      sink.close();
+      sink = sinkFactory.openSink();
     }
   }
 

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param burst whether all meters report within {@link #BURST_SPREAD_NS} of the same instant
  * @param gatewaysPerSite each gateway has its own thread and client; 0 for as many as the rate
  *     needs
- * @param feedsPerGateway the feeds over which a Java gateway interleaves its meters
  * @param httpFormat the format in which gateways post over HTTP; null for the Java client
  */
 public record LoadOptions(
@@ -23,7 +22,7 @@ public record LoadOptions(
     Shard shard,
     boolean burst,
     int gatewaysPerSite,
-    int feedsPerGateway,
+    GatewayOptions gatewayOptions,
     SequenceMode sequenceMode,
     @Nullable EventFormat httpFormat) {
   public static final long BURST_SPREAD_NS = 200_000_000;
@@ -41,7 +40,7 @@ public record LoadOptions(
               + " and "
               + gatewaysPerSite);
     }
-    if (sequenceMode == SequenceMode.TIMESTAMP
+    if (sequenceMode != SequenceMode.COUNTER
         && readingsPerSecond
             > (double) MAX_TIMESTAMPS_PER_SECOND_PER_METER * topology.countMeters()) {
       throw new IllegalArgumentException(
@@ -76,8 +75,7 @@ public record LoadOptions(
         Shard.WHOLE_GRID,
         false,
         0,
-        1,
-        SequenceMode.COUNTER,
+        GatewayOptions.DEFAULT, SequenceMode.COUNTER,
         null);
   }
 
@@ -89,7 +87,7 @@ public record LoadOptions(
         shard,
         burst,
         gatewaysPerSite,
-        feedsPerGateway,
+        gatewayOptions,
         sequenceMode,
         httpFormat);
   }

@@ -5,5 +5,7 @@ public enum SequenceMode {
   /** Each meter numbers its readings consecutively. */
   COUNTER,
   /** Readings have no sequence. Their timestamps have jitter, and meters skip some readings. */
-  TIMESTAMP
+  TIMESTAMP,
+ /** Each gateway draws one of the other modes. */
+ MIXED
 }

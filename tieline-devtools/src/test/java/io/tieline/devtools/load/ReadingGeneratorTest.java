@@ -26,7 +26,7 @@ class ReadingGeneratorTest {
   private int lateCount;
 
   @ParameterizedTest
-  @EnumSource(SequenceMode.class)
+  @EnumSource(names = {"COUNTER", "TIMESTAMP"})
   void recordsExactlyWhatItSends(SequenceMode mode) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(5);
     MeterStates states = new MeterStates(TOPOLOGY.transformers(), random);

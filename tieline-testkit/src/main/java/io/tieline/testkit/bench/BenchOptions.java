@@ -1,5 +1,6 @@
 package io.tieline.testkit.bench;
 
+import io.tieline.devtools.load.GatewayOptions;
 import io.tieline.devtools.load.ClusterAccess;
 import io.tieline.devtools.load.MarkerPlan;
 import io.tieline.devtools.load.SequenceMode;
@@ -26,7 +27,7 @@ public record BenchOptions(
     Duration duration,
     Duration warmUp,
     int gatewaysPerSite,
-    int feedsPerGateway,
+    GatewayOptions gatewayOptions,
     int subscriberCount,
     SequenceMode sequenceMode,
     Target target,
@@ -107,7 +108,7 @@ public record BenchOptions(
         duration,
         warmUp,
         gatewaysPerSite,
-        feedsPerGateway,
+        gatewayOptions,
         subscriberCount,
         sequenceMode,
         target,
@@ -121,7 +122,7 @@ public record BenchOptions(
         duration,
         warmUp,
         gateways,
-        feedsPerGateway,
+        gatewayOptions,
         subscribers,
         sequenceMode,
         target,
@@ -135,7 +136,7 @@ public record BenchOptions(
         duration,
         warmUp,
         gatewaysPerSite,
-        feedsPerGateway,
+        gatewayOptions,
         subscriberCount,
         sequenceMode,
         newTarget,

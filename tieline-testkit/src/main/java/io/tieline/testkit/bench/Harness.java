@@ -69,7 +69,7 @@ public final class Harness implements AutoCloseable {
             options.getShard(),
             burst,
             options.gatewaysPerSite(),
-            options.feedsPerGateway(),
+            options.gatewayOptions(),
             options.sequenceMode(),
             httpFormat);
     List<String> sites = load.shard().selectSites(topology);
