@@ -10,6 +10,7 @@ import io.tieline.formats.EventFormat;
 import io.tieline.formats.EventLayout;
 import io.tieline.formats.EventReader;
 import io.tieline.formats.MalformedInputException;
+import io.tieline.formats.TagTable;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.ingest.EventResult;
@@ -20,11 +21,9 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -39,7 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class MessageSink implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageSink.class);
   private static final long LOG_INTERVAL_NS = 1_000_000_000L;
-  private static final int MAX_IGNORED_NAME_COUNT = 1_000;
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
 
   private record PendingEvent(
@@ -62,7 +60,7 @@ public final class MessageSink implements AutoCloseable {
   private final BacklogGaps backlogGaps = new BacklogGaps();
   private final Set<String> ignoredNames = new HashSet<>();
 
-  private final Map<Long, PendingEvent> pendingEvents = new ConcurrentHashMap<>();
+  private final TagTable<PendingEvent> pendingEvents = new TagTable<>();
   private final Queue<PendingEvent> refusedEvents = new ConcurrentLinkedQueue<>();
   private final AtomicLong messageCount = new AtomicLong();
   private final AtomicLong savedCount = new AtomicLong();
@@ -71,7 +69,6 @@ public final class MessageSink implements AutoCloseable {
   private final AtomicLong missingCount = new AtomicLong();
   private final AtomicLong warningCount = new AtomicLong();
   private volatile long nextLogNs = System.nanoTime();
-  private long nextTag;
 
   /**
    * Opens the writers of {@code feed}.
@@ -184,7 +181,7 @@ public final class MessageSink implements AutoCloseable {
   }
 
   private void reportIgnoredName(String name) {
-    if (ignoredNames.size() < MAX_IGNORED_NAME_COUNT && ignoredNames.add(name)) {
+    if (ignoredNames.size() < EventReader.MAX_IGNORED_NAME_COUNT && ignoredNames.add(name)) {
       LOGGER.warn("ignoring the column {}", CsvException.quoteText(name));
     }
   }
@@ -213,7 +210,6 @@ public final class MessageSink implements AutoCloseable {
   }
 
   private void writeEvent(PendingEvent event) throws InterruptedException {
-    pendingEvents.put(nextTag, event);
     (event.current() ? writer : backfillWriter)
         .write(
             event.id(),
@@ -221,7 +217,7 @@ public final class MessageSink implements AutoCloseable {
             event.sequence(),
             event.timestampMs(),
             event.fields(),
-            nextTag++);
+            pendingEvents.addEvent(event));
   }
 
   /**
@@ -256,7 +252,7 @@ public final class MessageSink implements AutoCloseable {
   }
 
   private void onResult(long tag, EventResult result) {
-    PendingEvent event = Objects.requireNonNull(pendingEvents.remove(tag));
+    PendingEvent event = pendingEvents.removeEvent(tag);
     if (result.isRetryable()) {
       refusedEvents.add(event);
       return;

@@ -24,7 +24,7 @@ public abstract class EventReader {
   private static final int SEQUENCE = 1;
   static final int TIMESTAMP = 2;
   static final int FIRST_FIELD = 3;
-  static final int MAX_IGNORED_NAME_COUNT = 1_000;
+  public static final int MAX_IGNORED_NAME_COUNT = 1_000;
 
   final EventSchema schema;
   final List<String> valueNames;

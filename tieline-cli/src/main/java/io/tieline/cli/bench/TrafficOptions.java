@@ -1,7 +1,7 @@
 package io.tieline.cli.bench;
 
-import io.tieline.devtools.load.GatewayOptions;
 import io.tieline.cli.PositiveIntegerConverter;
+import io.tieline.devtools.load.GatewayOptions;
 import io.tieline.devtools.load.SequenceMode;
 import io.tieline.devtools.load.Shard;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,10 @@ final class TrafficOptions {
           "Feeds in each gateway's Java client; neighbouring meters use different ones (default: 1).")
   private int feedsPerGateway = 1;
 
-  @Option(names = "--gateway-lifetime-seconds", paramLabel = "N", converter = PositiveIntegerConverter.class,
+  @Option(
+      names = "--gateway-lifetime-seconds",
+      paramLabel = "N",
+      converter = PositiveIntegerConverter.class,
       description = "Replace each gateway's client about this often (default: never).")
   private int gatewayLifetimeSeconds;
 

@@ -6,21 +6,19 @@ import io.tieline.client.TielineClient;
 import io.tieline.client.WriterOptions;
 import io.tieline.formats.EventErrors;
 import io.tieline.formats.EventReader;
+import io.tieline.formats.TagTable;
 import io.tieline.protocol.ingest.EventResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Writes a file's events in windows. It waits for all results after a failure, or when one is two
+ * Writes a file's events in windows. It waits for all results after a failure, or when one is three
  * windows late, so memory is bounded and a retry never falls far behind its successors. Once a wait
  * times out it stops waiting, so that the reachable owners still get their events.
  */
@@ -66,7 +64,7 @@ final class Upload {
   private final Duration timeout;
   private final Consumer<String> errorPrinter;
   private final EventWriter writer;
-  private final Map<Long, Row> pendingRows = new ConcurrentHashMap<>();
+  private final TagTable<Row> pendingRows = new TagTable<>();
   private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
   private final AtomicLong savedCount = new AtomicLong();
   private final AtomicLong duplicateCount = new AtomicLong();
@@ -116,8 +114,7 @@ final class Upload {
   }
 
   private boolean isBehind() {
-    long minIndex = eventCount - 2L * WINDOW_EVENT_COUNT;
-    return !failures.isEmpty() || pendingRows.keySet().stream().anyMatch(index -> index < minIndex);
+    return !failures.isEmpty() || pendingRows.countEventsSinceOldest() > 3L * WINDOW_EVENT_COUNT;
   }
 
   Result finishUpload() throws InterruptedException {
@@ -130,13 +127,17 @@ final class Upload {
   }
 
   private void writeRow(Row row) throws InterruptedException {
-    pendingRows.put(row.index(), row);
     writer.write(
-        row.id(), row.generation(), row.sequence(), row.timestampMs(), row.fields(), row.index());
+        row.id(),
+        row.generation(),
+        row.sequence(),
+        row.timestampMs(),
+        row.fields(),
+        pendingRows.addEvent(row));
   }
 
-  private void recordResult(long index, EventResult result) {
-    Row row = Objects.requireNonNull(pendingRows.remove(index));
+  private void recordResult(long tag, EventResult result) {
+    Row row = pendingRows.removeEvent(tag);
     switch (result) {
       case SAVED -> savedCount.incrementAndGet();
       case DUPLICATE -> duplicateCount.incrementAndGet();

@@ -33,8 +33,8 @@ final class Gateway implements AutoCloseable {
   private static final int MAX_BACKFILL_FACTOR = 8;
 
   private interface SinkFactory {
- ReadingSink openSink() throws IOException, InterruptedException;
- }
+    ReadingSink openSink() throws IOException, InterruptedException;
+  }
 
   /** A marker meter and its next marker. */
   private static final class PendingMarker {
@@ -58,7 +58,7 @@ final class Gateway implements AutoCloseable {
   private final ReadingGenerator generator;
   private final SinkFactory sinkFactory;
   private final long lifetimeNs;
- private final SplittableRandom random;
+  private final SplittableRandom random;
   private final boolean numbered;
   private final long wallClockOffsetMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
   private volatile ReadingSink sink;
@@ -97,20 +97,25 @@ final class Gateway implements AutoCloseable {
     String site = transformers.getFirst().site();
     String feed = "load-" + Integer.toHexString(firstId.hashCode());
     EventFormat httpFormat = options.httpFormat();
-    sinkFactory = () ->
-        httpFormat == null
-            ? new BinarySink(cluster, site, feed, options.gatewayOptions().feedCount(), meterIds, counters)
-            : new HttpSink(cluster, httpFormat, site, feed, meterIds, counters);
+    sinkFactory =
+        () ->
+            httpFormat == null
+                ? new BinarySink(
+                    cluster, site, feed, options.gatewayOptions().feedCount(), meterIds, counters)
+                : new HttpSink(cluster, httpFormat, site, feed, meterIds, counters);
     sink = sinkFactory.openSink();
     lifetimeNs = Duration.ofSeconds(options.gatewayOptions().lifetimeSeconds()).toNanos();
-    numbered = options.sequenceMode() == SequenceMode.MIXED ? random.nextBoolean() : options.sequenceMode() == SequenceMode.COUNTER;
+    numbered =
+        options.sequenceMode() == SequenceMode.MIXED
+            ? random.nextBoolean()
+            : options.sequenceMode() == SequenceMode.COUNTER;
     // Microseconds are above the counters of earlier runs.
     long firstSequence = System.currentTimeMillis() * (numbered ? 1_000 : 1);
     generator =
         new ReadingGenerator(
             states,
             markerMeters,
-numbered ? SequenceMode.COUNTER : SequenceMode.TIMESTAMP,
+            numbered ? SequenceMode.COUNTER : SequenceMode.TIMESTAMP,
             firstSequence,
             random,
             this::writeReading);
@@ -196,7 +201,8 @@ numbered ? SequenceMode.COUNTER : SequenceMode.TIMESTAMP,
       queue.add(marker);
     }
     long sentCount = 0;
- long restartNs = lifetimeNs == 0 ? Long.MAX_VALUE : schedule.startNs() + random.nextLong(lifetimeNs);
+    long restartNs =
+        lifetimeNs == 0 ? Long.MAX_VALUE : schedule.startNs() + random.nextLong(lifetimeNs);
     for (long tickNs = waitForTick(schedule.startNs());
         !stopped.getAsBoolean();
         tickNs = waitForTick(tickNs)) {

@@ -75,7 +75,8 @@ public record LoadOptions(
         Shard.WHOLE_GRID,
         false,
         0,
-        GatewayOptions.DEFAULT, SequenceMode.COUNTER,
+        GatewayOptions.DEFAULT,
+        SequenceMode.COUNTER,
         null);
   }
 

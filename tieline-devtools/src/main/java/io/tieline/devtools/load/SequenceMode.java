@@ -6,6 +6,6 @@ public enum SequenceMode {
   COUNTER,
   /** Readings have no sequence. Their timestamps have jitter, and meters skip some readings. */
   TIMESTAMP,
- /** Each gateway draws one of the other modes. */
- MIXED
+  /** Each gateway draws one of the other modes. */
+  MIXED
 }

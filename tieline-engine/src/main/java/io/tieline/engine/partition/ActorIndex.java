@@ -1,13 +1,13 @@
 package io.tieline.engine.partition;
 
-import io.tieline.runtime.wire.WireWriter;
-import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.InputList;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.ActorKey;
 import io.tieline.engine.partition.state.SourceTable;
 import io.tieline.engine.partition.state.ViewNode;
+import io.tieline.protocol.cluster.LookupCodec;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

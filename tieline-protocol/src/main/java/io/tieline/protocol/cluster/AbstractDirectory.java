@@ -1,12 +1,12 @@
 package io.tieline.protocol.cluster;
 
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.api.ActorAddress;
 import io.tieline.protocol.cluster.Directory.LocationListener;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -125,13 +125,18 @@ public abstract class AbstractDirectory implements Directory {
   }
 
   @Override
-  public final void fetchIdRange(int typeIndex, long firstLocation, Consumer<@Nullable WireReader> callback) {
+  public final void fetchIdRange(
+      int typeIndex, long firstLocation, Consumer<@Nullable WireReader> callback) {
     NodeInfo node = findOwner(Directory.getPartitionId(firstLocation));
     if (node == null) {
       callback.accept(null);
       return;
     }
-    control.call(node.endpoint(), LookupCodec.ID_RANGE_METHOD, new WireWriter().writeVarLong(typeIndex).writeVarLong(firstLocation), ID_RANGE_TIMEOUT_NS,
+    control.call(
+        node.endpoint(),
+        LookupCodec.ID_RANGE_METHOD,
+        new WireWriter().writeVarLong(typeIndex).writeVarLong(firstLocation),
+        ID_RANGE_TIMEOUT_NS,
         ControlCallback.of(callback::accept, message -> callback.accept(null)));
   }
 

@@ -1,7 +1,7 @@
 package io.tieline.protocol.cluster;
 
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.api.ActorAddress;
+import io.tieline.runtime.wire.WireReader;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +74,12 @@ public interface Directory {
    */
   void reportNotOwner(int partitionId, String nodeName, String ownerHint);
 
-  /** Passes the reply of {@link LookupCodec#ID_RANGE_METHOD} to {@code callback}, or null after a failure. */
-  default void fetchIdRange(int typeIndex, long firstLocation, Consumer<@Nullable WireReader> callback) {
+  /**
+   * Passes the reply of {@link LookupCodec#ID_RANGE_METHOD} to {@code callback}, or null after a
+   * failure.
+   */
+  default void fetchIdRange(
+      int typeIndex, long firstLocation, Consumer<@Nullable WireReader> callback) {
     callback.accept(null);
   }
 

@@ -35,8 +35,9 @@ public final class LookupCodec {
   public static final String LOCATE_FALLBACK_METHOD = "site.locate_fallback";
 
   /**
-   * Request, to a replica: type index, the location of the first handle. Reply: for up to {@link #RANGE_HANDLE_COUNT} handles, a
-   * length byte and the id; an empty id if the handle has no source of the type.
+   * Request, to a replica: type index, the location of the first handle. Reply: for up to {@link
+   * #RANGE_HANDLE_COUNT} handles, a length byte and the id; an empty id if the handle has no source
+   * of the type.
    */
   public static final String ID_RANGE_METHOD = "replica.id_range";
 

@@ -276,7 +276,8 @@ public final class IngestRouter {
   }
 
   private boolean exceedsLimit(SourceTable table, long factor) {
-    return factor * table.getCount() > MAX_CACHED_SOURCES || factor * table.estimateBytes() > HeapShare.ROUTES.computeBytes(loop.getMaxHeapBytes());
+    return factor * table.getCount() > MAX_CACHED_SOURCES
+        || factor * table.estimateBytes() > HeapShare.ROUTES.computeBytes(loop.getMaxHeapBytes());
   }
 
   /** Moves the events that wait for a stalled partition to the new routes of their sources. */

@@ -1,9 +1,8 @@
 package io.tieline.protocol.ingest;
 
-import java.nio.charset.StandardCharsets;
-import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.LookupCodec;
 import io.tieline.runtime.wire.WireReader;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -11,14 +10,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Downloads the ids of a whole range of handles once look-ups have found a sixteenth of them. A look-up goes to every
- * site and holds its events in objects, so a downloaded route costs a fraction of it. If a download fails, as it does
- * without the role viewer, look-ups continue.
+ * Downloads the ids of a whole range of handles once look-ups have found a sixteenth of them. A
+ * look-up goes to every site and holds its events in objects, so a downloaded route costs a
+ * fraction of it. If a download fails, as it does without the role viewer, look-ups continue.
  */
 final class RoutePrefetcher {
   private static final int MAX_OPEN_REQUEST_COUNT = 48;
 
-  /** How long after a request or reply further ids wait for the downloads instead of starting look-ups. */
+  /**
+   * How long after a request or reply further ids wait for the downloads instead of starting
+   * look-ups.
+   */
   private static final long WAIT_TIMEOUT_NS = 200_000_000;
 
   private static final int FILTER_MASK = (1 << 21) - 1;
@@ -42,7 +44,7 @@ final class RoutePrefetcher {
   private final BitSet lookupFilter = new BitSet();
 
   private int openRequestCount;
- private long resumeNs;
+  private long resumeNs;
   private long waitDeadlineNs;
 
   RoutePrefetcher(IngestRouter router, int typeIndex, SourceTable sources, RouteVerifier verifier) {
@@ -64,7 +66,8 @@ final class RoutePrefetcher {
 
   void onLocated(long location) {
     long range = location - location % LookupCodec.RANGE_HANDLE_COUNT;
-    if (++matchCounts.computeIfAbsent(range, key -> new int[1])[0] == minMatchCount && router.loop.getNowNs() >= resumeNs) {
+    if (++matchCounts.computeIfAbsent(range, key -> new int[1])[0] == minMatchCount
+        && router.loop.getNowNs() >= resumeNs) {
       dueRanges.add(range);
       sendRequests();
     }
@@ -72,7 +75,9 @@ final class RoutePrefetcher {
 
   private void sendRequests() {
     waitDeadlineNs = router.loop.getNowNs() + WAIT_TIMEOUT_NS;
-    while (openRequestCount < MAX_OPEN_REQUEST_COUNT && !dueRanges.isEmpty() && router.hasSpareCapacity(sources)) {
+    while (openRequestCount < MAX_OPEN_REQUEST_COUNT
+        && !dueRanges.isEmpty()
+        && router.hasSpareCapacity(sources)) {
       long range = dueRanges.remove();
       int epoch = verifier.getOutdatedRoutes().getEpoch();
       openRequestCount++;
@@ -82,16 +87,18 @@ final class RoutePrefetcher {
 
   private void onReply(long range, int epoch, @Nullable WireReader reply) {
     openRequestCount--;
- if (reply == null) {
- dueRanges.clear();
- resumeNs = router.loop.getNowNs() + FAILURE_DELAY_NS;
- }
+    if (reply == null) {
+      dueRanges.clear();
+      resumeNs = router.loop.getNowNs() + FAILURE_DELAY_NS;
+    }
     sendRequests();
-    if (reply == null || epoch != verifier.getOutdatedRoutes().getEpoch() || !router.hasSpareCapacity(sources)) {
+    if (reply == null
+        || epoch != verifier.getOutdatedRoutes().getEpoch()
+        || !router.hasSpareCapacity(sources)) {
       return;
     }
     byte[] bytes = reply.readRaw(reply.getRemaining());
- WireReader ids = new WireReader(bytes);
+    WireReader ids = new WireReader(bytes);
     int[] hashes = new int[LookupCodec.RANGE_HANDLE_COUNT];
     int[] offsets = new int[hashes.length];
     int count = 0;
@@ -103,7 +110,10 @@ final class RoutePrefetcher {
     sources.loadSlots(hashes, count);
     for (int index = 0; index < count; index++) {
       int length = bytes[offsets[index] - 1] & 0xFF;
-      int source = length == 0 ? SourceTable.ABSENT : sources.addSource(hashes[index], bytes, offsets[index], length);
+      int source =
+          length == 0
+              ? SourceTable.ABSENT
+              : sources.addSource(hashes[index], bytes, offsets[index], length);
       if (source != SourceTable.ABSENT && sources.getRoute(source) == SourceTable.NO_ROUTE) {
         verifier.setLocation(source, range + index);
         if (lookupFilter.get(hashes[index] & FILTER_MASK)) {

@@ -130,10 +130,15 @@ final class SourceLocator {
 
   /** Returns whether a lookup is in progress that has not yet failed to reach a site. */
   boolean hasFirstAttempts() {
-    return !newLookups.isEmpty() || unansweredIdCount > 0 || stream.verifier.prefetcher.isDownloading();
+    return !newLookups.isEmpty()
+        || unansweredIdCount > 0
+        || stream.verifier.prefetcher.isDownloading();
   }
 
-  /** Returns whether the source's route was downloaded while earlier events still wait for a look-up. */
+  /**
+   * Returns whether the source's route was downloaded while earlier events still wait for a
+   * look-up.
+   */
   boolean hasEarlierLookup(int source) {
     BitSet lookedUpSources = stream.verifier.prefetcher.lookedUpSources;
     if (lookups.isEmpty() || !lookedUpSources.get(source)) {
@@ -154,7 +159,8 @@ final class SourceLocator {
       if (unreachableCount >= router.getFreeCount() / 2) {
         return IngestStream.Admission.REFUSED;
       }
-    } else if (!hasSpace() || (waitingCount >= MAX_IDS_PER_CALL && stream.verifier.prefetcher.isDownloading())) {
+    } else if (!hasSpace()
+        || (waitingCount >= MAX_IDS_PER_CALL && stream.verifier.prefetcher.isDownloading())) {
       return IngestStream.Admission.BUSY;
     }
     addEvent(getLookup(id, false), rows, offset, tag, router.loop.getNowNs());
@@ -245,7 +251,7 @@ final class SourceLocator {
     if (lookup == null) {
       lookup = new Lookup(id);
       lookups.put(id, lookup);
- stream.verifier.prefetcher.onLookupStarted(id);
+      stream.verifier.prefetcher.onLookupStarted(id);
       if (delayed) {
         delayLookup(
             lookup,

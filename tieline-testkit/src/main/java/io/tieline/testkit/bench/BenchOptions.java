@@ -1,7 +1,7 @@
 package io.tieline.testkit.bench;
 
-import io.tieline.devtools.load.GatewayOptions;
 import io.tieline.devtools.load.ClusterAccess;
+import io.tieline.devtools.load.GatewayOptions;
 import io.tieline.devtools.load.MarkerPlan;
 import io.tieline.devtools.load.SequenceMode;
 import io.tieline.devtools.load.Shard;

@@ -1,6 +1,5 @@
 package io.tieline.testkit.catalog;
 
-import java.util.stream.LongStream;
 import static io.tieline.testkit.catalog.GridFixture.HOME;
 import static io.tieline.testkit.catalog.GridFixture.METER_TYPE;
 import static io.tieline.testkit.catalog.GridFixture.MS;
@@ -17,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,15 +52,20 @@ final class LookupTest {
     Directory directory = grid.cluster.addClient(HOME).getDirectory();
     long location = grid.locateMeters(directory, grid.listMeters(HOME)).locations()[0];
     CompletableFuture<List<String>> result = new CompletableFuture<>();
-    directory.fetchIdRange(METER_TYPE, location, reply -> {
-      List<String> ids = new ArrayList<>();
-      while (Objects.requireNonNull(reply).hasRemaining()) {
-        ids.add(reply.readString());
-      }
-      result.complete(ids);
-    });
+    directory.fetchIdRange(
+        METER_TYPE,
+        location,
+        reply -> {
+          List<String> ids = new ArrayList<>();
+          while (Objects.requireNonNull(reply).hasRemaining()) {
+            ids.add(reply.readString());
+          }
+          result.complete(ids);
+        });
     List<String> ids = grid.cluster.waitForResult(result);
-    assertThat(grid.locateMeters(directory, ids).locations()).hasSizeGreaterThan(1).isEqualTo(LongStream.range(location, location + ids.size()).toArray());
+    assertThat(grid.locateMeters(directory, ids).locations())
+        .hasSizeGreaterThan(1)
+        .isEqualTo(LongStream.range(location, location + ids.size()).toArray());
   }
 
   @Test

@@ -99,7 +99,8 @@ final class ReplicaQueryServer {
     long location = request.readVarLong();
     ActorIndex index = partitions.findRecentActorIndex(Directory.getPartitionId(location));
     if (index == null || Directory.getHandle(location) < 0) {
-      reply.onFailure("node " + directory.getSelf().name() + " has no replica with the location " + location);
+      reply.onFailure(
+          "node " + directory.getSelf().name() + " has no replica with the location " + location);
     } else {
       reply.onSuccess(index.encodeIdRange(typeIndex, Directory.getHandle(location)));
     }

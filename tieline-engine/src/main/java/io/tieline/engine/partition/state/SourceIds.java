@@ -87,8 +87,8 @@ final class SourceIds {
   }
 
   void writeId(int handle, WireWriter output) {
- output.writeByte(getIdLength(handle)).writeRaw(keys, getIdOffset(handle), getIdLength(handle));
- }
+    output.writeByte(getIdLength(handle)).writeRaw(keys, getIdOffset(handle), getIdLength(handle));
+  }
 
   /** Appends the id to {@code text}. An ASCII id needs no allocation. */
   void appendId(int handle, StringBuilder text) {

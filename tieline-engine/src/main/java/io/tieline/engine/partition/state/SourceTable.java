@@ -110,9 +110,9 @@ public final class SourceTable {
   }
 
   /** Writes the id's length as a byte, and the id. */
- public void writeId(int handle, WireWriter output) {
- ids.writeId(handle, output);
- }
+  public void writeId(int handle, WireWriter output) {
+    ids.writeId(handle, output);
+  }
 
   /** Appends the source's id to {@code text}. */
   public void appendId(int handle, StringBuilder text) {
