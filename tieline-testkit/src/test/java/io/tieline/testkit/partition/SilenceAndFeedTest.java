@@ -81,6 +81,7 @@ class SilenceAndFeedTest {
     int proposalCount = partition.getReplica().proposals.size();
     submitBacklog();
     partition.commitProposals(proposalCount);
+    assertThat(cluster.read("transformer/T1").value()).containsEntry("power_w", 100L);
     partition.writeLeaderSnapshot();
 
     ScriptedCluster.Read read = cluster.read("transformer/T1");

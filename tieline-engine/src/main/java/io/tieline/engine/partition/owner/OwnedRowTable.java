@@ -215,6 +215,11 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   }
 
   @Override
+  public int loadView(int view) {
+    return slotsByView[view];
+  }
+
+  @Override
   public boolean observesSources() {
     return !slotsBySource.isEmpty();
   }

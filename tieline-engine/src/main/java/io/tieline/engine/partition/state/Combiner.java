@@ -32,8 +32,7 @@ public final class Combiner {
   private final Contribution ifStale;
 
   private final long[] engineValues = new long[RowLayout.FIRST_FIELD];
-  private final ViewInput scannedMember;
-  private final StaleInput staleMember;
+  private final ViewTable views;
   private long version;
 
   /** Whether all members must be accumulated again before the row is read. */
@@ -41,14 +40,12 @@ public final class Combiner {
 
   /** {@code layout} is the parent's, and {@code complete} says that no member is missing. */
   Combiner(ViewTable views, ViewLayout layout, int[] members, boolean complete) {
-
+    this.views = views;
     this.layout = layout;
     this.members = members;
     this.complete = complete;
     actual = new Contribution(layout);
     ifStale = new Contribution(layout);
-    scannedMember = new ViewInput(views);
-    staleMember = new StaleInput(scannedMember);
   }
 
   /** Returns the {@link PartialLayout#TOPOLOGY_DIGEST} of members with these topology versions. */
@@ -77,8 +74,8 @@ public final class Combiner {
     }
     version = Math.max(version, newRow.getVersion());
     if ((changedMask & ENGINE_MASK) != 0 || oldRow.isCutOff() != newRow.isCutOff()) {
-      addCounts(ViewCursor.RETRACT, oldRow);
-      addCounts(ViewCursor.ADD, newRow);
+      addCounts(ViewAccumulator.RETRACT, oldRow);
+      addCounts(ViewAccumulator.ADD, newRow);
     }
     for (long mask = changedMask >>> RowLayout.FIRST_FIELD & layout.inheritedMask();
         mask != 0;
@@ -87,8 +84,8 @@ public final class Combiner {
       actual.replaceValue(field, oldRow.get(field), newRow.get(field));
     }
     try {
-      addInput(ViewCursor.RETRACT, oldRow);
-      addInput(ViewCursor.ADD, newRow);
+      addInput(ViewAccumulator.RETRACT, oldRow);
+      addInput(ViewAccumulator.ADD, newRow);
     } catch (Throwable exception) {
       // The parent's code must not stop the members' partition. updateRow meets it again.
       outdated = true;
@@ -98,9 +95,8 @@ public final class Combiner {
   private void addInput(int sign, ViewInput member) {
     actual.sign = sign;
     ifStale.sign = sign;
-    staleMember.input = member;
     layout.type().addInput(member, actual);
-    layout.type().addInput(staleMember, ifStale);
+    layout.type().addInput(member.asStale(), ifStale);
   }
 
   private void addCounts(int sign, ViewInput member) {
@@ -136,26 +132,24 @@ public final class Combiner {
     actual.clearFields(layout.fieldMask());
     ifStale.clearFields(layout.fieldMask());
     for (int member : members) {
-      version = Math.max(version, scannedMember.moveToPublishedRow(member).getVersion());
-      addCounts(ViewCursor.ADD, scannedMember);
-      addInput(ViewCursor.ADD, scannedMember);
+      ViewInput scannedMember = views.getPublishedInput(member);
+      version = Math.max(version, scannedMember.getVersion());
+      addCounts(ViewAccumulator.ADD, scannedMember);
+      addInput(ViewAccumulator.ADD, scannedMember);
     }
     scanInheritedFields(layout.inheritedMask());
     engineValues[PartialLayout.TOPOLOGY_DIGEST] =
         complete
             ? computeDigest(
                 members,
-                member ->
-                    scannedMember
-                        .moveToPublishedRow(member)
-                        .getRowValue(RowLayout.TOPOLOGY_VERSION))
+member -> views.getPublishedInput(member).getRowValue(RowLayout.TOPOLOGY_VERSION))
             : RowLayout.MIXED_TOPOLOGY;
   }
 
   private void scanInheritedFields(long fieldMask) {
     actual.clearFields(fieldMask);
     for (int member : members) {
-      scannedMember.moveToPublishedRow(member);
+      ViewInput scannedMember = views.getPublishedInput(member);
       for (long mask = fieldMask; mask != 0; mask &= mask - 1) {
         int field = Long.numberOfTrailingZeros(mask);
         actual.replaceValue(field, ActorSchema.NULL, scannedMember.get(field));
@@ -180,44 +174,5 @@ public final class Combiner {
               : ifStale.values[field] - actual.values[field];
     }
     return PartialLayout.getFieldIndex(layout.fieldCount());
-  }
-
-  /** Shows a member as a parent sees it behind a cut link. */
-  private static final class StaleInput implements Input {
-    private ViewInput input;
-
-    StaleInput(ViewInput input) {
-      this.input = input;
-    }
-
-    @Override
-    public long get(int field) {
-      return input.get(field);
-    }
-
-    @Override
-    public ActorSchema getSchema() {
-      return input.getSchema();
-    }
-
-    @Override
-    public boolean isSilent() {
-      return false;
-    }
-
-    @Override
-    public boolean isUnreachable() {
-      return false;
-    }
-
-    @Override
-    public boolean isHeld() {
-      return false;
-    }
-
-    @Override
-    public boolean isStale() {
-      return true;
-    }
   }
 }

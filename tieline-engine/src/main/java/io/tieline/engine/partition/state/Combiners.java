@@ -75,7 +75,7 @@ public final class Combiners {
     }
   }
 
-  private Combiner[] getCombiners(int view) {
+  Combiner[] getCombiners(int view) {
     return view < combinersByView.length ? combinersByView[view] : NONE;
   }
 

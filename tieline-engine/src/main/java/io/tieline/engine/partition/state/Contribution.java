@@ -5,13 +5,13 @@ import io.tieline.api.ActorSchema;
 
 /**
  * The sums and extremes that a set of inputs contributes to the fields of a view type. An extreme
- * has a multiplicity, and is only a bound while that is 0, as in {@link ViewCursor}.
+ * has a multiplicity, and is only a bound while that is 0, as in {@link ViewAccumulator}.
  */
 final class Contribution implements Accumulator {
   final long[] values;
 
   /** Whether the calls of {@link Accumulator} add or retract. */
-  long sign = ViewCursor.ADD;
+  long sign = ViewAccumulator.ADD;
 
   /** The extremes that are only bounds. */
   long inexactMask;
@@ -54,8 +54,8 @@ final class Contribution implements Accumulator {
       values[field] +=
           (value == ActorSchema.NULL ? 0 : value) - (oldValue == ActorSchema.NULL ? 0 : oldValue);
     } else {
-      addToExtreme(field, oldValue, ViewCursor.RETRACT);
-      addToExtreme(field, value, ViewCursor.ADD);
+      addToExtreme(field, oldValue, ViewAccumulator.RETRACT);
+      addToExtreme(field, value, ViewAccumulator.ADD);
     }
   }
 

@@ -93,12 +93,12 @@ final class Flyweights {
 
     @Override
     public void addToMinimum(int field, long value) {
-      new ViewAccumulator(rows, offset, ViewCursor.ADD, masks).addToMinimum(field, value);
+      new ViewAccumulator(rows, offset, ViewAccumulator.ADD, masks).addToMinimum(field, value);
     }
 
     @Override
     public void addToMaximum(int field, long value) {
-      new ViewAccumulator(rows, offset, ViewCursor.ADD, masks).addToMaximum(field, value);
+      new ViewAccumulator(rows, offset, ViewAccumulator.ADD, masks).addToMaximum(field, value);
     }
   }
 

@@ -21,6 +21,11 @@ public interface GraphObserver {
    */
   default void onViewPublished(int view, long changedMask) {}
 
+  /** Loads what {@link #onViewPublished} reads, and returns any value that depends on it. */
+  default int loadView(int view) {
+    return 0;
+  }
+
   /** Every published row is up to date. */
   default void onViewsPublished() {}
 

@@ -83,14 +83,14 @@ public final class InputCodec {
         continue;
       }
       long digest = partial.row[PartialLayout.TOPOLOGY_DIGEST];
-      graph.evaluator.addPartial(ViewCursor.RETRACT, partial, version);
+      graph.evaluator.addPartial(ViewAccumulator.RETRACT, partial, version);
       if (kind == KIND_ROW) {
         readRow(input, partial, graph.getViews());
       } else {
         partial.status = input.readEnum(Partial.Status.VALUES);
         partial.proofWallClockMs = input.readVarLong();
       }
-      graph.evaluator.addPartial(ViewCursor.ADD, partial, version);
+      graph.evaluator.addPartial(ViewAccumulator.ADD, partial, version);
       topologyChanged |= digest != partial.row[PartialLayout.TOPOLOGY_DIGEST];
     }
     if (topologyChanged) {

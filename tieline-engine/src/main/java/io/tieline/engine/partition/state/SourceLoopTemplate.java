@@ -55,9 +55,9 @@ final class SourceLoopTemplate extends SourceLoops {
       viewRows[viewOffset + ViewTable.VERSION] = version;
       LiveSource source = new LiveSource(rows, offset, FIELD_CAPACITY, sourceType);
       viewType.addInput(
-          source, new ViewAccumulator(viewRows, viewOffset, ViewCursor.RETRACT, MASKS));
+          source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.RETRACT, MASKS));
       sourceType.applyEvent(new StagedEvent(values, index, SHAPE.eventFieldCount()), source);
-      viewType.addInput(source, new ViewAccumulator(viewRows, viewOffset, ViewCursor.ADD, MASKS));
+      viewType.addInput(source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.ADD, MASKS));
       if (MASKS.derivedMask() != 0) {
         viewType.deriveFields(
             new DerivedRow(graph.evaluator, view, viewRows, viewOffset, MASKS),

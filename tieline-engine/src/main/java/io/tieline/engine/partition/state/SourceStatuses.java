@@ -248,10 +248,7 @@ final class SourceStatuses {
 
   private void changeStatus(int handle, long clearedBits, long setBits, long version) {
     long metadata = source.moveTo(handle).getMetadata();
-    int view = SourceTable.extractView(metadata);
-    graph.evaluator.markDirty(view, version);
-    graph.evaluator.selectView(view);
-    graph.evaluator.retractSource(source);
+    graph.evaluator.retractSource(source, version);
     boolean wasHeld = source.isHeld();
     setStatus(handle, (metadata & STATUS_MASK & ~clearedBits) | setBits);
     if (source.isHeld() != wasHeld) {

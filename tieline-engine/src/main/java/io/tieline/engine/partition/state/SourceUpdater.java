@@ -144,7 +144,7 @@ final class SourceUpdater {
 
   /** Makes the views dirty, without a new version. Returns whether all have the same type. */
   private boolean prepareViews(int[] stageViews, int viewCount) {
-    views.loadViews(stageViews, viewCount);
+    evaluator.loadViews(stageViews, viewCount);
     boolean hasOneType = true;
     for (int index = 0; index < viewCount; index++) {
       evaluator.markDirty(stageViews[index], 0);
@@ -228,9 +228,7 @@ final class SourceUpdater {
       return;
     }
     SourceType type = graph.types.getSourceType(typeIndex);
-    evaluator.markDirty(sources.getView(handle), version);
-    evaluator.selectView(sources.getView(handle));
-    evaluator.retractSource(source);
+    evaluator.retractSource(source, version);
     if (outcome == SequenceOutcome.LATE) {
       type.applyLateEvent(event, source);
     } else {

@@ -47,9 +47,9 @@ final class Version1Inputs {
     }
     for (Partial partial : graph.getPartials().listPartials()) {
       if (Arrays.stream(partial.members).anyMatch(changedViews::get)) {
-        graph.evaluator.addPartial(ViewCursor.RETRACT, partial, version);
+        graph.evaluator.addPartial(ViewAccumulator.RETRACT, partial, version);
         graph.getPartials().computeLocally(partial);
-        graph.evaluator.addPartial(ViewCursor.ADD, partial, version);
+        graph.evaluator.addPartial(ViewAccumulator.ADD, partial, version);
         setProofTime(partial, view -> proofWallClocksMs.getOrDefault(view, 0L));
       }
     }

@@ -19,6 +19,9 @@ import java.util.Objects;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record ViewAccumulator(long[] rows, int offset, long sign, Masks masks) implements Accumulator {
+  static final int ADD = 1;
+  static final int RETRACT = -1;
+
   /**
    * The first three masks have the fields that {@code addInput} may add to. The compiler treats the
    * fields of a constant record as constants.

@@ -1,7 +1,7 @@
 package io.tieline.engine.partition.state;
 
-import static io.tieline.engine.partition.state.ViewCursor.ADD;
-import static io.tieline.engine.partition.state.ViewCursor.RETRACT;
+import static io.tieline.engine.partition.state.ViewAccumulator.ADD;
+import static io.tieline.engine.partition.state.ViewAccumulator.RETRACT;
 
 import io.tieline.api.ViewType;
 import io.tieline.engine.partition.state.Flyweights.DerivedRow;
@@ -27,11 +27,7 @@ final class ViewEvaluator {
   private final ActorGraph graph;
   private final SourceTable sources;
   private final ViewTable views;
-  private final ViewCursor cursor;
   private final SourceCursor scannedSource;
-  private final ViewInput oldInput;
-  private final ViewInput newInput;
-  private final ViewInput scannedInput;
   private final ExtremeScanner scanner;
 
   /** By type index, which is a topological order. */
@@ -50,12 +46,8 @@ final class ViewEvaluator {
     sources = graph.getSources();
     views = graph.getViews();
     links = new LinkIndex(views);
-    cursor = new ViewCursor(views);
     scannedSource = new SourceCursor(sources, types);
     scanner = new ExtremeScanner(graph);
-    oldInput = new ViewInput(views);
-    newInput = new ViewInput(views);
-    scannedInput = new ViewInput(views);
     dirtyViews = new IntArrayList[types.getCount()];
     for (int typeIndex = 0; typeIndex < dirtyViews.length; typeIndex++) {
       dirtyViews[typeIndex] = new IntArrayList();
@@ -91,9 +83,8 @@ final class ViewEvaluator {
         version = Math.max(version, sources.getVersion(node.sources().getInt(index)));
       }
       markDirty(view, version);
-      cursor.moveTo(view);
-      cursor.clearSums();
-      cursor.clearExtremes();
+      views.getWorkingRow(view).clearSums();
+      views.getWorkingRow(view).clearExtremes();
       accumulateAllInputs(view);
     }
     publishViews(GraphObserver.NONE);
@@ -108,55 +99,29 @@ final class ViewEvaluator {
     for (int view = 0; view < views.getCount(); view++) {
       if (!links.isRemote(view) && !links.hasViewInputs(view)) {
         markDirty(view, 0);
-        cursor.moveTo(view);
-        deriveFields();
+        deriveFields(view);
       }
     }
   }
 
-  /** Selects the dirty view whose sources change next. */
-  void selectView(int view) {
-    cursor.moveTo(view);
+  /** Retracts a source from its view. Change the source, then call {@link #addSource}. */
+  void retractSource(SourceCursor source, long version) {
+    int view = SourceTable.extractView(source.getMetadata());
+    markDirty(view, version);
+    views.getWorkingRow(view).addSource(RETRACT, source);
   }
 
-  /** Retracts a source from the selected view. Change the source, then call {@link #addSource}. */
-  void retractSource(SourceCursor source) {
-    cursor.getType().addInput(source, cursor.startSource(RETRACT, source));
-  }
-
-  /** Adds a source to the selected view, and derives that view's fields. */
+  /** Adds a source to its view, and derives that view's fields. */
   void addSource(SourceCursor source) {
-    cursor.getType().addInput(source, cursor.startSource(ADD, source));
-    deriveFields();
+    int view = SourceTable.extractView(source.getMetadata());
+    views.getWorkingRow(view).addSource(ADD, source);
+    deriveFields(view);
   }
 
   /** Retracts a partial from its parent before it changes, or adds it afterward. */
   void addPartial(int sign, Partial partial, long version) {
     markDirty(partial.parent, version);
-    cursor.moveTo(partial.parent);
-    cursor.addPartial(sign, partial);
-  }
-
-  /** Retracts what {@code addInput} contributes. {@link #replaceInParents} must follow. */
-  private void retractFromParents(int view, ViewInput input) {
-    long version = views.working[views.getOffset(view) + ViewTable.VERSION];
-    for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
-      int parent = links.getParent(link);
-      markDirty(parent, version);
-      cursor.moveTo(parent).type().addInput(input, cursor.startView(RETRACT, input));
-    }
-  }
-
-  /** Adds {@link #newInput}, whose old row in {@link RowLayout} starts at {@code oldOffset}. */
-  private void replaceInParents(int view, long changedMask, long[] oldRows, int oldOffset) {
-    long changedFields = changedMask >>> RowLayout.FIRST_FIELD;
-    for (int link = links.getFirstLink(view); link < links.getFirstLink(view + 1); link++) {
-      ViewType type = cursor.moveTo(links.getParent(link)).type();
-      type.addInput(newInput, cursor.startView(ADD, newInput));
-      cursor.replaceCounts(changedMask, oldRows, oldOffset, newInput);
-      cursor.replaceInheritedFields(
-          changedFields, oldRows, oldOffset + RowLayout.FIRST_FIELD, newInput);
-    }
+    views.getWorkingRow(partial.parent).addPartial(sign, partial);
   }
 
   /** Recomputes an owned view whose sources or parameters have changed. */
@@ -164,9 +129,8 @@ final class ViewEvaluator {
     scanner.discardRanges();
     graph.getEventApplier().sorter.discardKeys();
     markDirty(view, version);
-    cursor.moveTo(view);
-    cursor.clearSums();
-    cursor.clearExtremes();
+    views.getWorkingRow(view).clearSums();
+    views.getWorkingRow(view).clearExtremes();
     initializeView(view, version);
   }
 
@@ -177,7 +141,7 @@ final class ViewEvaluator {
       markDirty(view, version);
       accumulateAllInputs(view);
       if (views.getNode(view).inputs().isEmpty()) {
-        deriveFields();
+        deriveFields(view);
       }
     }
   }
@@ -225,84 +189,87 @@ final class ViewEvaluator {
     }
   }
 
+  /** Brings what a change of each view touches into the cache; see {@link RowLoader}. */
+  void loadViews(int[] loadedViews, int count) {
+    views.loadViews(loadedViews, count);
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      int view = loadedViews[index];
+      sum += links.getParents(view).length + graph.getCombiners().getCombiners(view).length;
+      sum += graph.observer.loadView(view);
+    }
+    sources.loader.loadedSum = sum;
+  }
+
   /** Returns the indexes in {@link RowLayout} whose values changed, as a bit mask. */
   private long publishView(int view) {
-    long[] rows = views.working;
-    int offset = views.getOffset(view);
-    newInput.moveToWorkingRow(view);
     repairExtremes(view);
     if (links.hasViewInputs(view)) {
-      deriveFields();
+      deriveFields(view);
     }
-    rows[offset + ViewTable.ROW + RowLayout.FLAGS] =
-        cursor.getLayout().type().isDegraded(newInput) ? RowLayout.FLAG_DEGRADED : 0;
-    long[] oldRows = views.getPublishedRows(view);
-    int oldOffset = views.getPublishedOffset(view) + ViewTable.ROW;
-    long changedMask = views.compareRow(view, oldRows, oldOffset);
-    retractFromParents(view, oldInput.moveToPublishedRow(view));
-    replaceInParents(view, changedMask, oldRows, oldOffset);
-    graph.getCombiners().replaceMember(view, changedMask, oldInput, newInput);
+    ViewInput input = views.getWorkingInput(view);
+    views.working[input.offset() + ViewTable.ROW + RowLayout.FLAGS] =
+        input.layout().type().isDegraded(input) ? RowLayout.FLAG_DEGRADED : 0;
+    long changedMask = views.findChangedValues(view);
+    ViewInput oldInput = views.getPublishedInput(view);
+    for (int parent : links.getParents(view)) {
+      markDirty(parent, input.getVersion());
+      views.getWorkingRow(parent).replaceView(changedMask, oldInput, input);
+    }
+    graph.getCombiners().replaceMember(view, changedMask, oldInput, input);
     views.markClean(view);
     return changedMask;
   }
 
-  /** Selects {@code view}, and makes its extremes exact. */
+  /** Makes the extremes of {@code view} exact. */
   void repairExtremes(int view) {
-    cursor.moveTo(view);
-    if (cursor.needsRescan()) {
-      cursor.clearExtremes();
-      scanner.addSources(view);
-      if (links.hasViewInputs(view)) {
-        scanLinkedViews(views.getNode(view).localInputs());
-        graph.getPartials().listPartials(view).forEach(cursor::addExtremes);
-      }
+    if (views.getWorkingRow(view).needsRescan()) {
+      scanInputs(view);
     }
   }
 
-  private void scanLinkedViews(IntArrayList inputs) {
-    ViewLayout layout = cursor.getLayout();
-    boolean allInherited = (layout.extremeMask() & ~layout.inheritedMask()) == 0;
+  private void scanInputs(int view) {
+    WorkingRow row = views.getWorkingRow(view);
+    row.clearExtremes();
+    scanner.addSources(view);
+    if (!links.hasViewInputs(view)) {
+      return;
+    }
+    ViewLayout layout = row.layout();
+    IntArrayList inputs = views.getNode(view).localInputs();
     for (int index = 0; index < inputs.size(); index++) {
-      scannedInput.moveToPublishedRow(inputs.getInt(index));
-      cursor.addInheritedFields(scannedInput, layout.extremeMask());
-      if (!allInherited) {
-        layout
-            .type()
-            .addInput(
-                scannedInput,
-                new ExtremeAccumulator(
-                    views.working, views.getOffset(cursor.getView()), layout.masks()));
+      ViewInput input = views.getPublishedInput(inputs.getInt(index));
+      row.addInheritedFields(input, layout.extremeMask());
+      if ((layout.extremeMask() & ~layout.inheritedMask()) != 0) {
+        layout.type().addInput(input, new ExtremeAccumulator(row.rows(), row.offset(), layout.masks()));
       }
+    }
+    for (Partial partial : graph.getPartials().listPartials(view)) {
+      row.addExtremes(ADD, partial);
     }
   }
 
   private void accumulateAllInputs(int view) {
-    ViewType type = cursor.moveTo(view).type();
+    WorkingRow row = views.getWorkingRow(view);
     ViewNode node = views.getNode(view);
-    cursor.addToCount(RowLayout.SOURCE_COUNT, node.sources().size());
+    row.addToCount(RowLayout.SOURCE_COUNT, node.sources().size());
     for (int index = 0; index < node.sources().size(); index++) {
-      scannedSource.moveTo(node.sources().getInt(index));
-      type.addInput(scannedSource, cursor.startSource(ADD, scannedSource));
+      row.addSource(ADD, scannedSource.moveTo(node.sources().getInt(index)));
     }
     for (Partial partial : graph.getPartials().listPartials(view)) {
-      cursor.addPartial(ADD, partial);
+      row.addPartial(ADD, partial);
     }
     for (int index = 0; index < node.localInputs().size(); index++) {
-      scannedInput.moveToPublishedRow(node.localInputs().getInt(index));
-      type.addInput(scannedInput, cursor.startView(ADD, scannedInput));
-      cursor.addCounts(scannedInput);
-      cursor.addInheritedFields(scannedInput, cursor.getLayout().fieldMask());
+      row.addView(views.getPublishedInput(node.localInputs().getInt(index)));
     }
   }
 
-  /** Derives the fields of the selected view, whose inputs are views or absent. */
-  private void deriveFields() {
-    if (!keepsDerivedFields && cursor.getLayout().derivedMask() != 0) {
-      int view = cursor.getView();
+  private void deriveFields(int view) {
+    ViewLayout layout = views.getLayout(view);
+    if (!keepsDerivedFields && layout.derivedMask() != 0) {
       DerivedRow row =
-          new DerivedRow(
-              this, view, views.working, views.getOffset(view), cursor.getLayout().masks());
-      cursor.getType().deriveFields(row, new Parameters(views, view), graph.getWallClockMs());
+          new DerivedRow(this, view, views.working, views.getOffset(view), layout.masks());
+      layout.type().deriveFields(row, new Parameters(views, view), graph.getWallClockMs());
     }
   }
 }

@@ -5,31 +5,13 @@ import io.tieline.api.Input;
 import io.tieline.protocol.link.RowLayout;
 import java.util.Objects;
 
-/** A flyweight that shows the working or published row of one view to the application. */
-final class ViewInput implements Input {
-  private final ViewTable views;
-  private final int fieldCapacity;
-  private long[] rows = new long[0];
-  private int view;
-  private int offset;
-
-  ViewInput(ViewTable views) {
-    this.views = views;
-    fieldCapacity = views.stride - views.getOffset(0) - ViewTable.FIRST_FIELD;
-  }
-
-  ViewInput moveToWorkingRow(int view) {
-    rows = views.working;
-    offset = views.getOffset(view);
-    this.view = view;
-    return this;
-  }
-
-  ViewInput moveToPublishedRow(int view) {
-    rows = views.getPublishedRows(view);
-    offset = views.getPublishedOffset(view);
-    this.view = view;
-    return this;
+/** Shows the working or published row of one view to the application. */
+@SuppressWarnings("ArrayRecordComponent")
+record ViewInput(long[] rows, int offset, int fieldCapacity, ViewLayout layout, boolean isStale)
+    implements Input {
+  /** Returns the row as a parent sees it behind a cut link. */
+  ViewInput asStale() {
+    return new ViewInput(rows, offset, fieldCapacity, layout, true);
   }
 
   @Override
@@ -39,7 +21,7 @@ final class ViewInput implements Input {
 
   @Override
   public ActorSchema getSchema() {
-    return views.getLayout(view).type().getSchema();
+    return layout.type().getSchema();
   }
 
   @Override
@@ -55,11 +37,6 @@ final class ViewInput implements Input {
   @Override
   public boolean isHeld() {
     return false;
-  }
-
-  @Override
-  public boolean isStale() {
-    return isCutOff() || RowLayout.exceedsUnreachableLimit(rows, offset + ViewTable.ROW);
   }
 
   /** Returns whether the log says that a link between owners behind the row is cut. */

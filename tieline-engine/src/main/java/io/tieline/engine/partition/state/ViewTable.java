@@ -21,7 +21,7 @@ import java.util.Map;
  * accumulated and what readers see. The two differ only while the view is dirty, so the published
  * row is then a copy in a small array that stays in the cache; {@link ViewEvaluator#publishViews}
  * drops the copies. The constants are offsets from {@link #getOffset}. Below that offset lie the
- * multiplicities of the extremes; see {@link ViewCursor}.
+ * multiplicities of the extremes; see {@link ViewAccumulator}.
  */
 public final class ViewTable {
   static final int TYPE_INDEX = 0;
@@ -193,18 +193,38 @@ public final class ViewTable {
     return RowLayout.FIRST_FIELD + getLayout(view).fieldCount();
   }
 
+  WorkingRow getWorkingRow(int view) {
+    return new WorkingRow(working, getOffset(view), getLayout(view));
+  }
+
+  ViewInput getWorkingInput(int view) {
+    return createInput(working, getOffset(view), getLayout(view));
+  }
+
+  ViewInput getPublishedInput(int view) {
+    return createInput(getPublishedRows(view), getPublishedOffset(view), getLayout(view));
+  }
+
+  private ViewInput createInput(long[] rows, int offset, ViewLayout layout) {
+    boolean stale =
+        rows[offset + STALE_COUNT] != 0 || RowLayout.exceedsUnreachableLimit(rows, offset + ROW);
+    return new ViewInput(rows, offset, stride - extremeCapacity - FIRST_FIELD, layout, stale);
+  }
+
   /**
-   * Returns a bit mask of the indexes in {@link RowLayout} at which the working row differs from
-   * the row at {@code otherOffset} of {@code otherRows}.
+   * Returns a bit mask of the indexes in {@link RowLayout} at which a dirty view's working row
+   * differs from its published one.
    */
-  long compareRow(int view, long[] otherRows, int otherOffset) {
+  long findChangedValues(int view) {
     int offset = getOffset(view) + ROW;
+    int oldOffset = getPublishedOffset(view) + ROW;
+    int length = getRowLength(view);
     long changedMask = 0;
-    for (int index = getRowLength(view) - 1; index >= 0; index--) {
-      long difference = working[offset + index] - otherRows[otherOffset + index];
-      changedMask = changedMask << 1 | (difference | -difference) >>> (Long.SIZE - 1);
+    for (int index = 0; index < length; index++) {
+      long difference = working[offset + index] ^ copies[oldOffset + index];
+      changedMask = changedMask >>> 1 | ((difference | -difference) & Long.MIN_VALUE);
     }
-    return changedMask;
+    return changedMask >>> (Long.SIZE - length);
   }
 
   public long getParameter(int view, int parameter) {
