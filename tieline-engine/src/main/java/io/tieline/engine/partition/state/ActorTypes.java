@@ -18,6 +18,7 @@ final class ActorTypes {
 
   private final List<ActorType> types;
   private final ViewLayout[] layouts;
+  private final SourceType[] sourceTypes;
 
   /** By source type, then by view type; null until first used. */
   private final SourceLoops[] loops;
@@ -55,6 +56,7 @@ final class ActorTypes {
           "application has " + expectedCount + " types; the limit is " + MAX_TYPE_COUNT);
     }
     layouts = new ViewLayout[expectedCount];
+    sourceTypes = new SourceType[expectedCount];
     loops = new SourceLoops[expectedCount * expectedCount];
     for (int typeIndex = 0; typeIndex < expectedCount; typeIndex++) {
       ActorType type = types.get(typeIndex);
@@ -66,6 +68,8 @@ final class ActorTypes {
       }
       if (type instanceof ViewType viewType) {
         layouts[typeIndex] = ViewLayout.create(viewType);
+      } else {
+        sourceTypes[typeIndex] = (SourceType) type;
       }
     }
   }
@@ -95,7 +99,7 @@ final class ActorTypes {
   }
 
   SourceType getSourceType(int typeIndex) {
-    return (SourceType) types.get(typeIndex);
+    return sourceTypes[typeIndex];
   }
 
   SourceLoops getLoops(ActorGraph graph, int sourceTypeIndex, int viewTypeIndex) {

@@ -34,7 +34,7 @@ final class EventCursor implements Event {
   }
 
   /** Returns false if the timestamp serves as the sequence. */
-  boolean hasSequence() {
+  private boolean hasSequence() {
     return stage.getValue(EventStage.SEQUENCES, index) != ActorSchema.NULL;
   }
 

@@ -28,8 +28,12 @@ final class Flyweights {
 
     @Override
     public long getSequence() {
-      long sequence = values[EventStage.SEQUENCES + index];
-      return sequence == ActorSchema.NULL ? getTimestampMs() : sequence;
+      return hasSequence() ? values[EventStage.SEQUENCES + index] : getTimestampMs();
+    }
+
+    /** Returns false if the timestamp serves as the sequence. */
+    boolean hasSequence() {
+      return values[EventStage.SEQUENCES + index] != ActorSchema.NULL;
     }
 
     @Override

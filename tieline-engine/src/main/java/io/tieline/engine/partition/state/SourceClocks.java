@@ -125,13 +125,12 @@ final class SourceClocks {
    *
    * @param previousTimestampMs {@link SourceCursor#getHeadTimestampMs} before this event
    */
-  long recordEvent(int handle, SourceCursor source, EventCursor event, long previousTimestampMs) {
+  long recordEvent(int handle, SourceCursor source, long timestampMs, boolean hasSequence, long previousTimestampMs) {
     loadClock(handle, source, previousTimestampMs);
     if (backfill) {
       return NOT_CURRENT | storeRecord(handle);
     }
-    long timestampMs = event.getTimestampMs();
-    clock.recordEvent(timestampMs, timestampMs - previousTimestampMs, event.hasSequence());
+    clock.recordEvent(timestampMs, timestampMs - previousTimestampMs, hasSequence);
     if (clock.delayed) {
       return NOT_CURRENT | DELAYED | storeRecord(handle);
     }

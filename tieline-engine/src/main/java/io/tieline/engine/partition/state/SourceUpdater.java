@@ -10,6 +10,7 @@ import io.tieline.engine.sequence.SequenceOutcome;
 import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventStage;
+import io.tieline.engine.partition.state.Flyweights.StagedEvent;
 
 /**
  * Folds the events of a stage into their sources' rows and views, in order.
@@ -31,12 +32,12 @@ final class SourceUpdater {
   private final SourceClocks clocks;
   private final ViewEvaluator evaluator;
   private final SourceCursor source;
-  private final EventCursor event = new EventCursor();
 
   @SuppressWarnings("NullAway.Init") // Set by startBatch.
   private ApplyBuffers buffers;
 
   private int typeIndex;
+  private int eventFieldCount;
   private long status;
   private long version;
   private boolean backfill;
@@ -61,7 +62,7 @@ final class SourceUpdater {
     this.status = status;
     this.version = version;
     buffers = ApplyBuffers.getInstance();
-    event.bindStage(buffers.stage, graph.types.getEventFieldCount(typeIndex));
+    eventFieldCount = graph.types.getEventFieldCount(typeIndex);
     if (legacy) {
       sources.sequences.startVersion1Batch();
     } else {
@@ -81,7 +82,7 @@ final class SourceUpdater {
     loadSources(values, count);
     int viewCount = listViews(values, count, buffers.stageViews);
     boolean hasOneViewType = prepareViews(buffers.stageViews, viewCount);
-    boolean hasCommonEvents = !backfill && !legacy && (status & SourceTable.NOT_LIVE_MASK) == 0;
+    boolean hasCommonEvents = !backfill && !legacy;
     for (int index = 0; index < count; index++) {
       int end = hasCommonEvents ? recordCommonEvents(values, index, count) : index;
       while (index < end) {
@@ -199,6 +200,15 @@ final class SourceUpdater {
   private int applyCommonEvents(long[] values, int start, int end) {
     int viewTypeIndex = views.getTypeIndex(sources.getView((int) values[start]));
     SourceType sourceType = graph.types.getSourceType(typeIndex);
+    if ((status & SourceTable.NOT_LIVE_MASK) != 0) {
+      // A backlog loses feeds, and must not grow because their events cost much more.
+      for (int index = start; index < end; index++) {
+        evaluator.retractSource(source.moveTo((int) values[index]), version);
+        sourceType.applyEvent(new StagedEvent(values, index, eventFieldCount), source);
+        evaluator.addSource(source);
+      }
+      return end;
+    }
     ViewType viewType = graph.types.getLayout(viewTypeIndex).type();
     graph
         .types
@@ -213,7 +223,7 @@ final class SourceUpdater {
       buffers.refuseEvent(index, refusal.ordinal());
       return;
     }
-    event.index = index;
+    StagedEvent event = new StagedEvent(buffers.stage.values, index, eventFieldCount);
     long previousTimestampMs = source.getHeadTimestampMs();
     SequenceOutcome outcome =
         sources.sequences.recordEvent(
@@ -232,7 +242,7 @@ final class SourceUpdater {
     if (outcome == SequenceOutcome.LATE) {
       type.applyLateEvent(event, source);
     } else {
-      long newStatus = recordNewestEvent(handle, previousTimestampMs);
+      long newStatus = recordNewestEvent(handle, event, previousTimestampMs);
       if ((newStatus & SourceTable.NOT_CURRENT) != 0 && !source.isHeld()) {
         sources.notifyHeldListeners(handle, true);
       }
@@ -246,12 +256,12 @@ final class SourceUpdater {
   }
 
   /** Returns the status that a rare newest event gives to the cursor's source. */
-  private long recordNewestEvent(int handle, long previousTimestampMs) {
+  private long recordNewestEvent(int handle, StagedEvent event, long previousTimestampMs) {
     if (legacy) {
       source.setActivity(graph.getTimeMs(), 0);
       return status;
     }
-    long flags = clocks.recordEvent(handle, source, event, previousTimestampMs);
+    long flags = clocks.recordEvent(handle, source, event.getTimestampMs(), event.hasSequence(), previousTimestampMs);
     if ((flags & SourceTable.NOT_CURRENT) == 0) {
       return graph.statuses.selectActiveStatus(handle, status) | flags;
     }
