@@ -55,6 +55,8 @@ class SilenceAndFeedTest {
     long token = cluster.getTarget(0).createFeedToken("");
     cluster.runForMs(200);
 
+    // Copying the rows to a mirror would publish them.
+    cluster.cutPartitionIds.add(0);
     partition.stalled = true;
     cluster.submit(0, "gateway", false, List.of(createReading("M1", 2, 200)));
     int proposalCount = partition.getReplica().proposals.size();

@@ -1,7 +1,6 @@
 package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorSchema;
-import io.tieline.api.Input;
 import io.tieline.protocol.link.PartialLayout;
 import io.tieline.protocol.link.RowLayout;
 import java.util.Arrays;
@@ -142,7 +141,7 @@ public final class Combiner {
         complete
             ? computeDigest(
                 members,
-member -> views.getPublishedInput(member).getRowValue(RowLayout.TOPOLOGY_VERSION))
+                member -> views.getPublishedInput(member).getRowValue(RowLayout.TOPOLOGY_VERSION))
             : RowLayout.MIXED_TOPOLOGY;
   }
 

@@ -1,8 +1,8 @@
 package io.tieline.engine.partition.state;
 
 import java.util.BitSet;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
 import org.agrona.collections.IntArrayList;
 
 /**

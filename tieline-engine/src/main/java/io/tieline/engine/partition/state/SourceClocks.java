@@ -125,7 +125,12 @@ final class SourceClocks {
    *
    * @param previousTimestampMs {@link SourceCursor#getHeadTimestampMs} before this event
    */
-  long recordEvent(int handle, SourceCursor source, long timestampMs, boolean hasSequence, long previousTimestampMs) {
+  long recordEvent(
+      int handle,
+      SourceCursor source,
+      long timestampMs,
+      boolean hasSequence,
+      long previousTimestampMs) {
     loadClock(handle, source, previousTimestampMs);
     if (backfill) {
       return NOT_CURRENT | storeRecord(handle);

@@ -57,7 +57,8 @@ final class SourceLoopTemplate extends SourceLoops {
       viewType.addInput(
           source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.RETRACT, MASKS));
       sourceType.applyEvent(new StagedEvent(values, index, SHAPE.eventFieldCount()), source);
-      viewType.addInput(source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.ADD, MASKS));
+      viewType.addInput(
+          source, new ViewAccumulator(viewRows, viewOffset, ViewAccumulator.ADD, MASKS));
       if (MASKS.derivedMask() != 0) {
         viewType.deriveFields(
             new DerivedRow(graph.evaluator, view, viewRows, viewOffset, MASKS),

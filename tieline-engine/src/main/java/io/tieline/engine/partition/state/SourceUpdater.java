@@ -6,11 +6,11 @@ import static io.tieline.engine.partition.state.SourceTable.STATUS_MASK;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.SourceType;
 import io.tieline.api.ViewType;
+import io.tieline.engine.partition.state.Flyweights.StagedEvent;
 import io.tieline.engine.sequence.SequenceOutcome;
 import io.tieline.engine.sequence.SequenceTracker;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.EventStage;
-import io.tieline.engine.partition.state.Flyweights.StagedEvent;
 
 /**
  * Folds the events of a stage into their sources' rows and views, in order.
@@ -261,7 +261,9 @@ final class SourceUpdater {
       source.setActivity(graph.getTimeMs(), 0);
       return status;
     }
-    long flags = clocks.recordEvent(handle, source, event.getTimestampMs(), event.hasSequence(), previousTimestampMs);
+    long flags =
+        clocks.recordEvent(
+            handle, source, event.getTimestampMs(), event.hasSequence(), previousTimestampMs);
     if ((flags & SourceTable.NOT_CURRENT) == 0) {
       return graph.statuses.selectActiveStatus(handle, status) | flags;
     }

@@ -3,7 +3,6 @@ package io.tieline.engine.partition.state;
 import static io.tieline.engine.partition.state.ViewAccumulator.ADD;
 import static io.tieline.engine.partition.state.ViewAccumulator.RETRACT;
 
-import io.tieline.api.ViewType;
 import io.tieline.engine.partition.state.Flyweights.DerivedRow;
 import io.tieline.engine.partition.state.Flyweights.ExtremeAccumulator;
 import io.tieline.engine.partition.state.Flyweights.Parameters;
@@ -241,7 +240,9 @@ final class ViewEvaluator {
       ViewInput input = views.getPublishedInput(inputs.getInt(index));
       row.addInheritedFields(input, layout.extremeMask());
       if ((layout.extremeMask() & ~layout.inheritedMask()) != 0) {
-        layout.type().addInput(input, new ExtremeAccumulator(row.rows(), row.offset(), layout.masks()));
+        layout
+            .type()
+            .addInput(input, new ExtremeAccumulator(row.rows(), row.offset(), layout.masks()));
       }
     }
     for (Partial partial : graph.getPartials().listPartials(view)) {

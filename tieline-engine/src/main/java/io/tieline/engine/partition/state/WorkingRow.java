@@ -1,15 +1,13 @@
 package io.tieline.engine.partition.state;
 
 import static io.tieline.api.ActorSchema.NULL;
-import static io.tieline.engine.partition.state.ViewTable.FIRST_FIELD;
-
-import io.tieline.api.Accumulator;
-import io.tieline.api.Row;
-import io.tieline.api.ViewType;
-import io.tieline.protocol.link.RowLayout;
-import java.util.Arrays;
 import static io.tieline.engine.partition.state.ViewAccumulator.ADD;
 import static io.tieline.engine.partition.state.ViewAccumulator.RETRACT;
+import static io.tieline.engine.partition.state.ViewTable.FIRST_FIELD;
+
+import io.tieline.api.Row;
+import io.tieline.protocol.link.RowLayout;
+import java.util.Arrays;
 
 /**
  * Adds contributions to the working row of one view, or retracts them. It is immutable, because
@@ -64,8 +62,7 @@ record WorkingRow(long[] rows, int offset, ViewLayout layout) {
 
   /** Adds or retracts the contribution of a partial. */
   void addPartial(int sign, Partial partial) {
-    rows[offset + ViewTable.STALE_COUNT] +=
-        partial.status == Partial.Status.FRESH ? 0 : sign;
+    rows[offset + ViewTable.STALE_COUNT] += partial.status == Partial.Status.FRESH ? 0 : sign;
     for (int index = RowLayout.SOURCE_COUNT; index < RowLayout.FIRST_FIELD; index++) {
       addToCount(index, sign * partial.row[index]);
     }
@@ -128,8 +125,7 @@ record WorkingRow(long[] rows, int offset, ViewLayout layout) {
 
   void clearSums() {
     rows[offset + ViewTable.STALE_COUNT] = 0;
-    Arrays.fill(
-        rows, offset + ViewTable.ROW + RowLayout.SOURCE_COUNT, offset + FIRST_FIELD, 0);
+    Arrays.fill(rows, offset + ViewTable.ROW + RowLayout.SOURCE_COUNT, offset + FIRST_FIELD, 0);
     for (long mask = layout.sumMask(); mask != 0; mask &= mask - 1) {
       rows[offset + FIRST_FIELD + Long.numberOfTrailingZeros(mask)] = 0;
     }
