@@ -93,9 +93,15 @@ public final class SequenceTracker {
     version1Batch = false;
     backfillBatch = backfill;
     wallClockMs = batchWallClockMs;
-    tails.setWallClockMs(batchWallClockMs);
-    tailEditor.setWallClockMs(batchWallClockMs);
+    tails.startBatch(batchWallClockMs, false);
+    tailEditor.startBatch(batchWallClockMs, false);
     editor.startBatch(batchWallClockMs, backfill);
+  }
+
+  /** Follows {@link #startBatch} if even a usual step in the batch may hide an event. */
+  public void keepExactSteps() {
+    tails.startBatch(wallClockMs, true);
+    tailEditor.startBatch(wallClockMs, true);
   }
 
   /**

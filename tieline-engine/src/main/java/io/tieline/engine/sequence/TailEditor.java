@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class TailEditor {
   private static final int OLDEST_INDEX = StepRings.STEP_COUNT - 1;
 
-  /** An irregular source is judged again once in 2^20 ms, at a time that varies by handle. */
+  /**
+   * A run that can take a doubled step is judged again once in 2^20 ms, at a time that varies by
+   * handle.
+   */
   private static final int REVIEW_INTERVAL_SHIFT = 20;
 
   private static final int REVIEW_PHASE_MULTIPLIER = 0x9E3779B9;
@@ -25,6 +28,7 @@ final class TailEditor {
   private final StepRings rings;
   private final PageList pages;
   private long wallClockMs;
+  private boolean allDelayed;
 
   TailEditor(SummaryTable summaries, StepRings rings, PageList pages) {
     this.summaries = summaries;
@@ -32,8 +36,10 @@ final class TailEditor {
     this.pages = pages;
   }
 
-  void setWallClockMs(long newWallClockMs) {
-    wallClockMs = newWallClockMs;
+  /** With {@code batchDelayed}, every event counts as delayed, and so keeps its steps exact. */
+  void startBatch(long batchWallClockMs, boolean batchDelayed) {
+    wallClockMs = batchWallClockMs;
+    allDelayed = batchDelayed;
   }
 
   boolean isNextEvent(
@@ -63,13 +69,14 @@ final class TailEditor {
     int phaseMs = handle * REVIEW_PHASE_MULTIPLIER;
     return RingControl.hasExactRun(control)
         || (!isDelayed(control, timestampMs, RingControl.getMaxRunStep(control))
-            && (RingControl.getMinRunStep(control) > TailTable.MIN_IRREGULAR_STEP_MS
+            && (2 * RingControl.getMinRunStep(control) > RingControl.getMaxRunStep(control)
                 || ((timestampMs + phaseMs) ^ (headMs + phaseMs)) >>> REVIEW_INTERVAL_SHIFT == 0));
   }
 
   private boolean isDelayed(long control, long timestampMs, int stepMs) {
-    return RingControl.isDelayed(
-        timestampMs - wallClockMs, RingControl.getClockOffset(control), stepMs);
+    return allDelayed
+        || RingControl.isDelayed(
+            timestampMs - wallClockMs, RingControl.getClockOffset(control), stepMs);
   }
 
   void recordNextEvent(long[] row, int offset, int handle, long timestampMs) {

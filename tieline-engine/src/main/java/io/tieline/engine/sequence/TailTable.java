@@ -28,11 +28,10 @@ final class TailTable {
   static final int MAX_JITTER_REPEAT_COUNT = 8;
 
   /**
-   * The run of a fast source whose jitter hides its missing readings takes the steps in this range.
+   * The run of a fast source with irregular steps takes those this near the usual one. The jitter
+   * of timers and networks does not shrink with the reporting interval.
    */
-  static final int MIN_IRREGULAR_STEP_MS = 1;
-
-  private static final int MAX_IRREGULAR_STEP_MS = History.FAST_STEP_LIMIT_MS * 5 / 4;
+  private static final int MAX_JITTER_MS = 200;
 
   /** The fewest steps from which the usual one is learned and the kind of run is chosen. */
   private static final int MIN_SAMPLE_COUNT = 9;
@@ -57,14 +56,17 @@ final class TailTable {
   private final int[] ringSteps = new int[STEP_COUNT];
   private final UsualStepEstimator estimator = new UsualStepEstimator(STEP_COUNT);
   private long wallClockMs;
+  private boolean allDelayed;
 
   TailTable(SummaryTable summaries, StepRings rings) {
     this.summaries = summaries;
     this.rings = rings;
   }
 
-  void setWallClockMs(long newWallClockMs) {
-    wallClockMs = newWallClockMs;
+  /** With {@code batchDelayed}, every event counts as delayed, and so keeps its steps exact. */
+  void startBatch(long batchWallClockMs, boolean batchDelayed) {
+    wallClockMs = batchWallClockMs;
+    allDelayed = batchDelayed;
   }
 
   static long getHeadSequence(long[] row, int offset) {
@@ -174,9 +176,9 @@ final class TailTable {
       return startSample(handle, history, tail, 0);
     }
     boolean irregular = fast && isIrregular(stepCount, history.usualStepMs);
-    int minStep = irregular ? MIN_IRREGULAR_STEP_MS : history.getMinUsualStepMs();
-    int maxStep =
-        irregular ? MAX_IRREGULAR_STEP_MS : Math.min(history.getMaxUsualStepMs(), MAX_STEP);
+    int toleranceMs = Math.max(history.usualStepMs / 4, irregular ? MAX_JITTER_MS : 0);
+    int minStep = Math.max(history.usualStepMs - toleranceMs, 1);
+    int maxStep = Math.min(history.usualStepMs + toleranceMs, MAX_STEP);
     // The gaps of a common start leave now, rather than in the same cycle for all sources.
     int keptCount = firstSample ? tail.copyLastSteps(maxStep, ringSteps) : stepCount;
     // Skipped readings and a few irregular ones among constant steps are no jitter.
@@ -263,7 +265,7 @@ final class TailTable {
   }
 
   private boolean isDelayed(long timestampMs, int recentOffset, int stepMs) {
-    return RingControl.isDelayed(timestampMs - wallClockMs, recentOffset, stepMs);
+    return allDelayed || RingControl.isDelayed(timestampMs - wallClockMs, recentOffset, stepMs);
   }
 
   /** Counts the steps that differ from their neighbour, by at most {@code maxChangeMs}. */

@@ -106,15 +106,28 @@ class FleetStateTest {
     assertCycle(40, DUPLICATE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {150, 2000})
+  void keepsExactStepsAroundARefusedReading(int newPeriodMs) {
+    periodMs = newPeriodMs;
+    assertCycles(0, 40, NEWEST);
+    sources.incomplete = true;
+    assertCycle(41, NEWEST);
+    sources.incomplete = false;
+    assertCycles(42, 80, NEWEST);
+    assertCycles(38, 40, DUPLICATE);
+    assertCycle(40, LATE);
+  }
+
   @Test
-  void manyIrregularFastSourcesKeepTheirRingsAndGapsOfOverASecond() {
+  void manyIrregularFastSourcesKeepTheirRingsAndGapsThatExceedTheJitter() {
     periodMs = 150;
     assertCycles(0, 100, NEWEST);
     int earlierBytes = countSnapshotBytesPerSource();
-    assertCycles(108, 200, NEWEST);
+    assertCycles(103, 200, NEWEST);
     assertThat(countSnapshotBytesPerSource()).isLessThan(earlierBytes + 16);
     sources = sources.restoreCopy();
     assertCycles(200 - 17, 200, DUPLICATE);
-    assertCycles(100, 108, LATE);
+    assertCycles(100, 103, LATE);
   }
 }

@@ -14,6 +14,7 @@ final class TrackedSources {
   final SequenceTracker tracker;
   long wallClockMs = START_MS;
   boolean backfill;
+  boolean incomplete;
   boolean version1;
 
   private final long sharedBytes;
@@ -30,6 +31,9 @@ final class TrackedSources {
       tracker.startVersion1Batch();
     } else {
       tracker.startBatch(wallClockMs, backfill);
+    }
+    if (incomplete) {
+      tracker.keepExactSteps();
     }
     return tracker.recordEvent(
         rows, handle * ROW_LENGTH, handle, generation, sequence, timestampMs);

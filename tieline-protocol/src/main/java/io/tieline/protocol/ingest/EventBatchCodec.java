@@ -25,6 +25,10 @@ public final class EventBatchCodec {
   public static final int MAX_BYTES = 1_720_000;
 
   static final int VERSION = 1;
+
+  /** In the first byte; see {@link #markIncomplete}. */
+  static final int INCOMPLETE = 0x80;
+
   static final int WIDTH_MASK = 0x0F;
 
   /** In a column header: the distance with all bits set means "absent". */
@@ -65,6 +69,11 @@ public final class EventBatchCodec {
     }
     output.writeRaw(PADDING, 0, PADDING_BYTES);
     return end - start <= MAX_EVENT_COUNT;
+  }
+
+  /** Declares that events between those of {@code batch} were refused, and may be sent later. */
+  static void markIncomplete(byte[] batch) {
+    batch[0] |= (byte) INCOMPLETE;
   }
 
   private static void encodeColumn(long[] values, int start, int end, WireWriter output) {

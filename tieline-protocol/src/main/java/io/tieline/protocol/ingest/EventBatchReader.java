@@ -34,6 +34,7 @@ public final class EventBatchReader {
   private int typeIndex;
   private int columnCount;
   private int count;
+  private boolean incomplete;
 
   // By column.
   private int[] headers = new int[0];
@@ -53,7 +54,9 @@ public final class EventBatchReader {
           "batch has " + length + " bytes; expected 8 to " + MAX_BYTES);
     }
     WireReader input = new WireReader(batchBytes.slice(0, length - PADDING_BYTES));
-    int version = input.readByte();
+    int firstByte = input.readByte();
+    int version = firstByte & ~EventBatchCodec.INCOMPLETE;
+    incomplete = version != firstByte;
     if (version != EventBatchCodec.VERSION) {
       throw new MalformedDataException(
           "batch has format version " + version + "; expected " + EventBatchCodec.VERSION);
@@ -95,6 +98,11 @@ public final class EventBatchReader {
 
   public int getTypeIndex() {
     return typeIndex;
+  }
+
+  /** See {@link EventBatchCodec#markIncomplete}. */
+  public boolean isIncomplete() {
+    return incomplete;
   }
 
   public int getCount() {

@@ -163,7 +163,7 @@ public final class IngestStream {
     if (!lane.queue.route.isStalled()) {
       return Admission.BUSY;
     }
-    lane.refusalNs = nowNs;
+    lane.recordRefusal(nowNs);
     return Admission.REFUSED;
   }
 

@@ -61,6 +61,11 @@ final class Lane {
     }
   }
 
+  void recordRefusal(long nowNs) {
+    refusalNs = nowNs;
+    queue.recordUnsentEvents();
+  }
+
   /** Encodes the batch being filled, if there is one, and queues it. */
   void sealBatch() {
     if (builder != null) {

@@ -39,6 +39,9 @@ final class PartitionQueue {
    */
   private static final long MAX_CONFIRMATION_RESEND_AGE_NS = 300_000_000L;
 
+  /** After a refusal, this covers the next event of each source that is not silent by then. */
+  private static final long INCOMPLETE_NS = 6_000_000_000L;
+
   private record SentConfirmation(long token, long sendTimeNs) {}
 
   private static final EventResult[] RESULTS = EventResult.values();
@@ -67,6 +70,7 @@ final class PartitionQueue {
   private long currentResumeNs;
   private long backfillResumeNs;
   private long activeUntilNs;
+  private long incompleteUntilNs = Long.MIN_VALUE;
   private long nextSealNs;
 
   /** The feed that the queries of a search name. */
@@ -101,6 +105,11 @@ final class PartitionQueue {
     bufferedCount += count;
     bufferedBackfillCount += backfill ? count : 0;
     router.addBufferedEvents(count);
+  }
+
+  /** Call this when events return to their writer, who may send them after newer ones. */
+  void recordUnsentEvents() {
+    incompleteUntilNs = router.loop.getNowNs() + INCOMPLETE_NS;
   }
 
   long createBatchNumber() {
@@ -141,6 +150,7 @@ final class PartitionQueue {
       openLanes.remove(lane);
     }
     if (hasBatches) {
+      recordUnsentEvents();
       waitingBatches.removeIf(batch -> batch.lane() == lane);
       sentBatches.values().removeIf(batch -> batch.lane() == lane);
     }
@@ -257,6 +267,9 @@ final class PartitionQueue {
       if (batch.getCount() > window.getBatchEventLimit(batch.isBackfill())) {
         batch.lane().splitBatch(batch);
         continue;
+      }
+      if (batch.oldestNs() < incompleteUntilNs) {
+        EventBatchCodec.markIncomplete(batch.bytes());
       }
       window.onSent(nowNs);
       sentBatches.put(batch.number(), batch);

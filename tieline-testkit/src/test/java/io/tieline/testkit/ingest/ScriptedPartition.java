@@ -24,6 +24,7 @@ final class ScriptedPartition {
   String owner;
   long commitDelayNs = ScriptedCluster.MS;
   boolean refusesBackfill;
+  boolean lastBatchIncomplete;
   long feedProofNs = Long.MIN_VALUE / 2;
   LongConsumer confirmationListener = proofNs -> {};
   private final SimulatedWorld world;
@@ -42,6 +43,7 @@ final class ScriptedPartition {
     return new IngestTarget() {
       @Override
       public void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback) {
+        lastBatchIncomplete = new EventBatchReader().openBatch(batch).isIncomplete();
         if (backfill && refusesBackfill) {
           callback.onRefused(EventResult.OVERLOADED);
           return;

@@ -123,6 +123,9 @@ public final class EventApplier {
     graph.getFeeds().addReferences(feedId, 1);
     updater.startBatch(
         typeIndex, SourceStatuses.createActiveStatus(feed), version, backfill, legacy);
+    if (batch.isIncomplete()) {
+      graph.getSources().sequences.keepExactSteps();
+    }
     // The owner that logged an entry of format version 1 has already sorted it.
     applyStages(!legacy, implausibleEvents);
     graph.getFeeds().addReferences(feedId, -1);
