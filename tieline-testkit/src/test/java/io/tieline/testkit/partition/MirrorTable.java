@@ -34,7 +34,7 @@ final class MirrorTable extends ObservableRowTable {
 
   /** Copies every acquired row, and the proofs, from the table of the partition's owner. */
   void copyFrom(RowTable owned) {
-    if (!owned.tryPrepareSweep()) {
+    if (copies.isEmpty() || !owned.tryPrepareSweep()) {
       return;
     }
     long[] row = new long[PartialLayout.MAX_LENGTH];
