@@ -43,9 +43,14 @@ public final class Simulation implements SeedRun {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
+  private final Disruptions disruptions = new Disruptions();
 
   /** Initializes the cluster and starts the workload. */
   public Simulation(SimulatedWorld world, Scenario scenario) {
+    this(world, scenario, Collections.disjoint(scenario.faultKinds(), KINDS_WITHOUT_RULES));
+  }
+
+  Simulation(SimulatedWorld world, Scenario scenario, boolean allowsRules) {
     this.world = world;
     this.scenario = scenario;
     cluster = scenario.startNodes(world);
@@ -59,8 +64,7 @@ public final class Simulation implements SeedRun {
     Map<String, String> settings = new TreeMap<>(scenario.getSettings());
     settings.put(GridTypes.MAX_RATING_FACTOR, "0");
     scenario.initializeCluster(cluster, grid.getGraph(), settings);
-    Disruptions disruptions = new Disruptions();
-    if (Collections.disjoint(scenario.faultKinds(), KINDS_WITHOUT_RULES)
+    if (allowsRules
         && world.getRandom().nextInt(3) == 0) {
       RuleWorkload.start(cluster, grid, disruptions);
     }
@@ -95,6 +99,14 @@ public final class Simulation implements SeedRun {
 
   public SimulatedCluster getCluster() {
     return cluster;
+  }
+
+  Workload getWorkload() {
+    return workload;
+  }
+
+  Disruptions getDisruptions() {
+    return disruptions;
   }
 
   public FaultInjector getFaults() {

@@ -13,7 +13,9 @@ public enum WorkloadKind {
   /**
    * Faults of meters and gateways and a few of the cluster, checked against the measured values.
    */
-  GROUND_TRUTH;
+  GROUND_TRUTH,
+  /** The history workload with a takeover, a planned move or a restore. */
+  SITE_LOSS;
 
   /** Runs the scenario that {@code seed} picks. {@code log} gets the faults and the nodes' logs. */
   public SeedResult runSeed(long seed, Consumer<String> log) {
@@ -28,6 +30,8 @@ public enum WorkloadKind {
     Scenario scenario = Scenario.pick(world.getRandom());
     if (this == GROUND_TRUTH) {
       scenario = scenario.adaptToGroundTruth(world.getRandom());
+    } else if (this == SITE_LOSS) {
+      scenario = scenario.adaptToSiteLoss(world.getRandom());
     }
     log.accept(scenario.toString());
     SeedRun run = null;
@@ -35,9 +39,7 @@ public enum WorkloadKind {
     long recoveryNs = 0;
     try {
       run =
-          this == HISTORY
-              ? new Simulation(world, scenario)
-              : new GroundTruthSimulation(world, scenario);
+          switch (this) { case HISTORY -> new Simulation(world, scenario); case GROUND_TRUTH -> new GroundTruthSimulation(world, scenario); case SITE_LOSS -> new SiteLossSimulation(world, scenario); };
       recoveryNs = run.runFaults();
     } catch (RuntimeException | AssertionError | StackOverflowError exception) {
       failure = exception;

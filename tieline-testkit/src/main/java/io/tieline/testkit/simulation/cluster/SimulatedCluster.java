@@ -162,6 +162,16 @@ public final class SimulatedCluster {
     return nodes.stream().filter(node -> node.getSite().equals(site) && !node.isRemoved()).toList();
   }
 
+  /** Returns the nodes of {@code site}, or of all sites if it has lost its own. */
+  public List<SimulatedNode> listNodesOrOthers(String site) {
+    return listNodes(site).isEmpty() ? listNodes() : listNodes(site);
+  }
+
+  /** Records the map with which the nodes have become a new cluster. */
+  public void setInitialMap(ClusterMap map) {
+    initialMap = map;
+  }
+
   public List<String> listSites() {
     return nodes.stream().map(SimulatedNode::getSite).distinct().toList();
   }

@@ -15,6 +15,7 @@ public abstract class SimulatedHost {
   private final Peer identity;
   private final List<Runnable> startListeners = new ArrayList<>();
   private @Nullable SimulatedLoop loop;
+  boolean hasPower = true;
 
   SimulatedHost(SimulatedWorld world, String name, Peer identity) {
     this.world = world;
@@ -41,7 +42,7 @@ public abstract class SimulatedHost {
 
   /** Starts a new process, unless one is running. */
   public final void start() {
-    if (!isRunning()) {
+    if (!isRunning() && hasPower) {
       SimulatedLoop process = world.startProcess(name, identity);
       loop = process;
       createComponents(process);

@@ -79,6 +79,17 @@ public final class SimulatedNode extends SimulatedHost {
     disk.losePower();
   }
 
+  /** Like {@link #losePower}, but {@link #start} has no effect until {@link #restorePower}. */
+  public void disconnectPower() {
+    losePower();
+    hasPower = false;
+  }
+
+  public void restorePower() {
+    hasPower = true;
+    start();
+  }
+
   @Override
   void createComponents(SimulatedLoop process) {
     try {

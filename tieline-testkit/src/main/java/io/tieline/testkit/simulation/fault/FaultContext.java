@@ -1,5 +1,7 @@
 package io.tieline.testkit.simulation.fault;
 
+import java.util.ArrayList;
+import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
@@ -47,6 +49,7 @@ final class FaultContext {
   private final Map<String, Long> clockSkewsMs = new HashMap<>();
   private final Set<String> sitesWithLateFrames = new HashSet<>();
   private final Set<String> sitesWithOperation = new HashSet<>();
+  private final List<AdminClient> adminClients = new ArrayList<>();
   private FaultKind kind = FaultKind.KILL;
   private long durationNs;
   private int faultCount;
@@ -121,7 +124,13 @@ final class FaultContext {
   }
 
   AdminClient createAdminClient(String site) {
-    return cluster.createAdminClient(site, RETRY_TIMEOUT_NS);
+    adminClients.add(cluster.createAdminClient(site, RETRY_TIMEOUT_NS));
+    return adminClients.getLast();
+  }
+
+  void interruptOperations() {
+    adminClients.forEach(admin -> ((SimulatedLoop) admin.getLoop()).crash(true));
+    sitesWithOperation.clear();
   }
 
   /** Fails the simulation if the operation fails. */

@@ -59,7 +59,7 @@ public final class FaultInjector {
       context.world.schedule(
           startNs,
           () ->
-              injectFault(kind, context.pickElement(context.cluster.listNodes(site)), durationNs));
+              injectFault(kind, context.pickElement(context.cluster.listNodesOrOthers(site)), durationNs));
     }
     for (long timeNs = 0;
         kinds.contains(FaultKind.OLD_DISK) && timeNs < phaseNs;
@@ -71,6 +71,11 @@ public final class FaultInjector {
 
   public SiteFaults createSiteFaults() {
     return new SiteFaults(context);
+  }
+
+  /** Kills the operator's commands. The nodes finish what those have committed. */
+  public void interruptOperations() {
+    context.interruptOperations();
   }
 
   public int getFaultCount() {

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * the cut, and in some each operator also adds the same new meter to their own site. Afterward no
  * meter may be in two partitions, and the nodes must have relinked every view by themselves.
  */
-final class TwoSidedChange {
+public final class TwoSidedChange {
   private static final String NEW_ID = "new";
 
   /** Few of a round's random moves stay within a side. */
@@ -45,7 +45,7 @@ final class TwoSidedChange {
   }
 
   /** Throws {@link AdminException} until every site is reachable and none has skipped another. */
-  static ClusterTopology requireRepairedSites(ClusterTopology current) {
+  public static ClusterTopology requireRepairedSites(ClusterTopology current) {
     if (!current.unreachableSites().isEmpty()
         || current.map().getSites().stream()
             .anyMatch(site -> !site.summary().skippedSites().isEmpty())) {

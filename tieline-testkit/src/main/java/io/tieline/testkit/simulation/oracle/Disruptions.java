@@ -40,6 +40,7 @@ public final class Disruptions {
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
   private long ownerChangeNs;
+  private boolean hasRelocatedSite;
   private long crossSiteExemptionNs;
   private long pairCutEndNs = -RECOVERY_NS;
 
@@ -60,6 +61,11 @@ public final class Disruptions {
 
   public boolean hasOwnerChangedSince(long timeNs) {
     return ownerChangeNs >= timeNs;
+  }
+
+  /** From now on a site may run on the nodes of another, so a cut between sites need not cut a view off. */
+  public void recordSiteRelocation() {
+    hasRelocatedSite = true;
   }
 
   public boolean hasSlowNode(String site, long nowNs) {
@@ -209,7 +215,7 @@ public final class Disruptions {
 
   boolean mustBeStale(ViewHistory view, String readerSite, long nowNs) {
     for (Cut cut : cuts) {
-      if (view.getChangeEndNs() < nowNs - STALE_FLAG_NS
+      if (!hasRelocatedSite && view.getChangeEndNs() < nowNs - STALE_FLAG_NS
           && nowNs > cut.startNs() + STALE_FLAG_NS
           && nowNs < cut.endNs()
           && cut.receivingSites().contains(readerSite)

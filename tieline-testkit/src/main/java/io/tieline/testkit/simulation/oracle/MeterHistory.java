@@ -1,5 +1,8 @@
 package io.tieline.testkit.simulation.oracle;
 
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
@@ -51,6 +54,13 @@ public final class MeterHistory implements ReadingHistory {
   private final Set<String> sites = new TreeSet<>();
   private List<MeterHistory> feedDependencies = List.of();
   private long moveEndNs = Long.MIN_VALUE;
+  private @Nullable LostReadings loss;
+
+  /** A restored view also has older copies of its inputs in the surviving sites. */
+  private int lastNumberBeforeLoss = -1;
+
+  /** Results of the readings up to this number may be from a site that no longer exists. */
+  private int lastUndecidedNumber;
 
   /**
    * From reading {@code swapNumber} on, the meter has a new generation and its sequence restarts.
@@ -180,12 +190,67 @@ public final class MeterHistory implements ReadingHistory {
       throw new Violation(
           "P5", "valid reading " + number + " of " + id + " was rejected as " + result);
     }
+    if (number <= lastUndecidedNumber) {
+      return;
+    }
     if (result == EventResult.SAVED) {
       if (savedNumbers.get(number)) {
         throw new Violation("P5", "reading " + number + " of " + id + " was saved twice");
       }
       savedNumbers.set(number);
     }
+    recordAcknowledgement(number, nowNs);
+  }
+
+  /** Withdraws every acknowledgement, if one of {@code lostSites} has owned the meter. */
+  public void beginLoss(List<String> lostSites, long nowNs) {
+    lastNumberBeforeLoss = createdCount;
+    if (lostSites.stream().anyMatch(sites::contains)) {
+      loss = new LostReadings(nowNs, acknowledgementTimesNs.clone(), (BitSet) savedNumbers.clone());
+      lastUndecidedNumber = createdCount;
+      Arrays.fill(acknowledgementTimesNs, NEVER);
+      savedNumbers.clear();
+      acknowledgedCount = 0;
+    }
+  }
+
+  /** Reinstates the acknowledgements from before {@code completeNs}. */
+  public void limitLoss(long completeNs) {
+    if (loss == null) {
+      return;
+    }
+    long[] timesNs = acknowledgementTimesNs.clone();
+    for (int number = 1; number <= lastNumberBeforeLoss; number++) {
+      if (loss.acknowledgementTimesNs()[number] < completeNs) {
+        timesNs[number] = loss.acknowledgementTimesNs()[number];
+        savedNumbers.set(number, loss.savedNumbers().get(number));
+      }
+    }
+    lastUndecidedNumber = 0;
+    Arrays.fill(acknowledgementTimesNs, NEVER);
+    acknowledgedCount = 0;
+    sentNumbers.stream().filter(number -> timesNs[number] != NEVER).boxed()
+        .sorted(Comparator.comparingLong(number -> timesNs[number]))
+        .forEach(number -> recordAcknowledgement(number, timesNs[number]));
+  }
+
+  /** Returns the sent readings that were not acknowledged before {@code timeNs}. */
+  public IntStream listUnacknowledgedAt(long timeNs) {
+    return sentNumbers.stream().filter(number -> acknowledgementTimesNs[number] >= timeNs);
+  }
+
+  /** Returns whether a row that holds reading {@code number} may be from before a loss. */
+  boolean mayPrecedeLoss(int number) {
+    return number <= lastNumberBeforeLoss;
+  }
+
+  /** Returns whether only a loss explains reading {@code number} in a row that is proven up to {@code timeNs}. */
+  boolean isOutdatedByLoss(int number, long timeNs) {
+    return loss != null && timeNs > loss.timeNs() && loss.acknowledgementTimesNs()[number] != NEVER
+        && Arrays.stream(loss.acknowledgementTimesNs(), number + 1, RADIX).anyMatch(laterNs -> laterNs != NEVER);
+  }
+
+  private void recordAcknowledgement(int number, long nowNs) {
     if (acknowledgementTimesNs[number] == NEVER) {
       acknowledgementTimesNs[number] = nowNs;
       int highestNumber = Math.max(number, getHighestNumber(acknowledgedCount));

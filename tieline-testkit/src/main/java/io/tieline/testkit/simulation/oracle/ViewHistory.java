@@ -1,5 +1,8 @@
 package io.tieline.testkit.simulation.oracle;
 
+import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.link.RowLayout;
@@ -43,6 +46,9 @@ public final class ViewHistory {
   private final TreeMap<Long, Version> versions = new TreeMap<>();
   private List<String> sites = List.of();
   private long changeEndNs = Long.MIN_VALUE;
+  private final Set<MeterHistory> knownMeters = new LinkedHashSet<>();
+  private boolean hasChangedMeters;
+  private boolean mayLoseChanges;
 
   public ViewHistory(ActorAddress address, List<MeterHistory> meters) {
     this.address = address;
@@ -67,7 +73,7 @@ public final class ViewHistory {
     changeEndNs = Math.min(changeEndNs, nowNs);
   }
 
-  long getChangeEndNs() {
+  public long getChangeEndNs() {
     return changeEndNs;
   }
 
@@ -86,6 +92,8 @@ public final class ViewHistory {
 
   /** Sets the meters that rows from {@code topologyVersion} on must count, each exactly once. */
   public void recordMeters(long topologyVersion, List<MeterHistory> meters) {
+    hasChangedMeters |= !knownMeters.isEmpty() && !knownMeters.equals(Set.copyOf(meters));
+    knownMeters.addAll(meters);
     metersByTopologyVersion.put(topologyVersion, new ArrayList<>(List.of(List.copyOf(meters))));
   }
 
@@ -144,17 +152,34 @@ public final class ViewHistory {
     return version;
   }
 
+  /** Versions of another cluster id are not comparable. */
+  public void forgetVersions() {
+    rowsByVersion.clear();
+    versions.clear();
+  }
+
+  /** After the loss of a site, a row's topology version no longer identifies its meters. */
+  public void recordLoss() {
+    mayLoseChanges = true;
+  }
+
   /** Returns the alternative that explains the most of the row; all checks then apply to it. */
   private List<MeterHistory> selectMeters(ViewSnapshot snapshot, long[] row) {
     List<List<MeterHistory>> alternatives =
         Objects.requireNonNull(metersByTopologyVersion.floorEntry(row[RowLayout.TOPOLOGY_VERSION]))
             .getValue();
-    if (alternatives.size() == 1) {
+    boolean isUndetermined = mayLoseChanges && hasChangedMeters;
+    if (alternatives.size() == 1 && !isUndetermined) {
       return alternatives.getFirst();
     }
     long powerW = getSum(snapshot, "power_w");
     long energyWh = getSum(snapshot, "energy_wh");
     Predicate<MeterHistory> isHeld = meter -> meter.decodeNumber(powerW, energyWh) > 0;
+    if (isUndetermined) {
+      return knownMeters.stream()
+          .sorted(Comparator.comparing((MeterHistory meter) -> !isHeld.test(meter)).thenComparingInt(MeterHistory::getAcknowledgedCount))
+          .limit(getSum(snapshot, "meter_count")).toList();
+    }
     return Collections.min(
         alternatives,
         Comparator.comparingLong(
@@ -254,10 +279,10 @@ public final class ViewHistory {
   private void checkProgress(Version earlier, Version later) {
     boolean regressed =
         later.readingCount() < earlier.readingCount()
-            && later.meters().containsAll(earlier.meters());
+            && later.meters().containsAll(earlier.meters()) && IntStream.range(0, earlier.numbers().length).noneMatch(index -> earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index]));
     for (int index = 0; index < earlier.meters().size(); index++) {
       int laterIndex = later.meters().indexOf(earlier.meters().get(index));
-      regressed |= laterIndex >= 0 && later.numbers()[laterIndex] < earlier.numbers()[index];
+      regressed |= laterIndex >= 0 && later.numbers()[laterIndex] < earlier.numbers()[index] && !earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index]);
     }
     if (regressed) {
       throw new Violation(

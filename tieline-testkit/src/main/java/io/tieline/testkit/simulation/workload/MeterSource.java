@@ -35,6 +35,14 @@ final class MeterSource {
     }
   }
 
+  /** Sends as backfill what was not acknowledged before {@code timeNs}. */
+  void replayReadings(long timeNs) {
+    for (int number : meter.listUnacknowledgedAt(timeNs).toArray()) {
+      meter.markAsRepeated(number);
+      writer.addReading(new Reading(meter, number, true));
+    }
+  }
+
   private void reportReading() {
     int number = stopped ? 0 : meter.createReading();
     if (number == 0) {

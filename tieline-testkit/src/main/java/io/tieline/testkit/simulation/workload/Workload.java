@@ -82,6 +82,16 @@ public final class Workload {
         + grid.listMeters().stream().mapToLong(MeterHistory::getAcknowledgedCount).sum();
   }
 
+  /** Records that {@code sites} are destroyed. */
+  public void beginLoss(List<String> sites) {
+    grid.listMeters().forEach(meter -> meter.beginLoss(sites, world.getTimeNs()));
+    grid.listViews().forEach(ViewHistory::recordLoss);
+  }
+
+  public void replayReadings(long fromNs) {
+    sources.forEach(source -> source.replayReadings(fromNs));
+  }
+
   /** Creates no more readings. Those that exist are still sent. */
   public void stopMeters() {
     sources.forEach(MeterSource::stop);
@@ -116,7 +126,7 @@ public final class Workload {
     List<MeterHistory> requestFeedMeters = new ArrayList<>();
     ReadingWriter requests =
         requestsHaveFeed
-            ? new RequestWriter(world, () -> cluster.listNodes(site), disruptions, "http-" + site)
+            ? new RequestWriter(world, () -> cluster.listNodesOrOthers(site), disruptions, "http-" + site)
             : new RequestWriter(world, cluster::listNodes, disruptions, "");
     for (MeterHistory meter : grid.listMeters()) {
       if (meter.getSite().equals(site)) {

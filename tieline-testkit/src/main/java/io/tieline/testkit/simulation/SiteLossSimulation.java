@@ -1,0 +1,260 @@
+package io.tieline.testkit.simulation;
+
+import io.tieline.engine.topology.ClusterTopology;
+import io.tieline.testkit.simulation.workload.GridModel;
+import io.tieline.grid.actors.GridTypes;
+import io.tieline.testkit.simulation.oracle.ViewHistory;
+import io.tieline.protocol.admin.AdminClient;
+import java.util.ArrayList;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.BackupWriter;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.engine.standby.operation.ClusterRestorer;
+import java.util.concurrent.CompletableFuture;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.fault.FaultKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.tieline.engine.catalog.operation.MembershipEditor;
+import io.tieline.protocol.cluster.NodeInfo;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.engine.standby.operation.SiteMove;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import io.tieline.engine.topology.TopologyEditor;
+import io.tieline.engine.topology.TopologyPlan;
+import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.testkit.simulation.fault.TwoSidedChange;
+import io.tieline.testkit.simulation.oracle.Violation;
+import io.tieline.testkit.simulation.workload.Workload;
+
+/**
+ * The history workload, during which an operator takes over a destroyed site, moves a site or
+ * restores the cluster. Other faults continue meanwhile. Every safety check applies throughout;
+ * availability is demanded only afterward.
+ */
+final class SiteLossSimulation implements SeedRun {
+  private static final long SECOND_NS = 1_000_000_000L;
+
+  /** The time after the last fault in which an operator's command must succeed. */
+  private static final long COMMAND_TIMEOUT_NS = 30 * SECOND_NS;
+
+  private record MemoryStorage(Map<String, byte[]> files) implements Backup.Storage {
+    @Override
+    public void writeFile(String name, byte[] bytes) {
+      files.put(name, bytes);
+    }
+
+    @Override
+    public byte[] readFile(String name) {
+      return Objects.requireNonNull(files.get(name));
+    }
+  }
+
+  private final SimulatedWorld world;
+  private final RandomGenerator random;
+  private final Scenario scenario;
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+
+  /** The site that is lost or moved, and another one, where the operator is. */
+  private final String site;
+
+  private final String operatorSite;
+  private long faultEndNs;
+  private boolean isRecovering;
+
+  SiteLossSimulation(SimulatedWorld world, Scenario scenario) {
+    this.world = world;
+    this.scenario = scenario;
+    random = world.getRandom().split();
+    simulation = new Simulation(world, scenario, false);
+    cluster = simulation.getCluster();
+    workload = simulation.getWorkload();
+    List<String> sites = new ArrayList<>(cluster.listSites());
+    site = sites.remove(random.nextInt(sites.size()));
+    operatorSite = sites.get(random.nextInt(sites.size()));
+  }
+
+  @Override
+  public long runFaults() {
+    // The standbys make their first copies.
+    world.runFor(random.nextLong(3 * SECOND_NS, 8 * SECOND_NS));
+    long phaseNs = scenario.faultPhaseMs() * 1_000_000;
+    faultEndNs = world.getTimeNs() + phaseNs;
+    simulation.getFaults().scheduleFaults(scenario.faultKinds(), scenario.meanFaultGapMs() * 1_000_000, phaseNs);
+    world.runFor(random.nextLong(phaseNs * 3 / 4));
+    switch (random.nextInt(8)) {
+      case 0 -> restoreCluster(writeBackup());
+      case 1 -> takeOverSite(writeBackup());
+      case 2, 3 -> moveThereAndBack();
+      default -> takeOverSite(null);
+    }
+    isRecovering = false;
+    return simulation.checkRecovery();
+  }
+
+  @Override
+  public int getFaultCount() {
+    return simulation.getFaultCount() + 1;
+  }
+
+  @Override
+  public long getOperationCount() {
+    return simulation.getOperationCount();
+  }
+
+  private void moveThereAndBack() {
+    beginRecovery();
+    moveSite(operatorSite);
+    world.runFor(random.nextLong(3 * SECOND_NS));
+    if (random.nextBoolean()) {
+      moveSite(site);
+    }
+    waitForOtherFaults();
+  }
+
+  private void moveSite(String destination) {
+    runCommand("move " + site + " to " + destination, () -> new SiteMove(createAdminClient(), getMap(), site, destination).moveSite());
+  }
+
+  private void takeOverSite(@Nullable Backup backup) {
+    List<SimulatedNode> formerNodes = cluster.listNodes(site);
+    destroySites(List.of(site));
+    formerNodes.forEach(SimulatedNode::markRemoved);
+    long completeUnixMs = runCommand("take over " + site + (backup == null ? "" : " from the backup"),
+            () -> new SiteTakeover(createAdminClient(), getMap(), site, backup).takeOverSite()).completeUnixMs();
+    repairLoss(completeUnixMs);
+    if (random.nextBoolean()) {
+      world.writeLog("fault", "the former nodes of " + site + " return");
+      formerNodes.forEach(SimulatedNode::restorePower);
+      if (!world.runUntil(() -> formerNodes.stream().noneMatch(SimulatedNode::isRunning), 5 * SECOND_NS)) {
+        throw new Violation("P2", "a former node of " + site + " still runs 5 s after its return");
+      }
+    }
+    if (random.nextInt(3) == 0) {
+      for (SimulatedNode node : cluster.addNodes(site, 3)) {
+        runCommand("add " + node, () -> new MembershipEditor(createAdminClient(), getMap(), message -> {}).addNode(node.getInfo()));
+      }
+      moveSite(site);
+    }
+  }
+
+  /** The new cluster runs on the same addresses. Its id differs, so the clients restart. */
+  private void restoreCluster(Backup backup) {
+    waitForOtherFaults();
+    destroySites(cluster.listSites());
+    List<SimulatedClient> clients = Stream.concat(workload.getGateways().stream(), workload.getReadingClients().stream()).toList();
+    clients.forEach(SimulatedClient::kill);
+    workload.getGrid().listViews().forEach(ViewHistory::forgetVersions);
+    world.runFor(2 * SECOND_NS);
+    List<SimulatedNode> nodes = cluster.listNodes();
+    for (SimulatedNode node : nodes) {
+      node.getDisk().erase();
+      node.restorePower();
+    }
+    faultEndNs = world.getTimeNs() + 2 * SECOND_NS;
+    simulation.getFaults().scheduleFaults(List.of(FaultKind.POWER_LOSS), SECOND_NS, 2 * SECOND_NS);
+    List<NodeInfo> infos = nodes.stream().map(SimulatedNode::getInfo).toList();
+    cluster.setInitialMap(runCommand("restore", () -> new ClusterRestorer(createAdminClient(), backup, infos).restoreCluster()));
+    clients.forEach(SimulatedClient::start);
+    repairLoss(backup.getCompleteUnixMs());
+  }
+
+  private Backup writeBackup() {
+    return Backup.open(runCommand("back up", () -> new BackupWriter(createAdminClient(), getMap(), new MemoryStorage(new HashMap<>())).writeBackup()).storage());
+  }
+
+  private void destroySites(List<String> sites) {
+    beginRecovery();
+    world.writeLog("fault", "destroying " + sites);
+    sites.forEach(name -> cluster.listNodes(name).forEach(SimulatedNode::disconnectPower));
+    workload.beginLoss(sites);
+  }
+
+  /** Replays the readings from the reported time on, and applies the topology file again. */
+  private void repairLoss(long completeUnixMs) {
+    long completeNs = SimulatedWorld.convertToTrueTimeNs(completeUnixMs);
+    world.writeLog("fault", "the copy is complete through " + completeNs / 1_000_000 + " ms");
+    workload.getGrid().listMeters().forEach(meter -> meter.limitLoss(completeNs));
+    world.runFor(random.nextLong(3 * SECOND_NS));
+    workload.replayReadings(completeNs - random.nextLong(2 * SECOND_NS));
+    world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));
+    GridModel grid = workload.getGrid();
+    boolean mayLackChange = !simulation.getFaults().findUnfinishedOperation().isEmpty()
+        || grid.listViews().stream().anyMatch(view -> view.getChangeEndNs() >= completeNs);
+    // A command may still be waiting for the destroyed nodes.
+    simulation.getFaults().interruptOperations();
+    runCommand("apply the topology", () -> new TopologyEditor(createAdminClient(), getMap()).applyChange(id -> true, current -> planRepair(current, mayLackChange)));
+    grid.endChange(world.getTimeNs(), cluster.listSites());
+  }
+
+  private TopologyPlan planRepair(ClusterTopology current, boolean mayLackChange) {
+    TopologyPlan plan = TopologyPlanner.planChange(TwoSidedChange.requireRepairedSites(current), workload.getGrid().getGraph());
+    if (!mayLackChange && plan.diff().listGroups().stream().anyMatch(group -> List.of(GridTypes.METER, GridTypes.TRANSFORMER).contains(group.type()))) {
+      throw new Violation("topology", "a change from before the reported time is lost: " + plan.diff().listGroups());
+    }
+    if (!plan.isEmpty()) {
+      workload.getGrid().recordTopology(plan.version());
+    }
+    return plan;
+  }
+
+  private void beginRecovery() {
+    isRecovering = true;
+    simulation.getDisruptions().recordSiteRelocation();
+    extendExemptions();
+  }
+
+  private void extendExemptions() {
+    long untilNs = world.getTimeNs() + Disruptions.RECOVERY_NS;
+    for (String name : cluster.listSites()) {
+      simulation.getDisruptions().exemptSite(name, untilNs);
+      simulation.getDisruptions().recordOwnerTimeLoss(name, untilNs);
+    }
+    if (isRecovering) {
+      world.schedule(SECOND_NS / 10, this::extendExemptions);
+    }
+  }
+
+  private void waitForOtherFaults() {
+    world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));
+    if (!world.runUntil(() -> simulation.getFaults().findUnfinishedOperation().isEmpty(), COMMAND_TIMEOUT_NS)) {
+      throw new Violation("operation", simulation.getFaults().findUnfinishedOperation());
+    }
+  }
+
+  /** Repeats a command that is refused, as an operator would. */
+  private <T> T runCommand(String description, Supplier<CompletableFuture<T>> command) {
+    long deadlineNs = Math.max(faultEndNs, world.getTimeNs()) + COMMAND_TIMEOUT_NS;
+    String problem = "";
+    while (world.getTimeNs() < deadlineNs) {
+      world.writeLog("fault", "command: " + description);
+      CompletableFuture<T> result = command.get();
+      if (world.runUntil(result::isDone, deadlineNs - world.getTimeNs()) && !result.isCompletedExceptionally()) {
+        return result.join();
+      }
+      problem = result.isDone() ? result.exceptionNow().toString() : "no result";
+      world.writeLog("fault", problem);
+      world.runFor(SECOND_NS);
+    }
+    throw new Violation("operation", "cannot " + description + ": " + problem);
+  }
+
+  private AdminClient createAdminClient() {
+    return cluster.createAdminClient(operatorSite);
+  }
+
+  private ClusterMap getMap() {
+    return cluster.getNewestMap(site);
+  }
+}
