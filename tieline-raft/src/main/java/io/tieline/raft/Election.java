@@ -92,6 +92,15 @@ final class Election {
     postponeElection();
   }
 
+  /**
+   * Lets the first voter campaign at once, and the others only if it is down, so that no transfer
+   * follows.
+   */
+  void onSeeded() {
+    nextAttemptNs =
+        context.clock.getTimeNs() + getRank(context.nodeName) * 2 * JOINED_PRECEDENCE_NS;
+  }
+
   void onStepDown() {
     leaderContactNs = context.clock.getTimeNs();
     postponeElection();

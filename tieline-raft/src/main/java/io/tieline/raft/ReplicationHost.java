@@ -145,6 +145,7 @@ public final class ReplicationHost {
         checkpoint,
         () -> {
           group.finishForcedRecovery(List.of());
+          group.election.onSeeded();
           callback.run();
         });
   }

@@ -42,6 +42,10 @@ final class EpochFence implements EpochCheck {
     stopHandler = handler;
   }
 
+  boolean isStopping() {
+    return stopping;
+  }
+
   /** Returns whether the node may adopt {@code map}, and otherwise stops it. */
   boolean admitMap(ClusterMap map) {
     if (isObsoleteIn(map, siteName, getOwnEpoch())) {

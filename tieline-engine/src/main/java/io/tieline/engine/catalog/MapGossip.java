@@ -13,6 +13,7 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -25,11 +26,18 @@ import java.util.Set;
  * node after a failure.
  *
  * <p>Between sites, only the catalog's replicas exchange, each with one node of every other site:
- * the leader after each change, and all of them once a second.
+ * the leader after each change, and all of them once a second. Every node does so when it starts.
  */
 final class MapGossip {
   private static final long INTERVAL_NS = 1_000_000_000;
   private static final long CALL_TIMEOUT_NS = 1_800_000_000;
+
+  /**
+   * A node that starts waits this long for another site, so that an isolated site still resumes.
+   */
+  private static final long FIRST_CONTACT_TIMEOUT_NS = 2_000_000_000L;
+
+  private static final long FIRST_CONTACT_INTERVAL_NS = 200_000_000;
 
   private final EventLoop loop;
   private final ControlClient control;
@@ -38,9 +46,12 @@ final class MapGossip {
   private final Timer periodicTimer;
   private final Timer siteTimer;
   private final Timer crossSiteTimer;
+  private final Timer firstContactTimer;
   private final Set<String> busyPeers = new HashSet<>();
   private String lastRefusal = "";
   private boolean siteExchangeFailed;
+  private boolean firstContactPending = true;
+  private int firstContactAttemptCount;
 
   MapGossip(EventLoop loop, ControlClient control, NodeDirectory directory, MapCopy copy) {
     this.loop = loop;
@@ -49,8 +60,37 @@ final class MapGossip {
     this.copy = copy;
     periodicTimer = loop.createTimer(this::exchangePeriodically);
     siteTimer = loop.createTimer(this::exchangeInSite);
+    firstContactTimer = loop.createTimer(this::requestFirstContact);
     crossSiteTimer = loop.createTimer(this::exchangeAcrossSites);
     periodicTimer.scheduleBy(loop.getNowNs());
+  }
+
+  /** Returns whether this process has yet to compare its map with another site's, or to give up. */
+  boolean isFirstContactPending() {
+    return firstContactPending;
+  }
+
+  /** Call this when the process gets its first map. */
+  void startFirstContact(ClusterMap map) {
+    firstContactPending =
+        map.getSites().stream()
+            .anyMatch(site -> !site.getHostName().equals(directory.getSelf().site()));
+    firstContactTimer.scheduleBy(loop.getNowNs());
+  }
+
+  private void requestFirstContact() {
+    // Attempts are counted, because recovering the disk can block the loop for longer than the
+    // timeout.
+    firstContactPending &=
+        firstContactAttemptCount++ < FIRST_CONTACT_TIMEOUT_NS / FIRST_CONTACT_INTERVAL_NS;
+    if (firstContactPending) {
+      firstContactTimer.scheduleBy(loop.getNowNs() + FIRST_CONTACT_INTERVAL_NS);
+      for (SiteMap site : Objects.requireNonNull(directory.getMap()).getSites()) {
+        if (!site.getHostName().equals(directory.getSelf().site())) {
+          exchangeWith(site.nodes().get(loop.getRandom().nextInt(site.nodes().size())), () -> {});
+        }
+      }
+    }
   }
 
   void requestSiteExchange() {
@@ -123,6 +163,8 @@ final class MapGossip {
     if (updated != null) {
       directory.acceptMap(updated);
     }
+    firstContactPending &=
+        peerVersions.clusterId() == 0 || peer.site().equals(directory.getSelf().site());
     ClusterMap map = copy.getMap();
     if (map != null && map.getSites().stream().anyMatch(peerVersions::lacks)) {
       busyPeers.add(peer.name());

@@ -83,6 +83,14 @@ public final class NodeDirectory extends AbstractDirectory {
     fence.setStopHandler(handler);
   }
 
+  /**
+   * Returns whether this node may own partitions. One that has just started first asks another
+   * site, which may know that this site was taken over or rolled back.
+   */
+  public boolean mayServe() {
+    return !fence.isStopping() && !gossip.isFirstContactPending();
+  }
+
   public NodeInfo getSelf() {
     return self;
   }
@@ -180,6 +188,9 @@ public final class NodeDirectory extends AbstractDirectory {
       publishMap(
           new ClusterMap(settings, map.getSites()), self.site(), site.findNodeIndex(self.name()));
       gossip.requestSiteExchange();
+      if (previous == null) {
+        gossip.startFirstContact(map);
+      }
     }
   }
 

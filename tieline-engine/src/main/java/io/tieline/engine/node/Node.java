@@ -87,6 +87,7 @@ public final class Node {
         new VoterVersions(partitionHost, controlServer, controlClient, directory::findEndpoint);
     partitionHost.setVoterVersions(voterVersions);
     partitionHost.setMapSupplier(directory::getMap);
+    partitionHost.setServingCheck(directory::mayServe);
     partitionHost.setFeedTokenExchange(
         new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
     partitionHost.setTopologyVersionSupplier(this::getNewestTopologyVersion);

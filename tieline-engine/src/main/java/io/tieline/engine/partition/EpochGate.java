@@ -62,7 +62,10 @@ final class EpochGate {
    */
   boolean prepareServing() {
     ClusterMap map = host.getMap();
-    open = map == null || followMap(map, map.getHomeSite(replica.getGroupId()));
+    open =
+        map == null
+            || (host.servingCheck.getAsBoolean()
+                && followMap(map, map.getHomeSite(replica.getGroupId())));
     return open;
   }
 

@@ -38,6 +38,9 @@ final class OwnerTimeEstimator {
   /** The owner time minus the monotonic time, by the least delayed recent entry. */
   private long offsetNs = NO_OFFSET;
 
+  /** When the owner before a planned move was last known to serve. */
+  private long handoverNs = Replica.NO_TIME;
+
   OwnerTimeEstimator(EventLoop loop, Replica replica) {
     this.loop = loop;
     this.replica = replica;
@@ -56,6 +59,10 @@ final class OwnerTimeEstimator {
     offsetNs = Math.max(offsetNs, ownerTimeNs - nowNs);
     lastApplyNs = nowNs;
     lastOwnerTimeNs = ownerTimeNs;
+  }
+
+  void recordHandover(long timeNs) {
+    handoverNs = timeNs;
   }
 
   /** Call this after a snapshot, whose owner time has an unknown age, is restored. */
@@ -78,7 +85,9 @@ final class OwnerTimeEstimator {
     long fallbackMs = Math.max(graph.getMinUnknownOutageMs(), wallClockElapsedMs);
     long contactNs = wasOwner ? lastApplyNs : replica.getPreviousLeaderContactNs();
     if (contactNs == Replica.NO_TIME) {
-      return fallbackMs;
+      return handoverNs == Replica.NO_TIME
+          ? fallbackMs
+          : Math.min(fallbackMs, (loop.getNowNs() - handoverNs) / NS_PER_MS);
     }
     // The previous leader may have logged no time. If this process has not followed the owner time
     // for a while either, only the wall clock can show that the last entry is old.

@@ -28,13 +28,15 @@ import org.jspecify.annotations.Nullable;
 final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private static final int MAX_PENDING_COMMAND_COUNT = 32;
 
+  final OwnerTimeEstimator ownerTime;
+
   private final PartitionHost host;
   private final EventLoop loop;
   private final Replica replica;
   private final PartitionState state;
   private final ApplicationRunner runner;
   private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
-  private final OwnerTimeEstimator ownerTime;
+
   private final WriteFence fence;
   private final EpochGate epochGate;
   private boolean leading;
@@ -390,6 +392,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
         host.tokenExchange.fetchFormerRanges(replica, owner);
       }
     }
+    owner.setTopologyObsolete(fence.hasObsoleteTopology());
     owner.onProgress();
     if (!serving && owner.isReady()) {
       serving = true;

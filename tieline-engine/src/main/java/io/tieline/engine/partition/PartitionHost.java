@@ -26,12 +26,14 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
@@ -45,6 +47,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
 
   @Nullable FeedTokenExchange tokenExchange;
   LongSupplier topologyVersionSupplier = () -> 0;
+  BooleanSupplier servingCheck = () -> true;
 
   Consumer<Throwable> failureListener = failure -> {};
   long divergenceCount;
@@ -86,6 +89,27 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   /** Sets the source of the map, whose settings the owners copy into their logs. */
   public void setMapSupplier(Supplier<@Nullable ClusterMap> mapSupplier) {
     this.mapSupplier = mapSupplier;
+  }
+
+  /** Sets what must be true before any partition is served. */
+  public void setServingCheck(BooleanSupplier servingCheck) {
+    this.servingCheck = servingCheck;
+  }
+
+  /** Restores {@code checkpoint} into a temporary state. Throws if this node could not run it. */
+  public void verifyCheckpoint(long index, byte[] checkpoint) {
+    new PartitionState(application).restoreSnapshot(index, new WireReader(checkpoint));
+  }
+
+  /**
+   * Records that the former owner of a partition that has just moved here still served at {@code
+   * timeNs}.
+   */
+  public void recordHandover(int partitionId, long timeNs) {
+    Partition partition = partitions.get(partitionId);
+    if (partition != null) {
+      partition.ownerTime.recordHandover(timeNs);
+    }
   }
 
   /** Sets what receives each exception that stops a replica, and each divergence. */

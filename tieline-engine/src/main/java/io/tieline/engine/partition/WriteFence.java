@@ -1,5 +1,6 @@
 package io.tieline.engine.partition;
 
+import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.state.ChangeState;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
@@ -21,6 +22,13 @@ final class WriteFence {
   private final Supplier<@Nullable ClusterMap> maps;
   private @Nullable ClusterMap checkedMap;
   private EditVersions published = EditVersions.INITIAL;
+
+  /** Whether the site has finished the published edit, so that every partition had activated it. */
+  private boolean siteFinished;
+
+  /** Stays set while the reconciling edit is published and not yet applied. */
+  private boolean obsolete;
+
   private long fencedVersion;
   private long deadlineNs;
 
@@ -35,6 +43,23 @@ final class WriteFence {
   /** Returns whether the partition lacks a committed topology change. */
   boolean isBehind() {
     return change.getStatus().isBehind(change.getVersions(), getPublishedVersions());
+  }
+
+  /**
+   * Returns whether another partition may already acknowledge events for a source that this one
+   * lists.
+   */
+  boolean hasObsoleteTopology() {
+    ChangeStatus status = change.getStatus();
+    EditVersions versions = change.getVersions();
+    obsolete =
+        status.hasLostTransfer(versions, getPublishedVersions())
+            || (versions.editVersion() < published.editVersion()
+                && (obsolete
+                    || siteFinished
+                    || !status.isInProgress()
+                    || status.version() != published.editVersion()));
+    return obsolete;
   }
 
   boolean refusesEvents() {
@@ -53,6 +78,7 @@ final class WriteFence {
     if (map != null && map != checkedMap) {
       checkedMap = map;
       published = EditVersions.findPublished(map, partitionId);
+      siteFinished = map.getHomeSite(partitionId).getStableVersion() >= published.editVersion();
     }
     return published;
   }

@@ -15,8 +15,10 @@ import java.util.concurrent.CompletableFuture;
  * committed.
  *
  * @param id the epoch's {@link SiteEpoch#seedId}, which also names the checkpoint's file
+ * @param trial whether it only rehearses a planned move, while the site still serves
  */
-public record Seed(long id, long epoch, CheckpointInfo checkpoint, List<String> voters) {
+public record Seed(
+    long id, long epoch, CheckpointInfo checkpoint, List<String> voters, boolean trial) {
   /**
    * Request: a seed, the copy id and the endpoint of its checkpoint. Reply: whether it is durable;
    * if not, ask again.
@@ -51,7 +53,8 @@ public record Seed(long id, long epoch, CheckpointInfo checkpoint, List<String> 
   WireWriter write(WireWriter output) {
     return checkpoint
         .write(output.writeLong(id).writeVarLong(epoch))
-        .writeList(voters, WireWriter::writeString);
+        .writeList(voters, WireWriter::writeString)
+        .writeBoolean(trial);
   }
 
   static Seed read(WireReader input) {
@@ -59,6 +62,7 @@ public record Seed(long id, long epoch, CheckpointInfo checkpoint, List<String> 
         input.readLong(),
         input.readVarLong(),
         CheckpointInfo.read(input),
-        input.readList(WireReader::readString));
+        input.readList(WireReader::readString),
+        input.readBoolean());
   }
 }

@@ -1,6 +1,7 @@
 package io.tieline.engine.standby;
 
 import io.tieline.engine.catalog.NodeDirectory;
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -45,17 +46,21 @@ final class SeedService {
    */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
+  private record Trial(long epoch, long timeNs) {}
+
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final AdminClient admin;
   private final CheckpointClient client;
   private final CheckpointStore store;
   private final ReplicationHost replication;
+  private final PartitionHost partitions;
   private final AtomicFile file;
   private final Timer timer;
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Seed, CompletableFuture<Boolean>> stagingSeeds = new HashMap<>();
   private final Set<Seed> startingSeeds = new HashSet<>();
+  private final Map<Integer, Trial> trialsByGroup = new HashMap<>();
 
   SeedService(
       Disk disk,
@@ -63,7 +68,9 @@ final class SeedService {
       AdminClient admin,
       ControlServer server,
       CheckpointStore store,
+      PartitionHost partitions,
       ReplicationHost replication) {
+    this.partitions = partitions;
     this.directory = directory;
     this.admin = admin;
     this.store = store;
@@ -120,6 +127,7 @@ final class SeedService {
   private CompletableFuture<Boolean> stageSeed(Seed seed, long copyId, Endpoint source) {
     return client
         .downloadCheckpoint(source, copyId, seed.checkpoint())
+        .thenApply(bytes -> seed.trial() && bytes.length > 0 ? runTrial(seed, bytes) : bytes)
         .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), bytes))
         .thenCompose(ignored -> {
           seeds.add(seed);
@@ -134,6 +142,21 @@ final class SeedService {
           }
           return saveSeeds();
         });
+  }
+
+  /** Restoring also gets that code compiled before the site stops serving. */
+  private byte[] runTrial(Seed seed, byte[] bytes) {
+    partitions.verifyCheckpoint(seed.checkpoint().index(), bytes);
+    trialsByGroup.put(seed.checkpoint().groupId(), new Trial(seed.epoch(), loop.getNowNs()));
+    return bytes;
+  }
+
+  private void finishSeeding(Seed seed) {
+    Trial trial = trialsByGroup.remove(seed.checkpoint().groupId());
+    if (trial != null && trial.epoch() == seed.epoch()) {
+      partitions.recordHandover(seed.checkpoint().groupId(), trial.timeNs());
+    }
+    removeSeed(seed);
   }
 
   private CompletableFuture<Boolean> saveSeeds() {
@@ -203,7 +226,7 @@ final class SeedService {
                             seed.epoch(),
                             checkpoint.index() + 1,
                             bytes,
-                            () -> removeSeed(seed));
+                            () -> finishSeeding(seed));
                       } else {
                         loop.getLog()
                             .logWarning(

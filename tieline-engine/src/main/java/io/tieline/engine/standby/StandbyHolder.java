@@ -15,6 +15,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -95,6 +96,34 @@ final class StandbyHolder {
   StandbyReport createReport() {
     return new StandbyReport(
         directory.getSelf(), copy, Math.ceilDiv(loop.getNowNs() - completeNs, 1_000_000), failing);
+  }
+
+  /** Reads every file of the copy, and forgets the copy if one is damaged. */
+  CompletableFuture<StandbyReport> verifyCopy() {
+    SiteCopy verified = copy;
+    if (verified == null) {
+      return CompletableFuture.completedFuture(createReport());
+    }
+    return AdminClient.runInLanes(
+            verified.checkpoints().iterator(),
+            1,
+            checkpoint -> {
+              String name = CheckpointInfo.getFileName(verified.id(), checkpoint.groupId());
+              return store
+                  .readFile(name)
+                  .thenAccept(bytes -> {
+                    if (verified.equals(copy)
+                        && !checkpoint.matchesBytes(Arrays.copyOf(bytes, checkpoint.length()))) {
+                      loop.getLog()
+                          .logWarning(
+                              "discarded a standby's copy: the file "
+                                  + name
+                                  + " is missing or corrupt");
+                      copy = null;
+                    }
+                  });
+            })
+        .thenApply(ignored -> createReport());
   }
 
   /** Returns whether this node is one of those that must keep a copy. */

@@ -53,7 +53,7 @@ public final class StandbyService {
     this.directory = directory;
     admin = new AdminClient(loop, new ControlClient(loop), 0);
     store = new CheckpointStore(loop, disk, server, partitions, replication);
-    new SeedService(disk, directory, admin, server, store, replication);
+    new SeedService(disk, directory, admin, server, store, partitions, replication);
     for (String name : disk.getBlockingOperations().listFiles()) {
       if (name.matches(StandbyHolder.FILE_PREFIX + "[0-9]{1,4}")) {
         addHolder(Integer.parseInt(name.substring(StandbyHolder.FILE_PREFIX.length())), true);
@@ -66,12 +66,22 @@ public final class StandbyService {
         (request, reply) -> {
           StandbyHolder holder = holdersBySite.get(request.readVarInt());
           reply.onSuccess(
-              (holder == null
-                      ? new StandbyReport(directory.getSelf(), null, 0, true)
-                      : holder.createReport())
+              (holder == null ? createEmptyReport() : holder.createReport())
                   .write(new WireWriter()));
         });
+    server.register(StandbyReport.VERIFY_METHOD, Role.ADMIN, this::handleVerify);
     server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
+  }
+
+  private StandbyReport createEmptyReport() {
+    return new StandbyReport(directory.getSelf(), null, 0, true);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void handleVerify(WireReader request, ControlCallback reply) {
+    StandbyHolder holder = holdersBySite.get(request.readVarInt());
+    (holder == null ? CompletableFuture.completedFuture(createEmptyReport()) : holder.verifyCopy())
+        .thenAccept(report -> reply.onSuccess(report.write(new WireWriter())));
   }
 
   /** Returns the lag of each copy that this node must keep, by the name of its site. */

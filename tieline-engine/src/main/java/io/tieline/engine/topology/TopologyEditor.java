@@ -71,7 +71,29 @@ public final class TopologyEditor {
   /** Fails with {@link AdminException} where {@link #readTopology} would wait. */
   public CompletableFuture<ClusterTopology> readTopologyOnce(IntPredicate listsSources) {
     ClusterReader reader = new ClusterReader(probingAdmin, map, listsSources);
-    return reader.readTopology(homeSite).whenComplete((topology, failure) -> map = reader.getMap());
+    return reader
+        .readTopology(homeSite)
+        .whenComplete((topology, failure) -> map = reader.getMap())
+        .thenCompose(this::reconcileFirst);
+  }
+
+  /**
+   * A plan would add a lost actor without its state, so it gets a partition that is behind only as
+   * a last resort.
+   */
+  private CompletableFuture<ClusterTopology> reconcileFirst(ClusterTopology current) {
+    if (current.listPartitionsBehind().isEmpty()) {
+      return CompletableFuture.completedFuture(current);
+    }
+    return new Reconciliation(probingAdmin, map, homeSite)
+        .reconcilePartitions()
+        .handle((partitionIds, failure) -> {
+          if (failure == null
+              || !(AdminClient.unwrapFailure(failure) instanceof IllegalArgumentException)) {
+            current.requireReconciled();
+          }
+          return current;
+        });
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tieline.protocol.admin;
 
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
@@ -19,17 +20,35 @@ public record StandbyReport(NodeInfo node, @Nullable SiteCopy copy, long lagMs, 
   /** Request: a site index. Reply: the report, without the node. */
   public static final String METHOD = "standby.report";
 
+  /** The same, after a check of every file. */
+  public static final String VERIFY_METHOD = "standby.verify";
+
   /** Asks {@code nodes} once, and returns the reports of those that answer. */
   public static CompletableFuture<List<StandbyReport>> collectReports(
       AdminClient admin, List<NodeInfo> nodes, SiteMap site) {
+    return collectReports(admin, nodes, site, METHOD, 0);
+  }
+
+  /**
+   * Like {@link #collectReports}, but each node first reads its files, and reports no copy if one
+   * is damaged.
+   */
+  public static CompletableFuture<List<StandbyReport>> collectVerifiedReports(
+      AdminClient admin, List<NodeInfo> nodes, SiteMap site) {
+    return collectReports(admin, nodes, site, VERIFY_METHOD, ControlClient.MAX_BODY_BYTES);
+  }
+
+  private static CompletableFuture<List<StandbyReport>> collectReports(
+      AdminClient admin, List<NodeInfo> nodes, SiteMap site, String method, int replyBytes) {
     WireWriter request = new WireWriter().writeVarLong(site.getIndex());
     return AdminClient.collectResults(
         nodes,
         node ->
             admin.call(
                 node.endpoint(),
-                METHOD,
+                method,
                 request,
+                replyBytes,
                 reply ->
                     new StandbyReport(
                         node,

@@ -147,7 +147,9 @@ public record Scenario(
         random.nextLong(12_000, 35_000));
   }
 
-  /** Returns two sites or more, with faults that need neither a certain node nor a true wall clock. */
+  /**
+   * Returns two sites or more, with faults that need neither a certain node nor a true wall clock.
+   */
   Scenario adaptToSiteLoss(RandomGenerator random) {
     List<Integer> counts = new ArrayList<>(nodeCounts);
     for (int minSiteCount = random.nextInt(2, 4); counts.size() < minSiteCount; ) {
@@ -155,10 +157,30 @@ public record Scenario(
     }
     Set<FaultKind> kinds = EnumSet.range(FaultKind.KILL, FaultKind.CONNECTION_RESET);
     kinds.addAll(EnumSet.range(FaultKind.TOPOLOGY_CHANGE, FaultKind.PARTITION_SPLIT));
-    kinds.removeAll(List.of(FaultKind.CLOCK_STEP, FaultKind.SITE_SPLIT_WITH_CHANGES, FaultKind.SITE_POWER_LOSS_WITH_ABSENT_NODE));
+    kinds.removeAll(
+        List.of(
+            FaultKind.CLOCK_STEP,
+            FaultKind.SITE_SPLIT_WITH_CHANGES,
+            FaultKind.SITE_POWER_LOSS_WITH_ABSENT_NODE));
     kinds.retainAll(faultKinds);
     kinds.add(random.nextBoolean() ? FaultKind.TOPOLOGY_CHANGE : FaultKind.POWER_LOSS);
-    return new Scenario(counts, regionCount, regionsLinkSubstations, maxPartitionSourceCount, segmentBytes, replicationLimits, frameLimitBytes, maxSyncUs, inSiteDelayUs, crossSiteDelayMs, silentAfterMs, replaceAfterMs, false, List.copyOf(kinds), drawLogUniform(random, 300, 5_000), random.nextLong(4_000, 12_000));
+    return new Scenario(
+        counts,
+        regionCount,
+        regionsLinkSubstations,
+        maxPartitionSourceCount,
+        segmentBytes,
+        replicationLimits,
+        frameLimitBytes,
+        maxSyncUs,
+        inSiteDelayUs,
+        crossSiteDelayMs,
+        silentAfterMs,
+        replaceAfterMs,
+        false,
+        List.copyOf(kinds),
+        drawLogUniform(random, 300, 5_000),
+        random.nextLong(4_000, 12_000));
   }
 
   /** Starts the nodes, with empty disks. */

@@ -64,8 +64,7 @@ public final class Simulation implements SeedRun {
     Map<String, String> settings = new TreeMap<>(scenario.getSettings());
     settings.put(GridTypes.MAX_RATING_FACTOR, "0");
     scenario.initializeCluster(cluster, grid.getGraph(), settings);
-    if (allowsRules
-        && world.getRandom().nextInt(3) == 0) {
+    if (allowsRules && world.getRandom().nextInt(3) == 0) {
       RuleWorkload.start(cluster, grid, disruptions);
     }
     workload =

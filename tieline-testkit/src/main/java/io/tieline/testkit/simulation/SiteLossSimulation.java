@@ -1,40 +1,40 @@
 package io.tieline.testkit.simulation;
 
-import io.tieline.engine.topology.ClusterTopology;
-import io.tieline.testkit.simulation.workload.GridModel;
-import io.tieline.grid.actors.GridTypes;
-import io.tieline.testkit.simulation.oracle.ViewHistory;
-import io.tieline.protocol.admin.AdminClient;
-import java.util.ArrayList;
+import io.tieline.engine.catalog.operation.MembershipEditor;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
-import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.engine.standby.operation.ClusterRestorer;
-import java.util.concurrent.CompletableFuture;
-import io.tieline.testkit.simulation.oracle.Disruptions;
-import io.tieline.testkit.simulation.fault.FaultKind;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import io.tieline.engine.catalog.operation.MembershipEditor;
-import io.tieline.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.random.RandomGenerator;
-import io.tieline.testkit.simulation.cluster.SimulatedClient;
-import io.tieline.testkit.simulation.cluster.SimulatedCluster;
-import io.tieline.testkit.simulation.cluster.SimulatedNode;
-import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.engine.standby.operation.SiteTakeover;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
+import io.tieline.engine.topology.ClusterTopology;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.grid.actors.GridTypes;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedClient;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import io.tieline.testkit.simulation.fault.FaultKind;
 import io.tieline.testkit.simulation.fault.TwoSidedChange;
+import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.ViewHistory;
 import io.tieline.testkit.simulation.oracle.Violation;
+import io.tieline.testkit.simulation.workload.GridModel;
 import io.tieline.testkit.simulation.workload.Workload;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The history workload, during which an operator takes over a destroyed site, moves a site or
@@ -91,7 +91,9 @@ final class SiteLossSimulation implements SeedRun {
     world.runFor(random.nextLong(3 * SECOND_NS, 8 * SECOND_NS));
     long phaseNs = scenario.faultPhaseMs() * 1_000_000;
     faultEndNs = world.getTimeNs() + phaseNs;
-    simulation.getFaults().scheduleFaults(scenario.faultKinds(), scenario.meanFaultGapMs() * 1_000_000, phaseNs);
+    simulation
+        .getFaults()
+        .scheduleFaults(scenario.faultKinds(), scenario.meanFaultGapMs() * 1_000_000, phaseNs);
     world.runFor(random.nextLong(phaseNs * 3 / 4));
     switch (random.nextInt(8)) {
       case 0 -> restoreCluster(writeBackup());
@@ -124,26 +126,36 @@ final class SiteLossSimulation implements SeedRun {
   }
 
   private void moveSite(String destination) {
-    runCommand("move " + site + " to " + destination, () -> new SiteMove(createAdminClient(), getMap(), site, destination).moveSite());
+    runCommand(
+        "move " + site + " to " + destination,
+        () -> new SiteMove(createAdminClient(), getMap(), site, destination).moveSite());
   }
 
   private void takeOverSite(@Nullable Backup backup) {
     List<SimulatedNode> formerNodes = cluster.listNodes(site);
     destroySites(List.of(site));
     formerNodes.forEach(SimulatedNode::markRemoved);
-    long completeUnixMs = runCommand("take over " + site + (backup == null ? "" : " from the backup"),
-            () -> new SiteTakeover(createAdminClient(), getMap(), site, backup).takeOverSite()).completeUnixMs();
+    long completeUnixMs =
+        runCommand(
+                "take over " + site + (backup == null ? "" : " from the backup"),
+                () -> new SiteTakeover(createAdminClient(), getMap(), site, backup).takeOverSite())
+            .completeUnixMs();
     repairLoss(completeUnixMs);
     if (random.nextBoolean()) {
       world.writeLog("fault", "the former nodes of " + site + " return");
       formerNodes.forEach(SimulatedNode::restorePower);
-      if (!world.runUntil(() -> formerNodes.stream().noneMatch(SimulatedNode::isRunning), 5 * SECOND_NS)) {
+      if (!world.runUntil(
+          () -> formerNodes.stream().noneMatch(SimulatedNode::isRunning), 5 * SECOND_NS)) {
         throw new Violation("P2", "a former node of " + site + " still runs 5 s after its return");
       }
     }
     if (random.nextInt(3) == 0) {
       for (SimulatedNode node : cluster.addNodes(site, 3)) {
-        runCommand("add " + node, () -> new MembershipEditor(createAdminClient(), getMap(), message -> {}).addNode(node.getInfo()));
+        runCommand(
+            "add " + node,
+            () ->
+                new MembershipEditor(createAdminClient(), getMap(), message -> {})
+                    .addNode(node.getInfo()));
       }
       moveSite(site);
     }
@@ -153,7 +165,9 @@ final class SiteLossSimulation implements SeedRun {
   private void restoreCluster(Backup backup) {
     waitForOtherFaults();
     destroySites(cluster.listSites());
-    List<SimulatedClient> clients = Stream.concat(workload.getGateways().stream(), workload.getReadingClients().stream()).toList();
+    List<SimulatedClient> clients =
+        Stream.concat(workload.getGateways().stream(), workload.getReadingClients().stream())
+            .toList();
     clients.forEach(SimulatedClient::kill);
     workload.getGrid().listViews().forEach(ViewHistory::forgetVersions);
     world.runFor(2 * SECOND_NS);
@@ -165,13 +179,23 @@ final class SiteLossSimulation implements SeedRun {
     faultEndNs = world.getTimeNs() + 2 * SECOND_NS;
     simulation.getFaults().scheduleFaults(List.of(FaultKind.POWER_LOSS), SECOND_NS, 2 * SECOND_NS);
     List<NodeInfo> infos = nodes.stream().map(SimulatedNode::getInfo).toList();
-    cluster.setInitialMap(runCommand("restore", () -> new ClusterRestorer(createAdminClient(), backup, infos).restoreCluster()));
+    cluster.setInitialMap(
+        runCommand(
+            "restore",
+            () -> new ClusterRestorer(createAdminClient(), backup, infos).restoreCluster()));
     clients.forEach(SimulatedClient::start);
     repairLoss(backup.getCompleteUnixMs());
   }
 
   private Backup writeBackup() {
-    return Backup.open(runCommand("back up", () -> new BackupWriter(createAdminClient(), getMap(), new MemoryStorage(new HashMap<>())).writeBackup()).storage());
+    return Backup.open(
+        runCommand(
+                "back up",
+                () ->
+                    new BackupWriter(
+                            createAdminClient(), getMap(), new MemoryStorage(new HashMap<>()))
+                        .writeBackup())
+            .storage());
   }
 
   private void destroySites(List<String> sites) {
@@ -190,18 +214,30 @@ final class SiteLossSimulation implements SeedRun {
     workload.replayReadings(completeNs - random.nextLong(2 * SECOND_NS));
     world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));
     GridModel grid = workload.getGrid();
-    boolean mayLackChange = !simulation.getFaults().findUnfinishedOperation().isEmpty()
-        || grid.listViews().stream().anyMatch(view -> view.getChangeEndNs() >= completeNs);
+    boolean mayLackChange =
+        !simulation.getFaults().findUnfinishedOperation().isEmpty()
+            || grid.listViews().stream().anyMatch(view -> view.getChangeEndNs() >= completeNs);
     // A command may still be waiting for the destroyed nodes.
     simulation.getFaults().interruptOperations();
-    runCommand("apply the topology", () -> new TopologyEditor(createAdminClient(), getMap()).applyChange(id -> true, current -> planRepair(current, mayLackChange)));
+    runCommand(
+        "apply the topology",
+        () ->
+            new TopologyEditor(createAdminClient(), getMap())
+                .applyChange(id -> true, current -> planRepair(current, mayLackChange)));
     grid.endChange(world.getTimeNs(), cluster.listSites());
   }
 
   private TopologyPlan planRepair(ClusterTopology current, boolean mayLackChange) {
-    TopologyPlan plan = TopologyPlanner.planChange(TwoSidedChange.requireRepairedSites(current), workload.getGrid().getGraph());
-    if (!mayLackChange && plan.diff().listGroups().stream().anyMatch(group -> List.of(GridTypes.METER, GridTypes.TRANSFORMER).contains(group.type()))) {
-      throw new Violation("topology", "a change from before the reported time is lost: " + plan.diff().listGroups());
+    TopologyPlan plan =
+        TopologyPlanner.planChange(
+            TwoSidedChange.requireRepairedSites(current), workload.getGrid().getGraph());
+    if (!mayLackChange
+        && plan.diff().listGroups().stream()
+            .anyMatch(
+                group -> List.of(GridTypes.METER, GridTypes.TRANSFORMER).contains(group.type()))) {
+      throw new Violation(
+          "topology",
+          "a change from before the reported time is lost: " + plan.diff().listGroups());
     }
     if (!plan.isEmpty()) {
       workload.getGrid().recordTopology(plan.version());
@@ -228,7 +264,8 @@ final class SiteLossSimulation implements SeedRun {
 
   private void waitForOtherFaults() {
     world.runFor(Math.max(0, faultEndNs - world.getTimeNs()));
-    if (!world.runUntil(() -> simulation.getFaults().findUnfinishedOperation().isEmpty(), COMMAND_TIMEOUT_NS)) {
+    if (!world.runUntil(
+        () -> simulation.getFaults().findUnfinishedOperation().isEmpty(), COMMAND_TIMEOUT_NS)) {
       throw new Violation("operation", simulation.getFaults().findUnfinishedOperation());
     }
   }
@@ -240,7 +277,8 @@ final class SiteLossSimulation implements SeedRun {
     while (world.getTimeNs() < deadlineNs) {
       world.writeLog("fault", "command: " + description);
       CompletableFuture<T> result = command.get();
-      if (world.runUntil(result::isDone, deadlineNs - world.getTimeNs()) && !result.isCompletedExceptionally()) {
+      if (world.runUntil(result::isDone, deadlineNs - world.getTimeNs())
+          && !result.isCompletedExceptionally()) {
         return result.join();
       }
       problem = result.isDone() ? result.exceptionNow().toString() : "no result";

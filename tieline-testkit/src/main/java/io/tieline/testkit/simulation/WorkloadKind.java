@@ -39,7 +39,11 @@ public enum WorkloadKind {
     long recoveryNs = 0;
     try {
       run =
-          switch (this) { case HISTORY -> new Simulation(world, scenario); case GROUND_TRUTH -> new GroundTruthSimulation(world, scenario); case SITE_LOSS -> new SiteLossSimulation(world, scenario); };
+          switch (this) {
+            case HISTORY -> new Simulation(world, scenario);
+            case GROUND_TRUTH -> new GroundTruthSimulation(world, scenario);
+            case SITE_LOSS -> new SiteLossSimulation(world, scenario);
+          };
       recoveryNs = run.runFaults();
     } catch (RuntimeException | AssertionError | StackOverflowError exception) {
       failure = exception;

@@ -57,6 +57,14 @@ final class SiteLossTest {
         site -> topology.getGateway(site).replayReadings(result.completeUnixMs()));
 
     oldNodes.forEach(SimulatedNode::start);
+    assertThat(
+            fixture.world.runUntil(
+                () ->
+                    oldNodes.stream()
+                        .anyMatch(
+                            node -> node.getNode().getPartitionHost().findIngestTarget(1) != null),
+                1_000 * MS))
+        .isFalse();
     topology.runWhileLive(1_000, "c", "region/R0", "region/R1");
     assertThat(oldNodes).noneMatch(SimulatedNode::isRunning);
     oldNodes.forEach(SimulatedNode::start);
@@ -98,8 +106,14 @@ final class SiteLossTest {
   }
 
   @Test
-  void oneOfTwoConcurrentTakeoversWins() {
+  void oneOfTwoConcurrentTakeoversWinsFromTheIntactCopy() {
     fixture.destroySite("a");
+    SimulatedNode holder = cluster.getNode("b-2");
+    holder.losePower();
+    Map<String, byte[]> image = new HashMap<>(holder.getDisk().captureImage());
+    assertThat(image.keySet().removeIf(name -> name.startsWith("checkpoint-"))).isTrue();
+    holder.getDisk().restoreImage(image);
+    holder.start();
     List<SiteTakeover.Result> results =
         cluster.waitForResult(
             AdminClient.collectResults(List.of("a", "a"), fixture::startTakeover));

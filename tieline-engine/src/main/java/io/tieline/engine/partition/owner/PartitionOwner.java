@@ -14,6 +14,7 @@ import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.ingest.IngestTarget.Callback;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
 import io.tieline.protocol.link.RowTable;
@@ -86,6 +87,7 @@ public final class PartitionOwner implements IngestTarget {
   private long tickIndex;
 
   private boolean ready;
+  private boolean topologyObsolete;
 
   /**
    * When publishing stops waiting for the backlog; {@link Long#MAX_VALUE} while it does not wait.
@@ -328,7 +330,18 @@ public final class PartitionOwner implements IngestTarget {
     table.notifyUpdate();
   }
 
+  /**
+   * While set, no row gets a proof, because it may lack events that another partition has
+   * acknowledged.
+   */
+  public void setTopologyObsolete(boolean obsolete) {
+    topologyObsolete = obsolete;
+  }
+
   private Proof createOwnerProof() {
+    if (topologyObsolete) {
+      return new Proof(Proof.NO_TIME, 0, StaleReason.TOPOLOGY_CHANGING);
+    }
     long timeNs = replica.getProofNs();
     if (timeNs == Replica.NO_TIME) {
       return new Proof(Proof.NO_TIME, graph.getWallClockMs(), StaleReason.OWNER_UNREACHABLE);

@@ -110,6 +110,11 @@ final class ActorState {
     feedName = "";
   }
 
+  /** Marks a state whose time of last activity is unknown. */
+  void markSilent() {
+    flags |= SourceTable.SILENT;
+  }
+
   /** Gives this state to a new source, which stays frozen. */
   void importSource(ActorGraph graph, int handle) {
     SourceTable sources = graph.getSources();

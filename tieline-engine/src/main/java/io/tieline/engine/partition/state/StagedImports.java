@@ -95,6 +95,7 @@ final class StagedImports {
     EditRecovery recovery = edit.recovery();
     if (recovery != null) {
       readArchivedStates(recovery, graph).forEach(state -> states.put(state.address, state));
+      states.values().forEach(ActorState::markSilent);
     }
     states.putAll(retainedStates);
     states.keySet().removeIf(address -> graph.findHandle(address) >= 0);

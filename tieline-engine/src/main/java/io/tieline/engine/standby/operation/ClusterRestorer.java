@@ -123,7 +123,7 @@ public final class ClusterRestorer {
                 new SiteEpoch.Loss(copy.completeUnixMs(), admin.getLoop().getWallClockMs()));
     SiteMap placed = SiteSeeder.placeGroups(site, epoch, siteNodes, siteNodes);
     return seeder
-        .stageSeeds(placed, copy, backup.createSource(admin, copy))
+        .stageSeeds(placed, copy, false, backup.createSource(admin, copy))
         .thenApply(ignored -> placed);
   }
 }

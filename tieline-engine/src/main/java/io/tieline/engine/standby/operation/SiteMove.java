@@ -155,6 +155,7 @@ public final class SiteMove {
             seeder.stageSeeds(
                 placed,
                 located.copy(),
+                pendingSeedId == 0,
                 (checkpoint, firstVoter) ->
                     CompletableFuture.completedFuture(located.getEndpoint(checkpoint))));
   }

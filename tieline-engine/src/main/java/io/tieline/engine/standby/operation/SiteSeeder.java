@@ -66,7 +66,8 @@ final class SiteSeeder {
    * Completes once every voter of {@code placed} has its seed on disk. A group that {@code copy}
    * lacks starts empty.
    */
-  CompletableFuture<Boolean> stageSeeds(SiteMap placed, SiteCopy copy, CheckpointSource source) {
+  CompletableFuture<Boolean> stageSeeds(
+      SiteMap placed, SiteCopy copy, boolean trial, CheckpointSource source) {
     Map<Integer, CheckpointInfo> checkpoints =
         copy.checkpoints().stream()
             .collect(Collectors.toMap(CheckpointInfo::groupId, checkpoint -> checkpoint));
@@ -79,7 +80,11 @@ final class SiteSeeder {
                   group.id(), new CheckpointInfo(group.id(), 0, 0, 0, 0, false));
           Seed seed =
               new Seed(
-                  placed.epoch().seedId(), placed.epoch().number(), checkpoint, group.replicas());
+                  placed.epoch().seedId(),
+                  placed.epoch().number(),
+                  checkpoint,
+                  group.replicas(),
+                  trial);
           List<Endpoint> voters =
               group.replicas().stream()
                   .map(name -> placed.nodes().get(placed.findNodeIndex(name)).endpoint())

@@ -18,6 +18,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,7 @@ public final class SiteTakeover {
   /** Changes nothing. Fails with {@link IllegalStateException} if the takeover is refused. */
   public CompletableFuture<Result> describeTakeover() {
     return admin
-        .retryStep("plan the takeover of site " + knownSite.name(), this::createPlan)
+        .retryStep("plan the takeover of site " + knownSite.name(), attempt -> createPlan())
         .thenApply(Plan::result);
   }
 
@@ -86,10 +87,10 @@ public final class SiteTakeover {
         .retryStep(
             "take over site " + knownSite.name(),
             attempt ->
-                createPlan(attempt)
+                createPlan()
                     .thenCompose(plan ->
                         seeder
-                            .stageSeeds(plan.placed(), plan.copy(), plan.source())
+                            .stageSeeds(plan.placed(), plan.copy(), false, plan.source())
                             .thenApply(ignored -> plan)))
         .thenCompose(this::commitPlan);
   }
@@ -118,7 +119,7 @@ public final class SiteTakeover {
                 map));
   }
 
-  private CompletableFuture<Plan> createPlan(int attempt) {
+  private CompletableFuture<Plan> createPlan() {
     return ClusterSurvey.collectSurvey(admin, knownMap, node -> !knownSite.nodes().contains(node))
         .thenCompose(survey -> {
           SiteMap site = ClusterSurvey.getSite(survey.map(), knownSite.name());
@@ -126,9 +127,8 @@ public final class SiteTakeover {
           return checkSilence(survey, site)
               .thenCompose(ignored -> {
                 long requestUnixMs = admin.getLoop().getWallClockMs();
-                return StandbyReport.collectReports(admin, reachableNodes, site)
-                    .thenApply(
-                        reports -> selectCopy(survey, site, reports, requestUnixMs, attempt));
+                return StandbyReport.collectVerifiedReports(admin, reachableNodes, site)
+                    .thenApply(reports -> selectCopy(survey, site, reports, requestUnixMs));
               });
         });
   }
@@ -170,25 +170,17 @@ public final class SiteTakeover {
   }
 
   private Plan selectCopy(
-      ClusterSurvey survey,
-      SiteMap site,
-      List<StandbyReport> reports,
-      long requestUnixMs,
-      int attempt) {
+      ClusterSurvey survey, SiteMap site, List<StandbyReport> reports, long requestUnixMs) {
     if (backup != null) {
       SiteCopy copy = backup.copies().get(site.getIndex());
       return placeSite(survey, site, copy, copy.completeUnixMs(), backup.createSource(admin, copy));
     }
-    SiteCopy copy =
+    StandbyReport holder =
         StandbyReport.findNewest(reports)
-            .map(StandbyReport::copy)
             .orElseThrow(() ->
                 new IllegalStateException(
                     "no reachable node has a copy of site " + site.name() + "; pass --backup"));
-    // Another attempt reads from another holder, in case a file is corrupt.
-    List<StandbyReport> holders =
-        reports.stream().filter(report -> copy.equals(report.copy())).toList();
-    StandbyReport holder = holders.get(attempt % holders.size());
+    SiteCopy copy = Objects.requireNonNull(holder.copy());
     // The earlier time is right if either this machine's clock or the holder's is.
     return placeSite(
         survey,

@@ -1,14 +1,14 @@
 package io.tieline.testkit.simulation.fault;
 
-import java.util.ArrayList;
-import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedHost;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import io.tieline.testkit.simulation.oracle.Disruptions;
 import io.tieline.testkit.simulation.oracle.Violation;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -59,7 +59,8 @@ public final class FaultInjector {
       context.world.schedule(
           startNs,
           () ->
-              injectFault(kind, context.pickElement(context.cluster.listNodesOrOthers(site)), durationNs));
+              injectFault(
+                  kind, context.pickElement(context.cluster.listNodesOrOthers(site)), durationNs));
     }
     for (long timeNs = 0;
         kinds.contains(FaultKind.OLD_DISK) && timeNs < phaseNs;

@@ -63,7 +63,10 @@ public final class Disruptions {
     return ownerChangeNs >= timeNs;
   }
 
-  /** From now on a site may run on the nodes of another, so a cut between sites need not cut a view off. */
+  /**
+   * From now on a site may run on the nodes of another, so a cut between sites need not cut a view
+   * off.
+   */
   public void recordSiteRelocation() {
     hasRelocatedSite = true;
   }
@@ -215,7 +218,8 @@ public final class Disruptions {
 
   boolean mustBeStale(ViewHistory view, String readerSite, long nowNs) {
     for (Cut cut : cuts) {
-      if (!hasRelocatedSite && view.getChangeEndNs() < nowNs - STALE_FLAG_NS
+      if (!hasRelocatedSite
+          && view.getChangeEndNs() < nowNs - STALE_FLAG_NS
           && nowNs > cut.startNs() + STALE_FLAG_NS
           && nowNs < cut.endNs()
           && cut.receivingSites().contains(readerSite)

@@ -1,16 +1,16 @@
 package io.tieline.testkit.simulation.oracle;
 
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The readings of one meter, numbered from 1, with the true times of their sending and
@@ -229,7 +229,9 @@ public final class MeterHistory implements ReadingHistory {
     lastUndecidedNumber = 0;
     Arrays.fill(acknowledgementTimesNs, NEVER);
     acknowledgedCount = 0;
-    sentNumbers.stream().filter(number -> timesNs[number] != NEVER).boxed()
+    sentNumbers.stream()
+        .filter(number -> timesNs[number] != NEVER)
+        .boxed()
         .sorted(Comparator.comparingLong(number -> timesNs[number]))
         .forEach(number -> recordAcknowledgement(number, timesNs[number]));
   }
@@ -244,10 +246,16 @@ public final class MeterHistory implements ReadingHistory {
     return number <= lastNumberBeforeLoss;
   }
 
-  /** Returns whether only a loss explains reading {@code number} in a row that is proven up to {@code timeNs}. */
+  /**
+   * Returns whether only a loss explains reading {@code number} in a row that is proven up to
+   * {@code timeNs}.
+   */
   boolean isOutdatedByLoss(int number, long timeNs) {
-    return loss != null && timeNs > loss.timeNs() && loss.acknowledgementTimesNs()[number] != NEVER
-        && Arrays.stream(loss.acknowledgementTimesNs(), number + 1, RADIX).anyMatch(laterNs -> laterNs != NEVER);
+    return loss != null
+        && timeNs > loss.timeNs()
+        && loss.acknowledgementTimesNs()[number] != NEVER
+        && Arrays.stream(loss.acknowledgementTimesNs(), number + 1, RADIX)
+            .anyMatch(laterNs -> laterNs != NEVER);
   }
 
   private void recordAcknowledgement(int number, long nowNs) {

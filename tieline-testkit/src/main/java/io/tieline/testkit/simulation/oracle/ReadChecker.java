@@ -198,7 +198,9 @@ public final class ReadChecker {
       long lastActiveNs =
           Math.max(
               meter.getAcknowledgementTimeNs(number), disruptions.getOwnerTimeDelayEndNs(meter));
-      if (number == 0 || meter.isOutdatedByLoss(number, claimedNs) || lastActiveNs < claimedNs - silentAfterNs - SILENCE_TOLERANCE_NS) {
+      if (number == 0
+          || meter.isOutdatedByLoss(number, claimedNs)
+          || lastActiveNs < claimedNs - silentAfterNs - SILENCE_TOLERANCE_NS) {
         minCount++;
       }
       if (mayBeSilent(meter, number, nowNs)

@@ -1,8 +1,5 @@
 package io.tieline.testkit.simulation.oracle;
 
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.link.RowLayout;
@@ -13,11 +10,14 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Every version of one actor that any reader has seen, and the checks that need no clock. */
@@ -177,8 +177,11 @@ public final class ViewHistory {
     Predicate<MeterHistory> isHeld = meter -> meter.decodeNumber(powerW, energyWh) > 0;
     if (isUndetermined) {
       return knownMeters.stream()
-          .sorted(Comparator.comparing((MeterHistory meter) -> !isHeld.test(meter)).thenComparingInt(MeterHistory::getAcknowledgedCount))
-          .limit(getSum(snapshot, "meter_count")).toList();
+          .sorted(
+              Comparator.comparing((MeterHistory meter) -> !isHeld.test(meter))
+                  .thenComparingInt(MeterHistory::getAcknowledgedCount))
+          .limit(getSum(snapshot, "meter_count"))
+          .toList();
     }
     return Collections.min(
         alternatives,
@@ -279,10 +282,16 @@ public final class ViewHistory {
   private void checkProgress(Version earlier, Version later) {
     boolean regressed =
         later.readingCount() < earlier.readingCount()
-            && later.meters().containsAll(earlier.meters()) && IntStream.range(0, earlier.numbers().length).noneMatch(index -> earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index]));
+            && later.meters().containsAll(earlier.meters())
+            && IntStream.range(0, earlier.numbers().length)
+                .noneMatch(
+                    index -> earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index]));
     for (int index = 0; index < earlier.meters().size(); index++) {
       int laterIndex = later.meters().indexOf(earlier.meters().get(index));
-      regressed |= laterIndex >= 0 && later.numbers()[laterIndex] < earlier.numbers()[index] && !earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index]);
+      regressed |=
+          laterIndex >= 0
+              && later.numbers()[laterIndex] < earlier.numbers()[index]
+              && !earlier.meters().get(index).mayPrecedeLoss(earlier.numbers()[index]);
     }
     if (regressed) {
       throw new Violation(

@@ -29,9 +29,9 @@ final class ViewReader {
     this.host = host;
     host.addStartListener(() -> {
       links.clear();
-          if (host instanceof SimulatedNode node && node.isRemoved()) {
-            return;
-          }
+      if (host instanceof SimulatedNode node && node.isRemoved()) {
+        return;
+      }
       for (ViewHistory view : views) {
         ReadChecker checker = checkerFactory.apply(view);
         ViewSubscription subscription =

@@ -126,7 +126,8 @@ public final class Workload {
     List<MeterHistory> requestFeedMeters = new ArrayList<>();
     ReadingWriter requests =
         requestsHaveFeed
-            ? new RequestWriter(world, () -> cluster.listNodesOrOthers(site), disruptions, "http-" + site)
+            ? new RequestWriter(
+                world, () -> cluster.listNodesOrOthers(site), disruptions, "http-" + site)
             : new RequestWriter(world, cluster::listNodes, disruptions, "");
     for (MeterHistory meter : grid.listMeters()) {
       if (meter.getSite().equals(site)) {
