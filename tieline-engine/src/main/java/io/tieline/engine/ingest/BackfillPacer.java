@@ -12,8 +12,8 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the backfill of all partitions of a node to the rate that keeps its loop half idle, so
- * that a current batch rarely waits for more than one batch of backfill.
+ * Limits the backfill of all partitions of a node to the rate that keeps its loop over half idle,
+ * so that a current batch rarely waits for more than one batch of backfill.
  *
  * <p>Each batch takes the next interval of a common schedule. It is submitted immediately, but its
  * reply waits for the end of that interval, and a client with a full window sends no further batch
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackfillPacer {
   /** This is below the utilization at which a node's partitions are spread over other nodes. */
-  private static final double TARGET_UTILIZATION = 0.5;
+  private static final double TARGET_UTILIZATION = 0.45;
 
   /** Backfill gets at least 125,000 events per second, so that it ends on a busy node too. */
   private static final double MAX_NS_PER_EVENT = 8_000;

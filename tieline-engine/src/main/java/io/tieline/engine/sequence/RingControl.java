@@ -23,7 +23,13 @@ final class RingControl {
    * steps. That holds throughout a backlog or a file, which may come in any order, and twice, and
    * so keeps exact steps. It does not hold for a constant latency or a wrong clock.
    */
-  private static final int MAX_DELAY_FACTOR = 5;
+  private static final int MAX_DELAY_FACTOR = 6;
+
+  /**
+   * The same limit for a fast source, which has an inexact run only in a large fleet. Exact steps
+   * would turn a short overload by that fleet into a lasting one.
+   */
+  static final int MAX_FAST_DELAY_MS = 60_000;
 
   private RingControl() {}
 
@@ -41,6 +47,13 @@ final class RingControl {
 
   static int getMaxRunStep(long control) {
     return (char) (control >>> MAX_RUN_STEP_SHIFT);
+  }
+
+  /** Returns the middle of the run's range; for a sample, the shortest step that is not fast. */
+  static int estimateUsualStep(long control) {
+    return isSample(control)
+        ? History.FAST_STEP_LIMIT_MS
+        : (getMinRunStep(control) + getMaxRunStep(control)) >> 1;
   }
 
   static int getMaxRingStep(long control) {
@@ -71,9 +84,8 @@ final class RingControl {
   }
 
   static boolean isDelayed(long leadMs, int recentOffset, int stepMs) {
-    int tolerance =
-        (MAX_DELAY_FACTOR * Math.max(stepMs, History.FAST_STEP_LIMIT_MS))
-            >> CLOCK_OFFSET_UNIT_SHIFT;
+    int toleranceMs = History.isFastStep(stepMs) ? MAX_FAST_DELAY_MS : MAX_DELAY_FACTOR * stepMs;
+    int tolerance = toleranceMs >> CLOCK_OFFSET_UNIT_SHIFT;
     return ((computeClockOffset(leadMs) - recentOffset + tolerance) & CLOCK_OFFSET_MASK)
         > 2 * tolerance;
   }

@@ -68,7 +68,7 @@ final class TailEditor {
     }
     int phaseMs = handle * REVIEW_PHASE_MULTIPLIER;
     return RingControl.hasExactRun(control)
-        || (!isDelayed(control, timestampMs, RingControl.getMaxRunStep(control))
+        || (!isDelayed(control, timestampMs, RingControl.estimateUsualStep(control))
             && (2 * RingControl.getMinRunStep(control) > RingControl.getMaxRunStep(control)
                 || ((timestampMs + phaseMs) ^ (headMs + phaseMs)) >>> REVIEW_INTERVAL_SHIFT == 0));
   }
@@ -191,7 +191,7 @@ final class TailEditor {
       }
       if (distanceMs < stepMs) {
         if (headMs - wallClockMs > EventOrder.MAX_HEAD_LEAD_MS
-            || isDelayed(control, timestampMs, RingControl.getMaxRunStep(control))
+            || isDelayed(control, timestampMs, RingControl.estimateUsualStep(control))
             || !releaseOldestStep(handle, control, headMs)) {
           return null;
         }

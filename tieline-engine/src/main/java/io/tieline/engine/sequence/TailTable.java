@@ -37,8 +37,8 @@ final class TailTable {
   private static final int MIN_SAMPLE_COUNT = 9;
 
   /**
-   * A longer step than this many usual ones is an outage. It moves the ring to the pages unchanged,
-   * since the writer may resend the events before it much later.
+   * A longer step than this many usual ones is an outage, unless the source is fast. It moves the
+   * ring to the pages unchanged, since the writer may resend the events before it much later.
    */
   private static final int MAX_RING_STEP_FACTOR = 4;
 
@@ -171,8 +171,7 @@ final class TailTable {
       return createControl(history, ringSteps[0], ringSteps[0]);
     }
     boolean fast = History.isFastStep(history.usualStepMs);
-    if (history.usualStepMs < MIN_LOSSY_STEP_MS
-        || (fast && summaries.getFastSourceCount() <= MAX_EXACT_FAST_SOURCE_COUNT)) {
+    if (fast && keepsFastStepsExact(history)) {
       return startSample(handle, history, tail, 0);
     }
     boolean irregular = fast && isIrregular(stepCount, history.usualStepMs);
@@ -186,8 +185,8 @@ final class TailTable {
         || history.delayedSample
         || countLongerSteps(stepCount, maxStep) > stepCount / 2
         || countChanges(stepCount, irregular ? maxStep : history.usualStepMs / 2) <= stepCount / 4
-        || isDelayed(timestampMs, history.clockOffset, maxStep)
-        || isDelayed(history.getHeadTimestampMs(), history.clockOffset, maxStep)) {
+        || isDelayed(timestampMs, history.clockOffset, history.usualStepMs)
+        || isDelayed(history.getHeadTimestampMs(), history.clockOffset, history.usualStepMs)) {
       return startSample(handle, history, tail, 0);
     }
     fillRing(handle, tail, keptCount);
@@ -198,6 +197,12 @@ final class TailTable {
       tail.removeLastEntry();
     }
     return createControl(history, minStep, maxStep);
+  }
+
+  private boolean keepsFastStepsExact(History history) {
+    return history.usualStepMs < MIN_LOSSY_STEP_MS
+        || summaries.getFastSourceCount() <= MAX_EXACT_FAST_SOURCE_COUNT
+        || wallClockMs - history.getHeadTimestampMs() > RingControl.MAX_FAST_DELAY_MS;
   }
 
   /**
@@ -224,11 +229,9 @@ final class TailTable {
   }
 
   private static int getMaxRingStep(History history) {
-    return history.usualStepMs == 0
+    return history.usualStepMs < History.FAST_STEP_LIMIT_MS
         ? MAX_STEP
-        : Math.min(
-            MAX_RING_STEP_FACTOR * Math.max(history.usualStepMs, History.FAST_STEP_LIMIT_MS),
-            MAX_STEP);
+        : Math.min(MAX_RING_STEP_FACTOR * history.usualStepMs, MAX_STEP);
   }
 
   /**

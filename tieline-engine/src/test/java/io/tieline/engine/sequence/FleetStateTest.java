@@ -120,6 +120,26 @@ class FleetStateTest {
   }
 
   @Test
+  void aShortOverloadAddsLittleStateToManyFastSources() {
+    periodMs = 250;
+    assertCycles(0, 60, NEWEST);
+    int earlierBytes = countSnapshotBytesPerSource();
+    sources.wallClockMs += 10_000;
+    assertCycles(60, 100, NEWEST);
+    assertCycles(140, 170, NEWEST);
+    assertThat(countSnapshotBytesPerSource()).isLessThan(earlierBytes + 16);
+    assertCycle(120, LATE);
+  }
+
+  @Test
+  void manyFastSourcesKeepTheExactStepsOfAnOldFile() {
+    periodMs = 250;
+    sources.wallClockMs += 100_000;
+    assertCycles(0, 50, NEWEST);
+    assertCycles(15, 25, DUPLICATE);
+  }
+
+  @Test
   void manyIrregularFastSourcesKeepTheirRingsAndGapsThatExceedTheJitter() {
     periodMs = 150;
     assertCycles(0, 100, NEWEST);

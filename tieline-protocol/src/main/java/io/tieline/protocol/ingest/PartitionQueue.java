@@ -39,8 +39,8 @@ final class PartitionQueue {
    */
   private static final long MAX_CONFIRMATION_RESEND_AGE_NS = 300_000_000L;
 
-  /** After a refusal, this covers the next event of each source that is not silent by then. */
-  private static final long INCOMPLETE_NS = 6_000_000_000L;
+  /** After a refusal, this covers the next event of each source whose jitter can hide a gap. */
+  private static final long INCOMPLETE_NS = 1_000_000_000L;
 
   private record SentConfirmation(long token, long sendTimeNs) {}
 

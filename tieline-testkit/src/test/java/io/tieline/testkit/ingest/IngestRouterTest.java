@@ -114,10 +114,11 @@ class IngestRouterTest {
     limited.writeFor(3000, "a1", "b1");
     cluster.crossSiteConditions = healthy;
     limited.writeFor(3000, "a1", "b1");
-    assertThat(remote.lastBatchIncomplete).isTrue();
-    assertThat(local.lastBatchIncomplete).isFalse();
+    assertThat(remote.incompleteBatchCount).isPositive();
+    assertThat(local.incompleteBatchCount).isZero();
+    remote.incompleteBatchCount = 0;
     limited.writeFor(6000, "a1", "b1");
-    assertThat(remote.lastBatchIncomplete).isFalse();
+    assertThat(remote.incompleteBatchCount).isZero();
   }
 
   @Test
@@ -154,7 +155,7 @@ class IngestRouterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 2000, 200000, 300000", "30, 1000, 160000, 240000", "90, 1000, 100000, 130000"})
+  @CsvSource({"0, 2000, 180000, 270000", "25, 1000, 160000, 240000", "90, 1000, 100000, 130000"})
   void pacesBackfillByTheOwnersIdleTime(
       int otherLoadPercent, long nsPerEvent, int minEventsPerS, int maxEventsPerS) {
     ScriptedGateway backfill = new ScriptedGateway(cluster, router, "", true);

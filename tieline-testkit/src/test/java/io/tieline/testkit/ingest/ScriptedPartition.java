@@ -24,7 +24,7 @@ final class ScriptedPartition {
   String owner;
   long commitDelayNs = ScriptedCluster.MS;
   boolean refusesBackfill;
-  boolean lastBatchIncomplete;
+  int incompleteBatchCount;
   long feedProofNs = Long.MIN_VALUE / 2;
   LongConsumer confirmationListener = proofNs -> {};
   private final SimulatedWorld world;
@@ -43,7 +43,7 @@ final class ScriptedPartition {
     return new IngestTarget() {
       @Override
       public void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback) {
-        lastBatchIncomplete = new EventBatchReader().openBatch(batch).isIncomplete();
+        incompleteBatchCount += new EventBatchReader().openBatch(batch).isIncomplete() ? 1 : 0;
         if (backfill && refusesBackfill) {
           callback.onRefused(EventResult.OVERLOADED);
           return;
