@@ -95,7 +95,7 @@ final class ReplicaQueryServer {
   }
 
   private void handleIdRange(WireReader request, ControlCallback reply) {
-    int typeIndex = request.readIndex(countTypes());
+    int typeIndex = request.readVarInt();
     long location = request.readVarLong();
     ActorIndex index = partitions.findRecentActorIndex(Directory.getPartitionId(location));
     if (index == null || Directory.getHandle(location) < 0) {
