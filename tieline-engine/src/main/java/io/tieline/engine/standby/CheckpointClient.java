@@ -151,60 +151,30 @@ public final class CheckpointClient {
             PARALLEL_CHUNK_COUNT,
             offset ->
                 readChunk(
-                    source,
-                    copyId,
-                    checkpoint.groupId(),
-                    bytes,
-                    offset,
-                    Math.min(CHUNK_BYTES, bytes.length - offset)))
-        .thenApply(ignored -> verifyBytes(source, checkpoint, bytes));
-  }
-
-  /** Reads a checkpoint one chunk at a time, with sizes from {@code pacer}. */
-  CompletableFuture<byte[]> downloadCheckpoint(
-      Endpoint source, long copyId, CheckpointInfo checkpoint, ChunkPacer pacer) {
-    return readPacedChunks(source, copyId, checkpoint, new byte[checkpoint.length()], 0, pacer);
-  }
-
-  /** Returns how long {@code source} takes to send an empty chunk. */
-  CompletableFuture<Long> measureRoundTripNs(Endpoint source, long copyId, int groupId) {
-    return readChunk(source, copyId, groupId, new byte[0], 0, 0);
-  }
-
-  private CompletableFuture<byte[]> readPacedChunks(
-      Endpoint source,
-      long copyId,
-      CheckpointInfo checkpoint,
-      byte[] bytes,
-      int offset,
-      ChunkPacer pacer) {
-    int length = Math.min(pacer.getChunkBytes(), bytes.length - offset);
-    return readChunk(source, copyId, checkpoint.groupId(), bytes, offset, length)
-        .thenCompose(roundTripNs -> {
-          pacer.recordChunk(length, roundTripNs);
-          return offset + length == bytes.length
-              ? CompletableFuture.completedFuture(verifyBytes(source, checkpoint, bytes))
-              : readPacedChunks(source, copyId, checkpoint, bytes, offset + length, pacer);
+                        source,
+                        copyId,
+                        checkpoint.groupId(),
+                        offset,
+                        Math.min(CHUNK_BYTES, bytes.length - offset))
+                    .thenAccept(chunk -> System.arraycopy(chunk, 0, bytes, offset, chunk.length)))
+        .thenApply(ignored -> {
+          verifyChecksum(source, checkpoint, CheckpointInfo.computeChecksum(bytes, bytes.length));
+          return bytes;
         });
   }
 
-  /** Returns the round trip in nanoseconds. */
-  private CompletableFuture<Long> readChunk(
-      Endpoint source, long copyId, int groupId, byte[] bytes, int offset, int length) {
-    long startNs = loop.getNowNs();
+  CompletableFuture<byte[]> readChunk(
+      Endpoint source, long copyId, int groupId, int offset, int length) {
     return admin.call(
         source,
         CheckpointStore.READ_METHOD,
         startChunk(copyId, groupId, offset).writeVarLong(length),
         length,
-        reply -> {
-          System.arraycopy(reply.getArray(), reply.skipBytes(length), bytes, offset, length);
-          return loop.getNowNs() - startNs;
-        });
+        reply -> reply.readRaw(length));
   }
 
-  private static byte[] verifyBytes(Endpoint source, CheckpointInfo checkpoint, byte[] bytes) {
-    if (!checkpoint.matchesBytes(bytes)) {
+  static void verifyChecksum(Endpoint source, CheckpointInfo checkpoint, int checksum) {
+    if (checksum != checkpoint.checksum()) {
       throw new AdminException(
           "the checkpoint of partition "
               + checkpoint.groupId()
@@ -212,7 +182,6 @@ public final class CheckpointClient {
               + source
               + " does not match its checksum");
     }
-    return bytes;
   }
 
   /** Puts a checkpoint into the memory of {@code target}, from which it can then be staged. */

@@ -14,6 +14,7 @@ import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -54,7 +55,8 @@ final class CheckpointStore {
   /** The checkpoints in memory, except the newest, take at most the heap divided by this. */
   private static final int HEAP_DIVISOR = 6;
 
-  private record Entry(WireWriter bytes, long expiryNs) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Entry(byte[] bytes, int length, long expiryNs) {}
 
   private final EventLoop loop;
   private final Disk disk;
@@ -64,7 +66,10 @@ final class CheckpointStore {
   private final SequencedMap<String, Entry> entriesByName = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<byte[]>> pendingReads = new HashMap<>();
   private final Map<String, Long> copyIdsByFile = new TreeMap<>();
-  private final Map<Integer, Integer> lastLengths = new HashMap<>();
+
+  /** By partition id. Allocating megabytes for each checkpoint would start marking cycles. */
+  private final Map<Integer, WireWriter> buffers = new HashMap<>();
+
   private final List<LongPredicate> retainers = new ArrayList<>();
 
   CheckpointStore(
@@ -94,17 +99,19 @@ final class CheckpointStore {
     retainers.add(retainer);
   }
 
-  /** Completes once the file is durable. */
-  CompletableFuture<Boolean> writeFile(long copyId, int groupId, byte[] bytes) {
+  /** Completes once the file and this part of it are durable. */
+  CompletableFuture<Boolean> writeFile(long copyId, int groupId, int offset, byte[] bytes) {
     String name = CheckpointInfo.getFileName(copyId, groupId);
     copyIdsByFile.put(name, copyId);
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     disk.submit(
         Disk.JobQueue.BACKGROUND,
         files -> {
-          files.writeFile(name, 0, bytes, 0, bytes.length);
+          files.writeFile(name, offset, bytes, 0, bytes.length);
           files.syncFile(name);
-          files.syncDirectory();
+          if (offset == 0) {
+            files.syncDirectory();
+          }
         },
         () -> result.complete(true));
     return result;
@@ -141,18 +148,27 @@ final class CheckpointStore {
     }
   }
 
+  private WireWriter takeBuffer(int partitionId) {
+    WireWriter last = buffers.remove(partitionId);
+    if (last == null) {
+      return new WireWriter();
+    }
+    return entriesByName.values().stream().anyMatch(entry -> entry.bytes() == last.getArray())
+        ? new WireWriter(last.getArray().length)
+        : last.reset();
+  }
+
   private void handleCreate(WireReader request, ControlCallback reply) {
     int partitionId = request.readVarInt();
     String name = CheckpointInfo.getFileName(request.readLong(), partitionId);
-    int lastLength = lastLengths.getOrDefault(partitionId, 0);
-    WireWriter bytes = new WireWriter(lastLength + lastLength / 8);
+    WireWriter bytes = takeBuffer(partitionId);
     PartitionState state = partitions.writeCheckpoint(partitionId, request.readLong(), bytes);
     if (state == null) {
       reply.onFailure("this node cannot create a checkpoint of partition " + partitionId + " now");
       return;
     }
-    lastLengths.put(partitionId, bytes.getLength());
-    putEntry(name, bytes, UNREAD_TIMEOUT_NS);
+    buffers.put(partitionId, bytes);
+    putEntry(name, bytes.getArray(), bytes.getLength(), UNREAD_TIMEOUT_NS);
     reply.onSuccess(
         new CheckpointInfo(
                 partitionId,
@@ -176,10 +192,7 @@ final class CheckpointStore {
     readFile(name)
         .thenAccept(bytes -> {
           if (!entriesByName.containsKey(name)) {
-            putEntry(
-                name,
-                new WireWriter(bytes.length).writeRaw(bytes, 0, bytes.length),
-                UNREAD_TIMEOUT_NS);
+            putEntry(name, bytes, bytes.length, UNREAD_TIMEOUT_NS);
           }
           sendChunk(name, offset, length, reply);
         });
@@ -187,15 +200,16 @@ final class CheckpointStore {
 
   private void sendChunk(String name, int offset, int length, ControlCallback reply) {
     Entry entry = entriesByName.get(name);
-    if (entry == null || length > entry.bytes().getLength() - offset) {
+    if (entry == null || length > entry.length() - offset) {
       reply.onFailure("this node lacks " + length + " bytes at offset " + offset + " of " + name);
       return;
     }
     putEntry(
         name,
         entry.bytes(),
-        offset + length == entry.bytes().getLength() ? READ_TIMEOUT_NS : UNREAD_TIMEOUT_NS);
-    reply.onSuccess(new WireReader(entry.bytes().getArray(), offset, length));
+        entry.length(),
+        offset + length == entry.length() ? READ_TIMEOUT_NS : UNREAD_TIMEOUT_NS);
+    reply.onSuccess(new WireReader(entry.bytes(), offset, length));
   }
 
   private void handleUpload(WireReader request, ControlCallback reply) {
@@ -203,11 +217,11 @@ final class CheckpointStore {
     int offset = request.readVarInt();
     byte[] chunk = request.readBytes();
     Entry entry = entriesByName.get(name);
-    WireWriter bytes = entry == null ? new WireWriter() : entry.bytes();
-    if (offset > bytes.getLength() || (long) offset + chunk.length > getMaxBytes()) {
+    int length = entry == null ? 0 : entry.length();
+    if (offset > length || (long) offset + chunk.length > getMaxBytes()) {
       reply.onFailure(
           "this node has "
-              + bytes.getLength()
+              + length
               + " bytes of "
               + name
               + " and a limit of "
@@ -218,8 +232,9 @@ final class CheckpointStore {
               + offset);
       return;
     }
-    bytes.truncate(offset);
-    putEntry(name, bytes.writeRaw(chunk, 0, chunk.length), UNREAD_TIMEOUT_NS);
+    byte[] bytes = Arrays.copyOf(entry == null ? chunk : entry.bytes(), offset + chunk.length);
+    System.arraycopy(chunk, 0, bytes, offset, chunk.length);
+    putEntry(name, bytes, bytes.length, UNREAD_TIMEOUT_NS);
     reply.onSuccess(new WireWriter(0));
   }
 
@@ -227,17 +242,17 @@ final class CheckpointStore {
     return Math.min(1 << 30, loop.getMaxHeapBytes() / HEAP_DIVISOR);
   }
 
-  private void putEntry(String name, WireWriter bytes, long timeoutNs) {
+  private void putEntry(String name, byte[] bytes, int length, long timeoutNs) {
     entriesByName.remove(name);
-    while (entriesByName.values().stream().mapToLong(entry -> entry.bytes().getLength()).sum()
-        > getMaxBytes()) {
+    while (entriesByName.values().stream().mapToLong(Entry::length).sum() > getMaxBytes()) {
       entriesByName.pollFirstEntry();
     }
-    entriesByName.put(name, new Entry(bytes, loop.getNowNs() + timeoutNs));
+    entriesByName.put(name, new Entry(bytes, length, loop.getNowNs() + timeoutNs));
     expiryTimer.scheduleBy(loop.getNowNs() + timeoutNs);
   }
 
   private void removeExpiredEntries() {
+    buffers.keySet().removeIf(partitionId -> partitions.findOwner(partitionId) == null);
     entriesByName.values().removeIf(entry -> entry.expiryNs() <= loop.getNowNs());
     entriesByName.values().forEach(entry -> expiryTimer.scheduleBy(entry.expiryNs()));
   }

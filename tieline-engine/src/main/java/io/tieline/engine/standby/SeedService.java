@@ -128,7 +128,7 @@ final class SeedService {
     return client
         .downloadCheckpoint(source, copyId, seed.checkpoint())
         .thenApply(bytes -> seed.trial() && bytes.length > 0 ? runTrial(seed, bytes) : bytes)
-        .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), bytes))
+        .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes))
         .thenCompose(ignored -> {
           seeds.add(seed);
           List<Long> attemptIds =

@@ -38,10 +38,6 @@ final class StandbyHolder {
   /** After a cut, links get the network for this long before copying resumes. */
   private static final long RESUME_DELAY_NS = 2_000_000_000L;
 
-  // A larger site is copied in several lanes, so that its lag does not grow with its size.
-  private static final int BYTES_PER_LANE = 8 << 20;
-  private static final int PARTITIONS_PER_LANE = 12;
-
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final AdminClient admin;
@@ -50,7 +46,7 @@ final class StandbyHolder {
   private final AtomicFile manifest;
   private final int siteIndex;
   private final Timer timer;
-  private final ChunkPacer pacer = new ChunkPacer();
+  private final PacedDownloader downloader;
   private @Nullable SiteCopy copy;
 
   /**
@@ -79,6 +75,7 @@ final class StandbyHolder {
     this.siteIndex = siteIndex;
     loop = admin.getLoop();
     client = new CheckpointClient(admin, () -> Objects.requireNonNull(directory.getMap()));
+    downloader = new PacedDownloader(admin, client, store);
     manifest = new AtomicFile(loop, disk, FILE_PREFIX + siteIndex, FILE_VERSION);
     WireReader saved = hasFile ? manifest.read() : null;
     copy = saved == null || !saved.hasRemaining() ? null : SiteCopy.read(saved);
@@ -188,14 +185,15 @@ final class StandbyHolder {
           });
     }
     return client
-        .captureSite(siteIndex, 0, Math.ceilDiv(site.partitions().size(), PARTITIONS_PER_LANE))
+        .captureSite(
+            siteIndex,
+            0,
+            Math.ceilDiv(site.partitions().size(), PacedDownloader.PARTITIONS_PER_LANE))
         .thenCompose(
             located -> downloadCopy(located, nowNs - map.getSettings().staleAfterMs() * 1_000_000))
         .whenComplete((result, failure) -> {
           failing = failure != null;
-          if (failing) {
-            pacer.recordFailure();
-          } else {
+          if (!failing) {
             lastCaptureNs = nowNs;
           }
         });
@@ -205,28 +203,8 @@ final class StandbyHolder {
       CheckpointClient.LocatedCopy located, long newCompleteNs) {
     SiteCopy incoming = located.copy();
     incomingCopyId = incoming.id();
-    List<CheckpointInfo> checkpoints = incoming.checkpoints();
-    int laneCount =
-        (int)
-            Math.max(
-                Math.ceilDiv(incoming.countBytes(), BYTES_PER_LANE),
-                Math.ceilDiv(checkpoints.size(), PARTITIONS_PER_LANE));
-    return client
-        .measureRoundTripNs(
-            located.getEndpoint(checkpoints.getFirst()),
-            incoming.id(),
-            checkpoints.getFirst().groupId())
-        .thenAccept(pacer::setBaseRoundTrip)
-        .thenCompose(ignored ->
-            AdminClient.runInLanes(
-                checkpoints.iterator(),
-                laneCount,
-                checkpoint ->
-                    client
-                        .downloadCheckpoint(
-                            located.getEndpoint(checkpoint), incoming.id(), checkpoint, pacer)
-                        .thenCompose(
-                            bytes -> store.writeFile(incoming.id(), checkpoint.groupId(), bytes))))
+    return downloader
+        .downloadCopy(located)
         .thenCompose(ignored -> replaceCopy(incoming, newCompleteNs));
   }
 
