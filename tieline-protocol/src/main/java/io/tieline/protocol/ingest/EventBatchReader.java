@@ -163,12 +163,11 @@ public final class EventBatchReader {
   private void unpackValues(
       int column, int width, int start, int valueCount, long[] values, int valueOffset) {
     ByteBuffer input = bytes;
-    int offset = valueOffsets[column];
+    int offset = valueOffsets[column] + start * width;
     long minimum = minimums[column];
     long mask = getMask(width);
     for (int index = 0; index < valueCount; index++) {
-      values[valueOffset + index] =
-          minimum + (input.getLong(offset + (start + index) * width) & mask);
+      values[valueOffset + index] = minimum + (input.getLong(offset + index * width) & mask);
     }
   }
 

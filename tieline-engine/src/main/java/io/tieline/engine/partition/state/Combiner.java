@@ -135,8 +135,11 @@ public final class Combiner {
       version = Math.max(version, scannedMember.getVersion());
       addCounts(ViewAccumulator.ADD, scannedMember);
       addInput(ViewAccumulator.ADD, scannedMember);
+      for (long mask = layout.inheritedMask(); mask != 0; mask &= mask - 1) {
+        int field = Long.numberOfTrailingZeros(mask);
+        actual.replaceValue(field, ActorSchema.NULL, scannedMember.get(field));
+      }
     }
-    scanInheritedFields(layout.inheritedMask());
     engineValues[PartialLayout.TOPOLOGY_DIGEST] =
         complete
             ? computeDigest(
@@ -147,11 +150,11 @@ public final class Combiner {
 
   private void scanInheritedFields(long fieldMask) {
     actual.clearFields(fieldMask);
-    for (int member : members) {
-      ViewInput scannedMember = views.getPublishedInput(member);
-      for (long mask = fieldMask; mask != 0; mask &= mask - 1) {
-        int field = Long.numberOfTrailingZeros(mask);
-        actual.replaceValue(field, ActorSchema.NULL, scannedMember.get(field));
+    for (long mask = fieldMask; mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      long[] column = views.columns.getColumn(field);
+      for (int member : members) {
+        actual.replaceValue(field, ActorSchema.NULL, column[member]);
       }
     }
   }

@@ -55,6 +55,7 @@ final class ViewEvaluator {
 
   /** Call this after the set of views or their links changed. */
   void onTopologyChanged() {
+    views.columns.discardColumns();
     scanner.discardRanges();
     graph.getEventApplier().sorter.discardKeys();
     links = new LinkIndex(views);
@@ -135,7 +136,7 @@ final class ViewEvaluator {
 
   /** Accumulates every input of a view that has none accumulated yet. */
   void initializeView(int view, long version) {
-
+    views.columns.discardColumns();
     if (!views.getNode(view).isRemote()) {
       markDirty(view, version);
       accumulateAllInputs(view);
@@ -216,6 +217,7 @@ final class ViewEvaluator {
       views.getWorkingRow(parent).replaceView(changedMask, oldInput, input);
     }
     graph.getCombiners().replaceMember(view, changedMask, oldInput, input);
+    views.columns.updateView(view, changedMask, input);
     views.markClean(view);
     return changedMask;
   }
@@ -236,14 +238,17 @@ final class ViewEvaluator {
     }
     ViewLayout layout = row.layout();
     IntArrayList inputs = views.getNode(view).localInputs();
-    for (int index = 0; index < inputs.size(); index++) {
-      ViewInput input = views.getPublishedInput(inputs.getInt(index));
-      row.addInheritedFields(input, layout.extremeMask());
-      if ((layout.extremeMask() & ~layout.inheritedMask()) != 0) {
-        layout
-            .type()
-            .addInput(input, new ExtremeAccumulator(row.rows(), row.offset(), layout.masks()));
+    for (long mask = layout.extremeMask() & layout.inheritedMask(); mask != 0; mask &= mask - 1) {
+      int field = Long.numberOfTrailingZeros(mask);
+      long[] column = views.columns.getColumn(field);
+      for (int index = 0; index < inputs.size(); index++) {
+        row.addToInheritedExtreme(ADD, field, column[inputs.getInt(index)]);
       }
+    }
+    if ((layout.extremeMask() & ~layout.inheritedMask()) != 0) {
+      ExtremeAccumulator extremes =
+          new ExtremeAccumulator(row.rows(), row.offset(), layout.masks());
+      inputs.forEachInt(input -> layout.type().addInput(views.getPublishedInput(input), extremes));
     }
     for (Partial partial : graph.getPartials().listPartials(view)) {
       row.addExtremes(ADD, partial);

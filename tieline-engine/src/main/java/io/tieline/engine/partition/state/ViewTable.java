@@ -58,6 +58,8 @@ public final class ViewTable {
   /** The views that have moved here, and have had no proof since their former owners stopped. */
   final BitSet arrivingViews = new BitSet(0);
 
+  final PublishedColumns columns = new PublishedColumns(this);
+
   private final ActorTypes types;
   private final RowLoader loader = new RowLoader();
   final int extremeCapacity;
@@ -220,11 +222,26 @@ public final class ViewTable {
     int oldOffset = getPublishedOffset(view) + ROW;
     int length = getRowLength(view);
     long changedMask = 0;
-    for (int index = 0; index < length; index++) {
-      long difference = working[offset + index] ^ copies[oldOffset + index];
-      changedMask = changedMask >>> 1 | ((difference | -difference) & Long.MIN_VALUE);
+    // Few values change, so most groups of four need only one test.
+    int index = 0;
+    for (; index + 4 <= length; index += 4) {
+      long last = working[offset + index + 3] ^ copies[oldOffset + index + 3];
+      long first = working[offset + index] ^ copies[oldOffset + index];
+      long second = working[offset + index + 1] ^ copies[oldOffset + index + 1];
+      long third = working[offset + index + 2] ^ copies[oldOffset + index + 2];
+      if ((first | second | third | last) != 0) {
+        changedMask |=
+            (toBit(first) | toBit(second) << 1 | toBit(third) << 2 | toBit(last) << 3) << index;
+      }
     }
-    return changedMask >>> (Long.SIZE - length);
+    for (; index < length; index++) {
+      changedMask |= toBit(working[offset + index] ^ copies[oldOffset + index]) << index;
+    }
+    return changedMask;
+  }
+
+  private static long toBit(long difference) {
+    return (difference | -difference) >>> (Long.SIZE - 1);
   }
 
   public long getParameter(int view, int parameter) {

@@ -32,7 +32,7 @@ record WorkingRow(long[] rows, int offset, ViewLayout layout) {
     for (int index = RowLayout.SOURCE_COUNT; index < RowLayout.FIRST_FIELD; index++) {
       addToCount(index, input.getRowValue(index));
     }
-    addInheritedFields(input, layout.fieldMask());
+    addInheritedFields(input);
     layout.type().addInput(input, getAccumulator(ADD));
   }
 
@@ -89,9 +89,8 @@ record WorkingRow(long[] rows, int offset, ViewLayout layout) {
     return new ViewAccumulator(rows, offset, sign, layout.masks());
   }
 
-  /** Adds the inherited fields of a linked view, among those in {@code fieldMask}. */
-  void addInheritedFields(Row input, long fieldMask) {
-    for (long mask = fieldMask & layout.inheritedMask(); mask != 0; mask &= mask - 1) {
+  private void addInheritedFields(Row input) {
+    for (long mask = layout.inheritedMask(); mask != 0; mask &= mask - 1) {
       int field = Long.numberOfTrailingZeros(mask);
       if ((layout.extremeMask() >>> field & 1) == 0) {
         rows[offset + FIRST_FIELD + field] += replaceNull(input.get(field));
@@ -105,7 +104,7 @@ record WorkingRow(long[] rows, int offset, ViewLayout layout) {
     return value == NULL ? 0 : value;
   }
 
-  private void addToInheritedExtreme(int sign, int field, long value) {
+  void addToInheritedExtreme(int sign, int field, long value) {
     long extreme = rows[offset + FIRST_FIELD + field];
     if ((layout.minimumMask() >>> field & 1) != 0 ? value - 1 <= extreme - 1 : value >= extreme) {
       getAccumulator(sign).updateExtreme(field, value);
