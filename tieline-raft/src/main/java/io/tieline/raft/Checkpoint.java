@@ -3,6 +3,9 @@ package io.tieline.raft;
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,26 @@ record Checkpoint(
 
   /** Appends the state, as {@link StateMachine#writeSnapshot} wrote it, to {@code output}. */
   WireWriter copyState(GroupLog log, WireWriter output) {
-    output.ensureCapacity(length);
+    listChunks(log).forEach(output::writeRaw);
+    return output;
+  }
+
+  /** Returns the first offset at which {@code state} differs from this checkpoint, or -1. */
+  int findMismatch(GroupLog log, ByteBuffer state) {
+    int offset = 0;
+    for (ByteBuffer chunk : listChunks(log)) {
+      int mismatch =
+          chunk.mismatch(state.slice(offset, Math.min(chunk.limit(), state.limit() - offset)));
+      if (mismatch >= 0) {
+        return offset + mismatch;
+      }
+      offset += chunk.limit();
+    }
+    return offset == state.limit() ? -1 : offset;
+  }
+
+  private List<ByteBuffer> listChunks(GroupLog log) {
+    List<ByteBuffer> chunks = new ArrayList<>();
     for (long chunkIndex = firstChunkIndex; chunkIndex <= lastChunkIndex; chunkIndex++) {
       LogEntry entry = log.getEntry(chunkIndex);
       if (entry.kind() == GroupLog.CHECKPOINT) {
@@ -50,9 +72,9 @@ record Checkpoint(
         input.readVarLong();
         input.readVarLong();
         input.readVarLong();
-        output.writeRaw(input.readBuffer(input.getRemaining()));
+        chunks.add(input.readBuffer(input.getRemaining()));
       }
     }
-    return output;
+    return chunks;
   }
 }

@@ -15,9 +15,6 @@ final class CheckpointWriter {
   /** A checkpoint is due once per interval, if {@link #MAX_CHECKPOINT_RATIO} allows. */
   private static final int INTERVAL_MS = 3_000;
 
-  /** It is due earlier if the commands since have this multiple of its size. */
-  private static final int MAX_COMMAND_RATIO = 10;
-
   /** Spreads the groups' intervals evenly, so that a takeover replays half of one on average. */
   private static final double PHASE_PER_GROUP_ID = 0.618_034;
 
@@ -27,10 +24,9 @@ final class CheckpointWriter {
   /** Checkpoints take at most this many bytes of log for each byte of commands. */
   private static final int MAX_CHECKPOINT_RATIO = 2;
 
-  private static final int MAX_PENDING_CHUNK_COUNT = 8;
   private static final int MIN_CHUNK_BYTES = 256;
 
-  private final WireWriter state = new WireWriter(0);
+  private final StateBuffer buffer = new StateBuffer();
   private final WireWriter header = new WireWriter();
   private @Nullable RaftGroup activeGroup;
   private long term;
@@ -38,11 +34,11 @@ final class CheckpointWriter {
   private int loggedBytes;
   private long lastChunkIndex;
 
-  /** The commands that all groups have committed since the last chunk was proposed. */
-  private long recentCommandBytes;
+  /** The bytes of chunks that the commands of all groups allow now. */
+  private long allowedBytes;
 
   void addCommandBytes(long byteCount) {
-    recentCommandBytes += byteCount;
+    allowedBytes += MAX_CHECKPOINT_RATIO * byteCount;
   }
 
   /** Call this after the leader of {@code group} has applied entries. */
@@ -53,15 +49,15 @@ final class CheckpointWriter {
     if (activeGroup == null
         && isDue(group)
         && group.applier.getStateMachine().prepareCheckpoint()) {
-      group.applier.writeCheckpoint(state.reset());
+      group.applier.writeCheckpoint(buffer.resetWriter(group.applier.getStateBytes()));
       activeGroup = group;
       term = group.getTerm();
       stateIndex = group.applier.getAppliedIndex();
       loggedBytes = 0;
       lastChunkIndex = 0;
-      recentCommandBytes = 0;
+      allowedBytes = 0;
     }
-    if (activeGroup == group && group.log.getCommitIndex() >= lastChunkIndex) {
+    if (activeGroup == group) {
       proposeChunks(group);
     }
   }
@@ -69,12 +65,12 @@ final class CheckpointWriter {
   private static boolean isDue(RaftGroup group) {
     LogApplier applier = group.applier;
     long commandBytes = applier.getCommandBytesSinceCheckpoint();
-    long stateBytes = applier.getStateBytes();
-    long minCommandBytes = group.context.limits.getCheckpointLogBytes();
+    int stateBytes = applier.getStateBytes();
+    long minCommandBytes = group.context.limits.getMinCheckpointLogBytes();
     if (commandBytes < Math.max(minCommandBytes, stateBytes / MAX_CHECKPOINT_RATIO)) {
       return false;
     }
-    return commandBytes >= MAX_COMMAND_RATIO * Math.max(minCommandBytes, stateBytes)
+    return commandBytes >= group.context.limits.getMaxCheckpointLogBytes(stateBytes)
         || computeIntervalNumber(group, group.context.loop.getNowNs(), 0)
             > computeIntervalNumber(group, applier.getLastCheckpointNs(), MIN_INTERVAL_FRACTION);
   }
@@ -87,13 +83,10 @@ final class CheckpointWriter {
   /** A pace in bytes per second would give the most chunks to the slowest commits. */
   private void proposeChunks(RaftGroup group) {
     int chunkBytes = Math.max(MIN_CHUNK_BYTES, group.context.limits.messageBytes());
-    int chunkCount =
-        Math.clamp(
-            Math.ceilDiv(MAX_CHECKPOINT_RATIO * recentCommandBytes, chunkBytes),
-            1,
-            MAX_PENDING_CHUNK_COUNT);
-    recentCommandBytes = 0;
-    for (; chunkCount > 0 && activeGroup != null; chunkCount--) {
+    WireWriter state = buffer.getWriter();
+    while (activeGroup != null
+        && (allowedBytes >= chunkBytes || group.log.getCommitIndex() >= lastChunkIndex)) {
+      allowedBytes = Math.max(0, allowedBytes - chunkBytes);
       int length = Math.min(chunkBytes, state.getLength() - loggedBytes);
       lastChunkIndex =
           group.proposeEntry(

@@ -71,7 +71,7 @@ final class ForcedRecovery {
     group.applier.requireCommittedEntries();
     group.applier.processCommittedEntries();
     while (group.applier.needsReplay()) {
-      group.applier.runReplayStep(new WireWriter(0));
+      group.applier.runReplayStep(new StateBuffer());
     }
     group.applier.getStateMachine().onHistoryReset(position.index());
     if (!group.applier.getStateMachine().prepareSnapshot()) {

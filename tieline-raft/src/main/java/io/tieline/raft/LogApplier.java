@@ -3,7 +3,6 @@ package io.tieline.raft;
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -140,11 +139,15 @@ final class LogApplier {
     }
     long nowNs = context.loop.getNowNs();
     if (nowNs - intervalStartNs >= LIGHT_LOAD_INTERVAL_NS) {
-      if (intervalCommandBytes < context.limits.getCheckpointLogBytes() / 2) {
+      if (intervalCommandBytes < context.limits.getMinCheckpointLogBytes() / 2) {
         requiredIndex = storedIndex;
       }
       intervalCommandBytes = 0;
       intervalStartNs = nowNs;
+    }
+    if (getReplayBytes() > 2 * (context.limits.getMaxCheckpointLogBytes(stateBytes) + stateBytes)) {
+      // The leaders have logged no checkpoint for too long, and the entries take memory.
+      requiredIndex = storedIndex;
     }
     long startIndex = appliedIndex;
     if (group.isLeader()
@@ -228,17 +231,14 @@ final class LogApplier {
     return defersCommands && group.mayLeadSoon();
   }
 
-  /** Restores, applies a bounded run of entries, or compares. {@code buffer} is empty. */
-  void runReplayStep(WireWriter buffer) {
+  /** Restores, applies a bounded run of entries, or compares. */
+  void runReplayStep(StateBuffer buffer) {
     if (sampleEnd != null && Math.max(appliedIndex, getRequiredIndex()) > sampleEnd.index()) {
       endSample();
     }
     Checkpoint restorePoint = findRestorePoint();
     if (restorePoint != null) {
-      WireWriter state = restorePoint.copyState(log, buffer);
-      appliedIndex = restorePoint.index();
-      getStateMachine()
-          .restoreCheckpoint(appliedIndex, new WireReader(state.getArray(), 0, state.getLength()));
+      restoreCheckpoint(restorePoint, buffer);
     } else if (sampleEnd == null) {
       applyEntries(getRequiredIndex());
     } else if (appliedIndex < sampleEnd.index()) {
@@ -268,19 +268,24 @@ final class LogApplier {
   }
 
   /** Compares the applied state with the leader's, and continues from the leader's. */
-  private void compareSample(Checkpoint expected, WireWriter buffer) {
+  private void compareSample(Checkpoint expected, StateBuffer buffer) {
     if (!getStateMachine().prepareSnapshot()) {
       return;
     }
-    int length = expected.length();
-    WireWriter states = expected.copyState(log, buffer);
-    getStateMachine().writeSnapshot(states);
-    byte[] bytes = states.getArray();
-    int offset = Arrays.mismatch(bytes, 0, length, bytes, length, states.getLength());
+    WireWriter state = buffer.resetWriter(expected.length());
+    getStateMachine().writeSnapshot(state);
+    int offset = expected.findMismatch(log, state.toBuffer());
     if (offset >= 0) {
-      getStateMachine().onDivergence(appliedIndex, offset, length);
-      getStateMachine().restoreCheckpoint(appliedIndex, new WireReader(bytes, 0, length));
+      getStateMachine().onDivergence(appliedIndex, offset, expected.length());
+      restoreCheckpoint(expected, buffer);
     }
+  }
+
+  private void restoreCheckpoint(Checkpoint restored, StateBuffer buffer) {
+    WireWriter state = restored.copyState(log, buffer.resetWriter(restored.length()));
+    appliedIndex = restored.index();
+    getStateMachine()
+        .restoreCheckpoint(appliedIndex, new WireReader(state.getArray(), 0, state.getLength()));
   }
 
   /** Writes a leader's applied state for {@link CheckpointWriter}. */

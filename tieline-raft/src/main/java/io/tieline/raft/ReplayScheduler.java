@@ -2,7 +2,6 @@ package io.tieline.raft;
 
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
-import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -28,7 +27,7 @@ final class ReplayScheduler {
           .thenComparingLong(group -> group.applier.getReplayBytes());
 
   /** Holds a checkpoint during one step. */
-  private final WireWriter buffer = new WireWriter(0);
+  private final StateBuffer buffer = new StateBuffer();
 
   private final EventLoop loop;
   private final Timer timer;
@@ -73,7 +72,7 @@ final class ReplayScheduler {
           || (group.applier.replaysInParallel()
               && selected.getFirst().applier.replaysInParallel()
               && steps.size() < loop.getParallelism())) {
-        WireWriter stepBuffer = steps.isEmpty() ? buffer.reset() : new WireWriter(0);
+        StateBuffer stepBuffer = steps.isEmpty() ? buffer : new StateBuffer();
         steps.add(() -> group.applier.runReplayStep(stepBuffer));
       }
     }

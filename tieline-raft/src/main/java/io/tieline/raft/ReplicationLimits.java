@@ -19,7 +19,16 @@ public record ReplicationLimits(
       new ReplicationLimits(8 << 20, 8 << 20, 2 << 20, 128 << 10, 128 << 10);
 
   /** Returns the least amount of commands between two checkpoints. */
-  int getCheckpointLogBytes() {
+  int getMinCheckpointLogBytes() {
     return snapshotLogBytes / 16;
+  }
+
+  /**
+   * Returns the amount of commands after which a checkpoint of {@code stateBytes} is due at once.
+   * It bounds a takeover's replay; see journal/checkpoints.md.
+   */
+  long getMaxCheckpointLogBytes(int stateBytes) {
+    return Math.min(
+        10L * Math.max(getMinCheckpointLogBytes(), stateBytes), 3L * snapshotLogBytes + stateBytes);
   }
 }

@@ -68,12 +68,14 @@ final class SnapshotManager {
   }
 
   boolean needsSnapshot() {
-    if (installing || bytesSinceSnapshot == 0 || applier.getStateMachine().isStopped()) {
+    if (installing
+        || bytesSinceSnapshot == 0
+        || !hasRecentState()
+        || applier.getStateMachine().isStopped()) {
       return false;
     }
     return bytesSinceSnapshot >= MAX_THRESHOLD_FACTOR * thresholdBytes
         || (context.loop.getNowNs() >= earliestSnapshotNs
-            && hasRecentState()
             && (bytesSinceSnapshot >= thresholdBytes
                 || context.store.needsSnapshot(group.getGroupId())));
   }
@@ -92,10 +94,7 @@ final class SnapshotManager {
   }
 
   void saveSnapshot() {
-    if (!hasRecentState()) {
-      // The leaders have logged no checkpoint for too long.
-      applier.requireCommittedEntries();
-    } else if (prepareSnapshot()) {
+    if (prepareSnapshot()) {
       Snapshot snapshot = createSnapshot();
       recordSnapshot(snapshot.length());
       saving = true;
@@ -194,8 +193,7 @@ final class SnapshotManager {
 
   /**
    * Sets the next snapshot's threshold. It grows with the state, which bounds the cost per logged
-   * byte, and is random, so that a group's replicas reach it at different times. At {@link
-   * #MAX_THRESHOLD_FACTOR} it must be twice the longest log that a checkpoint leaves to replay.
+   * byte, and is random, so that a group's replicas reach it at different times.
    */
   private void recordSnapshot(int length) {
     snapshotBytes = length;

@@ -62,7 +62,7 @@ class CheckpointTest {
   void followerAppliesALogThatNoCheckpointBounds() {
     leader.writesCheckpoints = false;
     cluster.commitCommands(0, 1_000);
-    assertThat(follower.getMachine(0).appliedCommandCount).isBetween(300, 1_000);
+    assertThat(follower.getMachine(0).appliedCommandCount).isBetween(750, 1_000);
     cluster.waitForReplication(0, VOTERS);
   }
 

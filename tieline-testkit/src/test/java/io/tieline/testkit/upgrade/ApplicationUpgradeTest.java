@@ -76,13 +76,17 @@ final class ApplicationUpgradeTest {
   }
 
   @ParameterizedTest
-  @EnumSource(value = Defect.class, names = {"NONE", "NONDETERMINISTIC"})
+  @EnumSource(
+      value = Defect.class,
+      names = {"NONE", "NONDETERMINISTIC"})
   void followersReportOnlyANondeterministicType(Defect defect) {
     restartNodes(cluster.listNodes(), new SensorApplication(1, false, defect));
     for (int count = 0; count < 1_000; count++) {
       saveAmount("b", 1);
     }
-    assertThat(cluster.listNodes("b").stream().anyMatch(node -> node.getNode().getPartitionHost().getDivergenceCount() > 0))
+    assertThat(
+            cluster.listNodes("b").stream()
+                .anyMatch(node -> node.getNode().getPartitionHost().getDivergenceCount() > 0))
         .isEqualTo(defect == Defect.NONDETERMINISTIC);
   }
 

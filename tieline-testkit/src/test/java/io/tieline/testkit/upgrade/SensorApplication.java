@@ -45,9 +45,9 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
     INITIALIZE_ROW,
     IS_PLAUSIBLE,
 
- /** Nothing throws, but each instance of the sensor type computes other rows. */
- NONDETERMINISTIC
-}
+    /** Nothing throws, but each instance of the sensor type computes other rows. */
+    NONDETERMINISTIC
+  }
 
   @Override
   public String getName() {
@@ -158,9 +158,9 @@ record SensorApplication(int factor, boolean extended, Defect defect) implements
     public void applyEvent(Event event, MutableRow row) {
       row.set(0, row.get(0) + factor * event.get(0));
       checkValue(Defect.APPLY_EVENT, event.get(0));
- if (defect == Defect.NONDETERMINISTIC) {
- row.set(0, System.identityHashCode(this));
-}
+      if (defect == Defect.NONDETERMINISTIC) {
+        row.set(0, System.identityHashCode(this));
+      }
       if (defect == Defect.STACK_OVERFLOW && event.get(0) == FAILING_VALUE) {
         row.set(0, countDown(Long.MAX_VALUE));
       }
