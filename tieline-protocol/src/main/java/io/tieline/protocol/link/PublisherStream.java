@@ -195,6 +195,11 @@ final class PublisherStream {
         return;
       }
     }
+    long version = table.rows.getVersion(link.slot);
+    if (version < link.heldVersion) {
+      // The subscriber's row may have feeds that the proofs of this older one do not cover.
+      return;
+    }
     SentGroup group = link.group;
     boolean separated =
         encoder.separatesRowsOfLostFeeds()
@@ -205,7 +210,6 @@ final class PublisherStream {
     } else {
       joinGroup(encoder, link, number, source);
     }
-    long version = table.rows.getVersion(link.slot);
     if (version > link.heldVersion) {
       if (!encoder.writeDelta(link.id, table.rows, link.slot, link.heldVersion)) {
         encoder.writeRow(link.id, link.copy);

@@ -59,6 +59,24 @@ class LinkFaultTest {
   }
 
   @Test
+  void proofOfAnOlderRowDoesNotCoverTheFeedsOfTheHeldOne() {
+    cluster.getOwnerTable(region.partitionId).feedLagNs = MS;
+    CheckedReader reader = subscribeFromOtherSite(region);
+    cluster.runFor(SECOND);
+    cluster.blocked =
+        (from, to) -> from.getHost().matches("[ab]0") && to.getHost().matches("[ab][12]");
+    cluster.getOwnerTable(region.partitionId).feedLagNs = 30 * SECOND;
+    cluster.addEvent(region);
+    cluster.runFor(100 * MS);
+    cluster.getNode("a0").loop.crash(true);
+    cluster.getNode("b0").loop.crash(true);
+    cluster.runFor(3 * SECOND);
+
+    assertThat(reader.getSnapshot().getVersion()).isEqualTo(1);
+    assertThat(reader.getFreshness().feedAgeMs()).isGreaterThan(30_000);
+  }
+
+  @Test
   void staleCopyNamesTheLaggingInputWhileTheOwnerIsReachable() {
     CheckedReader reader = subscribeFromOtherSite(region);
     cluster.getOwnerTable(region.partitionId).stalledGroups[0] = true;

@@ -29,6 +29,9 @@ final class ModelTable extends ObservableRowTable {
   /** The groups whose inputs lag: they get neither events nor proofs. */
   final boolean[] stalledGroups = new boolean[GROUP_COUNT];
 
+  /** How far the feed time is behind; 0 for rows without feeds. */
+  long feedLagNs;
+
   int referenceCount;
 
   private final LinkTestCluster cluster;
@@ -50,7 +53,9 @@ final class ModelTable extends ObservableRowTable {
     }
     for (int group = 0; group < GROUP_COUNT; group++) {
       if (!stalledGroups[group]) {
-        proofs[group] = new Proof(proofNs, 0, StaleReason.INPUT_UNREACHABLE);
+        proofs[group] =
+            new Proof(
+                proofNs, proofNs - feedLagNs, feedLagNs != 0, 0, StaleReason.INPUT_UNREACHABLE);
       }
     }
     notifyUpdate();
