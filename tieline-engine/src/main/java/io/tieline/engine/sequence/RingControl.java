@@ -49,11 +49,9 @@ final class RingControl {
     return (char) (control >>> MAX_RUN_STEP_SHIFT);
   }
 
-  /** Returns the middle of the run's range; for a sample, the shortest step that is not fast. */
+  /** Returns the usual step of an inexact run; for a fast source, the result can be lower. */
   static int estimateUsualStep(long control) {
-    return isSample(control)
-        ? History.FAST_STEP_LIMIT_MS
-        : (getMinRunStep(control) + getMaxRunStep(control)) >> 1;
+    return getMinRunStep(control) * 4 / 3;
   }
 
   static int getMaxRingStep(long control) {
@@ -83,10 +81,12 @@ final class RingControl {
     return (int) (leadMs >> CLOCK_OFFSET_UNIT_SHIFT) & CLOCK_OFFSET_MASK;
   }
 
-  static boolean isDelayed(long leadMs, int recentOffset, int stepMs) {
-    int toleranceMs = History.isFastStep(stepMs) ? MAX_FAST_DELAY_MS : MAX_DELAY_FACTOR * stepMs;
+  /** Returns a negative value if an event is delayed. It has no branch. */
+  static int computeDelayMargin(long leadMs, int recentOffset, int stepMs) {
+    int fastMask = (stepMs - History.FAST_STEP_LIMIT_MS) >> (Integer.SIZE - 1);
+    int toleranceMs = (fastMask & MAX_FAST_DELAY_MS) | (~fastMask & (MAX_DELAY_FACTOR * stepMs));
     int tolerance = toleranceMs >> CLOCK_OFFSET_UNIT_SHIFT;
-    return ((computeClockOffset(leadMs) - recentOffset + tolerance) & CLOCK_OFFSET_MASK)
-        > 2 * tolerance;
+    return 2 * tolerance
+        - ((computeClockOffset(leadMs) - recentOffset + tolerance) & CLOCK_OFFSET_MASK);
   }
 }

@@ -28,7 +28,9 @@ final class TailEditor {
   private final StepRings rings;
   private final PageList pages;
   private long wallClockMs;
-  private boolean allDelayed;
+
+  /** Negative if every event of the batch counts as delayed; otherwise 0. */
+  private int batchDelayMargin;
 
   TailEditor(SummaryTable summaries, StepRings rings, PageList pages) {
     this.summaries = summaries;
@@ -39,7 +41,7 @@ final class TailEditor {
   /** With {@code batchDelayed}, every event counts as delayed, and so keeps its steps exact. */
   void startBatch(long batchWallClockMs, boolean batchDelayed) {
     wallClockMs = batchWallClockMs;
-    allDelayed = batchDelayed;
+    batchDelayMargin = batchDelayed ? -1 : 0;
   }
 
   boolean isNextEvent(
@@ -60,22 +62,29 @@ final class TailEditor {
         && RingControl.acceptsStep(control, rings.getStep(handle, OLDEST_INDEX));
   }
 
+  /**
+   * Each condition is the sign of a margin. A branch for each would first be taken when a fleet's
+   * rate or delay changes, and would deoptimize the caller's loop at the peak of the load.
+   */
   private boolean canEnterRing(int handle, long control, long headMs, long timestampMs) {
-    if (timestampMs <= headMs
-        || timestampMs - headMs > RingControl.getMaxRingStep(control)
-        || (timestampMs ^ headMs) >= History.MIN_TIME_SEQUENCE) {
-      return false;
-    }
+    long stepMs = timestampMs - headMs;
+    int minStepMs = RingControl.getMinRunStep(control);
+    int maxStepMs = RingControl.getMaxRunStep(control);
     int phaseMs = handle * REVIEW_PHASE_MULTIPLIER;
-    return RingControl.hasExactRun(control)
-        || (!isDelayed(control, timestampMs, RingControl.estimateUsualStep(control))
-            && (2 * RingControl.getMinRunStep(control) > RingControl.getMaxRunStep(control)
-                || ((timestampMs + phaseMs) ^ (headMs + phaseMs)) >>> REVIEW_INTERVAL_SHIFT == 0));
+    long stepMargin = (stepMs - 1) | (RingControl.getMaxRingStep(control) - stepMs);
+    long domainMargin = History.MIN_TIME_SEQUENCE - 1 - (timestampMs ^ headMs);
+    long delayMargin =
+        (minStepMs - maxStepMs)
+            & computeDelayMargin(control, timestampMs, RingControl.estimateUsualStep(control));
+    long reviewMargin =
+        (2L * minStepMs - maxStepMs - 1)
+            & -(((timestampMs + phaseMs) ^ (headMs + phaseMs)) >>> REVIEW_INTERVAL_SHIFT);
+    return (stepMargin | domainMargin | delayMargin | reviewMargin) >= 0;
   }
 
-  private boolean isDelayed(long control, long timestampMs, int stepMs) {
-    return allDelayed
-        || RingControl.isDelayed(
+  private int computeDelayMargin(long control, long timestampMs, int stepMs) {
+    return batchDelayMargin
+        | RingControl.computeDelayMargin(
             timestampMs - wallClockMs, RingControl.getClockOffset(control), stepMs);
   }
 
@@ -85,7 +94,7 @@ final class TailEditor {
       row[offset + CONTROL] = control + 1;
     } else {
       int stepMs = (int) (timestampMs - row[offset + HEAD_TIMESTAMP_MS]);
-      if (RingControl.isSample(control) && isDelayed(control, timestampMs, stepMs)) {
+      if (RingControl.isSample(control) && computeDelayMargin(control, timestampMs, stepMs) < 0) {
         row[offset + CONTROL] = control | RingControl.DELAYED_SAMPLE;
       }
       rings.pushStep(handle, stepMs);
@@ -190,8 +199,12 @@ final class TailEditor {
         return SequenceOutcome.DUPLICATE;
       }
       if (distanceMs < stepMs) {
+        int usualStepMs =
+            RingControl.isSample(control)
+                ? History.FAST_STEP_LIMIT_MS
+                : summaries.getUsualStepMs(handle);
         if (headMs - wallClockMs > EventOrder.MAX_HEAD_LEAD_MS
-            || isDelayed(control, timestampMs, RingControl.estimateUsualStep(control))
+            || computeDelayMargin(control, timestampMs, usualStepMs) < 0
             || !releaseOldestStep(handle, control, headMs)) {
           return null;
         }

@@ -178,6 +178,10 @@ final class TailTable {
     int toleranceMs = Math.max(history.usualStepMs / 4, irregular ? MAX_JITTER_MS : 0);
     int minStep = Math.max(history.usualStepMs - toleranceMs, 1);
     int maxStep = Math.min(history.usualStepMs + toleranceMs, MAX_STEP);
+    if (irregular) {
+      // The source may be slowing down, and a shorter step than this has no room for a reading.
+      maxStep = Math.max(maxStep, 2 * history.usualStepMs - toleranceMs);
+    }
     // The gaps of a common start leave now, rather than in the same cycle for all sources.
     int keptCount = firstSample ? tail.copyLastSteps(maxStep, ringSteps) : stepCount;
     // Skipped readings and a few irregular ones among constant steps are no jitter.
@@ -268,7 +272,8 @@ final class TailTable {
   }
 
   private boolean isDelayed(long timestampMs, int recentOffset, int stepMs) {
-    return allDelayed || RingControl.isDelayed(timestampMs - wallClockMs, recentOffset, stepMs);
+    return allDelayed
+        || RingControl.computeDelayMargin(timestampMs - wallClockMs, recentOffset, stepMs) < 0;
   }
 
   /** Counts the steps that differ from their neighbour, by at most {@code maxChangeMs}. */
