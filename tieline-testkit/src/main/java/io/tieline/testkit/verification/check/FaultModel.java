@@ -75,8 +75,9 @@ final class FaultModel {
   boolean hasRollback(WatchedView view, long stateMs, long timeMs) {
     return listAffectingFaults(view.sites()).stream()
         .anyMatch(fault ->
-            fault.kind().equals(Fault.SITE_ROLLBACK)
-                && fault.overlaps(stateMs - HEAL_TIMEOUT_MS, stateMs)
+            switch (fault.kind()) { case Fault.SITE_ROLLBACK -> fault.overlaps(stateMs - HEAL_TIMEOUT_MS, stateMs);
+ // After a takeover either action may follow, however old the last one is.
+ case Fault.SITE_TAKEOVER -> stateMs - HEAL_TIMEOUT_MS <= fault.endMs(); default -> false; }
                 && fault.undoMs() <= timeMs);
   }
 

@@ -49,6 +49,8 @@ final class WriteCheck {
       if (acknowledgedMs[sequence] == History.NEVER) {
         findings.addViolation(
             Check.NO_RECOVERY, sentMs[sequence], meter + " never got a result for " + sequence);
+      } else if (wasReplayed(faults, sentMs[sequence], acknowledgedMs[sequence])) {
+        continue;
       } else if (acknowledgedMs[sequence] > deadlineMs
           && model.isHealthy(faults, sentMs[sequence], deadlineMs)) {
         findings.addViolation(
@@ -59,6 +61,11 @@ final class WriteCheck {
         checkFailover(meter, faults, sentMs[sequence], acknowledgedMs[sequence]);
       }
     }
+  }
+
+  /** The first acknowledgement of a reading that a takeover lost is not in the history. */
+  private static boolean wasReplayed(List<Fault> faults, int sentMs, int acknowledgedMs) {
+    return acknowledgedMs - sentMs > FaultModel.FLAG_TIMEOUT_MS && faults.stream().anyMatch(fault -> fault.kind().equals(Fault.SITE_TAKEOVER) && fault.overlaps(sentMs, sentMs + Fault.MAX_STANDBY_LAG_MS) && acknowledgedMs >= fault.undoMs());
   }
 
   private void checkFailover(Meter meter, List<Fault> faults, int sentMs, int acknowledgedMs) {

@@ -136,7 +136,8 @@ public final class FaultInjector implements AutoCloseable {
 
   private void injectInSite(FaultKind kind, Step wait) throws IOException, InterruptedException {
     String name = kind.formatName();
-    String site = shuffleList(cluster.getOptions().sites()).getFirst();
+    List<String> sites = shuffleList(cluster.getOptions().sites());
+String site = sites.getFirst();
     List<String> siteNodes =
         shuffleList(
             cluster.getNodes().stream()
@@ -176,6 +177,16 @@ public final class FaultInjector implements AutoCloseable {
               () -> nodes.replaceDiskIfRefused(node));
       case OLD_DISK_WITH_LAGGING_PEER -> injectOldDiskWithLaggingPeer(siteNodes);
       case SITE_ROLLBACK -> injectRollback(site, siteNodes, wait);
+      case SITE_TAKEOVER -> {
+        if (sites.size() > 1) {
+          new SiteFaults(nodes, topology, clients).runTakeover(site, siteNodes, random, wait);
+        }
+      }
+      case SITE_MOVE -> {
+        if (sites.size() > 1) {
+          new SiteFaults(nodes, topology, clients).runMove(site, siteNodes, sites.getLast(), wait);
+        }
+      }
       case ISOLATE_NODE -> network.runPartition(name, createIsolation(node), wait);
       case ONE_WAY_NODE ->
           network.runPartition(name, createOneWayBlocks(single, listOtherNodes(node)), wait);
@@ -315,7 +326,7 @@ public final class FaultInjector implements AutoCloseable {
   private void injectRollback(String site, List<String> siteNodes, Step wait)
       throws IOException, InterruptedException {
     Map<Meter, List<Integer>> lostSequences = new HashMap<>();
-    recorder.startRollback(site);
+    recorder.startRollback(site, recorder.readClockMs());
     nodes.runRollback(siteNodes, wait, () -> lostSequences.putAll(recorder.finishRollback(site)));
     clients.resendReadings(lostSequences);
     // Only a node that kept running can reveal the loss.

@@ -36,7 +36,7 @@ record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, Ht
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
   /** A gateway gives up on a request after this time, so no acknowledgement arrives later. */
-  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
 
   /** Sends {@code signal}, runs {@code whileDown}, starts the nodes and runs {@code afterStart}. */
   void runRestart(String kind, List<String> names, String signal, Step whileDown, Step afterStart)
@@ -58,7 +58,7 @@ record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, Ht
         () -> startNodes(names, afterStart));
   }
 
-  private List<JavaProcess> listProcesses(List<String> names) throws IOException {
+  List<JavaProcess> listProcesses(List<String> names) throws IOException {
     List<JavaProcess> processes = new ArrayList<>();
     for (String name : names) {
       processes.add(cluster.getNode(name).toProcess());
@@ -175,7 +175,7 @@ record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, Ht
         });
   }
 
-  private void addNode(String name) throws IOException, InterruptedException {
+  void addNode(String name) throws IOException, InterruptedException {
     LocalNode node = cluster.getNode(name);
     editMembership(editor -> editor.addNode(node.toNodeInfo()));
   }
@@ -186,7 +186,7 @@ record NodeFaults(LocalCluster cluster, FaultScope scope, AdminSession admin, Ht
     admin.runOperation(client -> edit.apply(new MembershipEditor(client, map, line -> {})));
   }
 
-  private List<String> listUrls() throws IOException {
+  List<String> listUrls() throws IOException {
     return cluster.getNodes().stream().map(LocalNode::httpUrl).toList();
   }
 

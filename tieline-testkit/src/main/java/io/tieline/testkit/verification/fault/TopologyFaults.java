@@ -134,6 +134,10 @@ public final class TopologyFaults {
     return () -> admin.runOperation(client -> editor.waitUntilFinished(plan, change));
   }
 
+  void repeatLastChange() throws IOException, InterruptedException {
+    applyTopology(admin, urls, new Topology(transformers));
+  }
+
   /** Waits until the last change of {@link #commitMove} is finished. */
   void waitForMove() throws IOException, InterruptedException {
     moveCompletion.run();

@@ -37,6 +37,12 @@ public record Fault(
   /** The kind in which all disks of a site return as copies from {@code startMs}. */
   public static final String SITE_ROLLBACK = "site_rollback";
 
+  /** The kind in which a site is destroyed and continues from its standby's copy. */
+  public static final String SITE_TAKEOVER = "site_takeover";
+
+  /** The age of a standby's copy while connected, plus the longest cut of a run. */
+  public static final int MAX_STANDBY_LAG_MS = 60_000;
+
   /** The kind whose stopped nodes are those of one rack. */
   public static final String KILL_RACK = "kill_rack";
 

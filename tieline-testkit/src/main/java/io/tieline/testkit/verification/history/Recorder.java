@@ -166,9 +166,9 @@ public final class Recorder {
         < rollbackMsBySite.getOrDefault(meter.site(), History.NEVER);
   }
 
-  /** Must be called before the disks to which {@code site} will return are copied. */
-  public synchronized void startRollback(String site) {
-    rollbackMsBySite.put(site, readClockMs());
+  /** Declares that {@code site} will lose what it has acknowledged from {@code timeMs} on. */
+  public synchronized void startRollback(String site, int timeMs) {
+    rollbackMsBySite.put(site, timeMs);
   }
 
   /**
