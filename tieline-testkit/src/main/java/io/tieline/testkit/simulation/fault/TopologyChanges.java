@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation.fault;
 
+import io.tieline.grid.actors.GridTypes;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
@@ -71,7 +72,7 @@ final class TopologyChanges {
             editor
                 .planChangesOnce(changes)
                 .thenCompose(plan -> {
-                  if (!plan.isEmpty()) {
+                  if (!plan.isEmpty() && plan.diff().listGroups().stream().allMatch(group -> group.type().equals(GridTypes.METER))) { grid.recordLinks(plan.version()); } else if (!plan.isEmpty()) {
                     grid.recordTopology(plan.version());
                   }
                   return editor

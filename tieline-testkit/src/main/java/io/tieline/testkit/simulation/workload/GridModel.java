@@ -124,7 +124,7 @@ public final class GridModel {
    */
   public void recordPartialTopologies(
       ToLongFunction<String> siteVersions, List<Transformer> former) {
-    recordTopology(site -> siteVersions.applyAsLong(site) + 1);
+    recordTopology(site -> siteVersions.applyAsLong(site) + 1, false);
     List<String> sites = former.stream().map(Transformer::site).distinct().toList();
     for (int mask = 0; mask < 1 << sites.size(); mask++) {
       List<Transformer> mixed = new ArrayList<>();
@@ -162,10 +162,15 @@ public final class GridModel {
 
   /** Records that the present graph is being applied as {@code topologyVersion}. */
   public void recordTopology(long topologyVersion) {
-    recordTopology(site -> topologyVersion);
+    recordTopology(site -> topologyVersion, false);
   }
 
-  private void recordTopology(ToLongFunction<String> firstVersionsBySite) {
+  /** The same for a change that only relinks meters, and leaves every view in its site. */
+  public void recordLinks(long topologyVersion) {
+    recordTopology(site -> topologyVersion, true);
+  }
+
+  private void recordTopology(ToLongFunction<String> firstVersionsBySite, boolean keepsOwners) {
     Set<MeterHistory> movedMeters = new LinkedHashSet<>();
     for (ViewDefinition definition : graph.views()) {
       ViewHistory view = getView(definition.address());
@@ -182,7 +187,7 @@ public final class GridModel {
       if (!Set.copyOf(previous.inputs()).equals(Set.copyOf(definition.inputs()))) {
         view.beginChange();
       }
-      recordDefinition(definition, selectOwnerSite(definition));
+      recordDefinition(definition, keepsOwners ? ownerSite : selectOwnerSite(definition));
     }
     beginMove(movedMeters);
   }
