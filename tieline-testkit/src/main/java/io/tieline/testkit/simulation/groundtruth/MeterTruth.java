@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation.groundtruth;
 
+import java.util.function.Predicate;
 import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 
 import io.tieline.api.ActorSchema;
@@ -121,12 +122,25 @@ final class MeterTruth implements ReadingHistory {
       case SEQUENCE_CONFLICT ->
           reading.mayConflict
               || reading.resemblesCorrectedClock(nowNs)
-              || isRepeatAfterConflict(reading);
+              || isRepeatAfterConflict(reading) || resemblesCurrentReading(reading, nowNs);
       case EXPIRED -> reading.mayConflict && (reading.isWithheld || reading.hasResult());
       case TIMESTAMP_IN_FUTURE ->
           reading.sequence == ActorSchema.NULL && reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
       default -> reading.powerW == Measurement.NO_DATA_POWER_W;
     };
+  }
+
+  /**
+   * After a rollback, the only saved reading above a late one can have a far-future timestamp. If
+   * the late one seems current, it cannot be distinguished from a reset counter.
+   */
+  private boolean resemblesCurrentReading(Measurement reading, long nowNs) {
+    List<Measurement> later = measurements.subList(reading.number, measurements.size());
+    Predicate<Measurement> isFarAhead = other -> other.getClockErrorNs() - reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
+    return reading.isSentAsCurrent && nowNs - reading.measuredNs < MAX_DELAY_RISE_NS
+        && measurements.stream().anyMatch(other -> other.mayBeLost)
+        && later.stream().anyMatch(isFarAhead)
+        && later.stream().filter(other -> other.isDurableBefore(reading.sentNs)).allMatch(isFarAhead);
   }
 
   /** An attempt that was in flight can follow a later reading's conflict. */
