@@ -1,11 +1,11 @@
 package io.tieline.testkit.simulation.fault;
 
-import io.tieline.grid.actors.GridTypes;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.topology.PartitionSplitter;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
 import io.tieline.engine.topology.TopologyPlanner;
+import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.Transformer;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -72,7 +72,11 @@ final class TopologyChanges {
             editor
                 .planChangesOnce(changes)
                 .thenCompose(plan -> {
-                  if (!plan.isEmpty() && plan.diff().listGroups().stream().allMatch(group -> group.type().equals(GridTypes.METER))) { grid.recordLinks(plan.version()); } else if (!plan.isEmpty()) {
+                  if (!plan.isEmpty()
+                      && plan.diff().listGroups().stream()
+                          .allMatch(group -> group.type().equals(GridTypes.METER))) {
+                    grid.recordLinks(plan.version());
+                  } else if (!plan.isEmpty()) {
                     grid.recordTopology(plan.version());
                   }
                   return editor

@@ -1,6 +1,5 @@
 package io.tieline.testkit.simulation.groundtruth;
 
-import java.util.function.Predicate;
 import static io.tieline.testkit.simulation.groundtruth.Measurement.NEVER;
 
 import io.tieline.api.ActorSchema;
@@ -11,6 +10,7 @@ import io.tieline.testkit.simulation.oracle.ReadingHistory;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** What one meter measured, and which states of its actor that justifies. */
 final class MeterTruth implements ReadingHistory {
@@ -122,7 +122,9 @@ final class MeterTruth implements ReadingHistory {
       case SEQUENCE_CONFLICT ->
           reading.mayConflict
               || reading.resemblesCorrectedClock(nowNs)
-              || isRepeatAfterConflict(reading) || resemblesCurrentReading(reading, nowNs);
+              || isRepeatAfterConflict(reading)
+              || isLostBeforeStepBack(reading)
+              || resemblesCurrentReading(reading, nowNs);
       case EXPIRED -> reading.mayConflict && (reading.isWithheld || reading.hasResult());
       case TIMESTAMP_IN_FUTURE ->
           reading.sequence == ActorSchema.NULL && reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
@@ -136,11 +138,22 @@ final class MeterTruth implements ReadingHistory {
    */
   private boolean resemblesCurrentReading(Measurement reading, long nowNs) {
     List<Measurement> later = measurements.subList(reading.number, measurements.size());
-    Predicate<Measurement> isFarAhead = other -> other.getClockErrorNs() - reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
-    return reading.isSentAsCurrent && nowNs - reading.measuredNs < MAX_DELAY_RISE_NS
+    Predicate<Measurement> isFarAhead =
+        other -> other.getClockErrorNs() - reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
+    return reading.isSentAsCurrent
+        && nowNs - reading.measuredNs < MAX_DELAY_RISE_NS
         && measurements.stream().anyMatch(other -> other.mayBeLost)
         && later.stream().anyMatch(isFarAhead)
-        && later.stream().filter(other -> other.isDurableBefore(reading.sentNs)).allMatch(isFarAhead);
+        && later.stream()
+            .filter(other -> other.isDurableBefore(reading.sentNs))
+            .allMatch(isFarAhead);
+  }
+
+  /** Its repeat has a lower sequence and a later timestamp than the readings that the owner has. */
+  private boolean isLostBeforeStepBack(Measurement reading) {
+    return reading.mayBeLost
+        && measurements.subList(reading.number, measurements.size()).stream()
+            .anyMatch(later -> later.timestampMs < reading.timestampMs);
   }
 
   /** An attempt that was in flight can follow a later reading's conflict. */

@@ -75,9 +75,12 @@ final class FaultModel {
   boolean hasRollback(WatchedView view, long stateMs, long timeMs) {
     return listAffectingFaults(view.sites()).stream()
         .anyMatch(fault ->
-            switch (fault.kind()) { case Fault.SITE_ROLLBACK -> fault.overlaps(stateMs - HEAL_TIMEOUT_MS, stateMs);
- // After a takeover either action may follow, however old the last one is.
- case Fault.SITE_TAKEOVER -> stateMs - HEAL_TIMEOUT_MS <= fault.endMs(); default -> false; }
+            switch (fault.kind()) {
+                  case Fault.SITE_ROLLBACK -> fault.overlaps(stateMs - HEAL_TIMEOUT_MS, stateMs);
+                  // After a takeover either action may follow, however old the last one is.
+                  case Fault.SITE_TAKEOVER -> stateMs - HEAL_TIMEOUT_MS <= fault.endMs();
+                  default -> false;
+                }
                 && fault.undoMs() <= timeMs);
   }
 

@@ -65,7 +65,12 @@ final class WriteCheck {
 
   /** The first acknowledgement of a reading that a takeover lost is not in the history. */
   private static boolean wasReplayed(List<Fault> faults, int sentMs, int acknowledgedMs) {
-    return acknowledgedMs - sentMs > FaultModel.FLAG_TIMEOUT_MS && faults.stream().anyMatch(fault -> fault.kind().equals(Fault.SITE_TAKEOVER) && fault.overlaps(sentMs, sentMs + Fault.MAX_STANDBY_LAG_MS) && acknowledgedMs >= fault.undoMs());
+    return acknowledgedMs - sentMs > FaultModel.FLAG_TIMEOUT_MS
+        && faults.stream()
+            .anyMatch(fault ->
+                fault.kind().equals(Fault.SITE_TAKEOVER)
+                    && fault.overlaps(sentMs, sentMs + Fault.MAX_STANDBY_LAG_MS)
+                    && acknowledgedMs >= fault.undoMs());
   }
 
   private void checkFailover(Meter meter, List<Fault> faults, int sentMs, int acknowledgedMs) {

@@ -137,7 +137,7 @@ public final class FaultInjector implements AutoCloseable {
   private void injectInSite(FaultKind kind, Step wait) throws IOException, InterruptedException {
     String name = kind.formatName();
     List<String> sites = shuffleList(cluster.getOptions().sites());
-String site = sites.getFirst();
+    String site = sites.getFirst();
     List<String> siteNodes =
         shuffleList(
             cluster.getNodes().stream()
