@@ -7,7 +7,6 @@ import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.protocol.cluster.SiteMapDelta;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.control.ControlCallback;
@@ -26,8 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -54,8 +51,7 @@ public final class AdminClient {
   private final ControlClient control;
   private final long retryTimeoutNs;
 
-  /** By site: the node whose catalog answered last. */
-  private final Map<String, NodeInfo> catalogLeaders;
+  private final CatalogCaller catalogs;
 
   public AdminClient(EventLoop loop, ControlClient control, long retryTimeoutNs) {
     this(loop, control, retryTimeoutNs, new HashMap<>());
@@ -66,7 +62,7 @@ public final class AdminClient {
       ControlClient control,
       long retryTimeoutNs,
       Map<String, NodeInfo> catalogLeaders) {
-    this.catalogLeaders = catalogLeaders;
+    catalogs = new CatalogCaller(this, catalogLeaders);
     this.loop = loop;
     this.control = control;
     this.retryTimeoutNs = retryTimeoutNs;
@@ -74,7 +70,8 @@ public final class AdminClient {
 
   /** Returns a client on the same connections that retries for at most {@code timeoutNs}. */
   public AdminClient withRetryTimeout(long timeoutNs) {
-    return new AdminClient(loop, control, Math.min(retryTimeoutNs, timeoutNs), catalogLeaders);
+    return new AdminClient(
+        loop, control, Math.min(retryTimeoutNs, timeoutNs), catalogs.catalogLeaders);
   }
 
   public EventLoop getLoop() {
@@ -294,45 +291,14 @@ public final class AdminClient {
    * result. A change whose reply was lost is applied again, so it must be idempotent.
    */
   public CompletableFuture<SiteMap> updateSite(SiteMap known, UnaryOperator<SiteMap> change) {
-    return retryAtCatalog(known, (site, node) -> updateSiteOnce(site, node, change));
+    return catalogs.updateSite(known, change);
   }
 
   /** Sends an idempotent request to the leader of the catalog of {@code known}, with retries. */
   public <T> CompletableFuture<T> callCatalog(
       SiteMap known, String method, WireWriter body, Function<WireReader, T> decoder) {
-    return retryAtCatalog(
+    return catalogs.retryAtCatalog(
         known, (site, node) -> call(node.endpoint(), site.qualifyMethod(method), body, decoder));
-  }
-
-  private <T> CompletableFuture<T> retryAtCatalog(
-      SiteMap known, BiFunction<SiteMap, NodeInfo, CompletableFuture<T>> request) {
-    NodeInfo lastLeader = catalogLeaders.get(known.name());
-    AtomicReference<SiteMap> newest = new AtomicReference<>(known);
-    return retryStep(
-        "reach the catalog of site " + known.name(),
-        attempt -> {
-          // The catalog may have left the nodes that the map names, so try the others in turn.
-          SiteMap site = Objects.requireNonNull(newest.get());
-          List<String> replicas = site.catalog().replicas();
-          int position = attempt % (replicas.size() + 1);
-          int firstPosition =
-              lastLeader == null ? 0 : Math.max(0, replicas.indexOf(lastLeader.name()));
-          int nodeIndex =
-              position < replicas.size()
-                  ? site.findNodeIndex(replicas.get((firstPosition + position) % replicas.size()))
-                  : attempt / (replicas.size() + 1) % site.nodes().size();
-          NodeInfo node = site.nodes().get(nodeIndex);
-          if (position == replicas.size()) {
-            // Its leader may also be a node that was added since.
-            getMap(node.endpoint())
-                .thenAccept(map ->
-                    newest.accumulateAndGet(
-                        map.findSite(known.name()),
-                        (held, fetched) ->
-                            fetched != null && fetched.isNewerThan(held) ? fetched : held));
-          }
-          return request.apply(site, node);
-        });
   }
 
   /**
@@ -340,12 +306,7 @@ public final class AdminClient {
    * last one.
    */
   public CompletableFuture<SiteMap> updateKnownSite(SiteMap known, UnaryOperator<SiteMap> change) {
-    NodeInfo leader = catalogLeaders.get(known.name());
-    SiteMap changed = change.apply(known);
-    return leader == null || changed.equals(known)
-        ? updateSite(known, change)
-        : sendUpdate(leader, known, changed)
-            .exceptionallyCompose(failure -> updateSite(known, change));
+    return catalogs.updateKnownSite(known, change);
   }
 
   /**
@@ -373,29 +334,6 @@ public final class AdminClient {
                           }
                           return MapCodec.readSite(reply);
                         })));
-  }
-
-  private CompletableFuture<SiteMap> updateSiteOnce(
-      SiteMap known, NodeInfo leader, UnaryOperator<SiteMap> change) {
-    return call(
-            leader.endpoint(),
-            known.qualifyMethod(AdminMethods.READ_CATALOG),
-            new WireWriter(0),
-            MapCodec::readSite)
-        .thenCompose(site -> {
-          catalogLeaders.put(site.name(), leader);
-          SiteMap changed = change.apply(site);
-          return changed.equals(site)
-              ? CompletableFuture.completedFuture(site)
-              : sendUpdate(leader, site, changed);
-        });
-  }
-
-  private CompletableFuture<SiteMap> sendUpdate(NodeInfo leader, SiteMap base, SiteMap changed) {
-    SiteMap target = changed.withVersion(base.version() + 1);
-    WireWriter body = SiteMapDelta.create(base, target).write(new WireWriter());
-    return call(
-        leader.endpoint(), base.qualifyMethod(AdminMethods.UPDATE_CATALOG), body, reply -> target);
   }
 
   private <T> void runAttempt(

@@ -1,7 +1,6 @@
 package io.tieline.protocol.cluster;
 
 import io.tieline.protocol.cluster.Directory.LocationListener;
-import java.util.stream.Stream;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
@@ -11,15 +10,17 @@ import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * A client's directory. It polls one node for newer site maps, and after a failure tries a few seeds and nodes of its own site, one node of each site, and the remaining nodes, in that order.
+ * A client's directory. It polls one node for newer site maps, and after a failure tries a few
+ * seeds and nodes of its own site, one node of each site, and the remaining nodes, in that order.
  */
 public final class RemoteDirectory extends AbstractDirectory {
   private static final long POLL_INTERVAL_NS = 1_000_000_000;
   private static final long RETRY_INTERVAL_NS = 200_000_000;
   private static final long CALL_TIMEOUT_NS = 3_000_000_000L;
-private static final int FIRST_CANDIDATE_COUNT = 5;
+  private static final int FIRST_CANDIDATE_COUNT = 5;
 
   private final EventLoop loop;
   private final ControlClient control;
@@ -143,8 +144,19 @@ private static final int FIRST_CANDIDATE_COUNT = 5;
     nodes.stream()
         .filter(node -> node.site().equals(homeSite))
         .forEach(node -> endpoints.add(node.endpoint()));
-    // Other sites come early, so that the loss of a large site does not delay the news of its takeover.
-Stream<Endpoint> siteContacts = map.getSites().stream().map(site -> site.nodes().get(contactIndex % site.nodes().size()).endpoint());
-candidates = Stream.of(endpoints.stream().distinct().limit(FIRST_CANDIDATE_COUNT), siteContacts, endpoints.stream(), nodes.stream().map(NodeInfo::endpoint)).flatMap(stream -> stream).distinct().toList();
+    // Other sites come early, so that the loss of a large site does not delay the news of its
+    // takeover.
+    Stream<Endpoint> siteContacts =
+        map.getSites().stream()
+            .map(site -> site.nodes().get(contactIndex % site.nodes().size()).endpoint());
+    candidates =
+        Stream.of(
+                endpoints.stream().distinct().limit(FIRST_CANDIDATE_COUNT),
+                siteContacts,
+                endpoints.stream(),
+                nodes.stream().map(NodeInfo::endpoint))
+            .flatMap(stream -> stream)
+            .distinct()
+            .toList();
   }
 }

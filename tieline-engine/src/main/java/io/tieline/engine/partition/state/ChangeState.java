@@ -365,29 +365,8 @@ public final class ChangeState {
       throw createConflictException();
     }
     requirePhase(change.phase(), Phase.DELEGATED);
-    List<Move> departures = getEdit().departures();
-    for (int next = position; next < departures.size(); next++) {
-      if (output.getLength() >= ChangeCommands.CHUNK_BYTES) {
-        return next;
-      }
-      if (departures.get(next).peerId() == destinationId) {
-        ActorState.export(graph, departures.get(next).address()).write(output, graph.getTimeMs());
-      }
-    }
-    List<byte[]> ruleExports =
-        rules.exportRules(
-            departures.stream()
-                .filter(move -> move.peerId() == destinationId)
-                .map(Move::address)
-                .collect(Collectors.toSet()),
-            graph.getTimeMs());
-    for (int next = Math.max(0, position - departures.size()); next < ruleExports.size(); next++) {
-      if (ruleOutput.getLength() >= ChangeCommands.CHUNK_BYTES) {
-        return departures.size() + next;
-      }
-      ruleOutput.writeRaw(ruleExports.get(next), 0, ruleExports.get(next).length);
-    }
-    return -1;
+    return ExportedStates.writeChunk(
+        getEdit().departures(), graph, rules, destinationId, position, output, ruleOutput);
   }
 
   private void requirePhase(Phase first, Phase last) {

@@ -1,11 +1,17 @@
 package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.ChangeCommands;
+import io.tieline.engine.partition.change.PartitionEdit;
+import io.tieline.engine.rule.RuleBook;
 import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
-/** Reads the chunks that {@link ChangeState#exportStates} writes, outside any partition. */
+/** The chunks in which the states of moving actors are exported. */
 public final class ExportedStates {
   private ExportedStates() {}
 
@@ -18,5 +24,38 @@ public final class ExportedStates {
       consumer.accept(
           address, Arrays.copyOfRange(chunk, offset, chunk.length - input.getRemaining()));
     }
+  }
+
+  /** Implements {@link ChangeState#exportStates}. */
+  static int writeChunk(
+      List<PartitionEdit.Move> departures,
+      ActorGraph graph,
+      RuleBook rules,
+      int destinationId,
+      int position,
+      WireWriter output,
+      WireWriter ruleOutput) {
+    for (int next = position; next < departures.size(); next++) {
+      if (output.getLength() >= ChangeCommands.CHUNK_BYTES) {
+        return next;
+      }
+      if (departures.get(next).peerId() == destinationId) {
+        ActorState.export(graph, departures.get(next).address()).write(output, graph.getTimeMs());
+      }
+    }
+    List<byte[]> ruleExports =
+        rules.exportRules(
+            departures.stream()
+                .filter(move -> move.peerId() == destinationId)
+                .map(PartitionEdit.Move::address)
+                .collect(Collectors.toSet()),
+            graph.getTimeMs());
+    for (int next = Math.max(0, position - departures.size()); next < ruleExports.size(); next++) {
+      if (ruleOutput.getLength() >= ChangeCommands.CHUNK_BYTES) {
+        return departures.size() + next;
+      }
+      ruleOutput.writeRaw(ruleExports.get(next), 0, ruleExports.get(next).length);
+    }
+    return -1;
   }
 }

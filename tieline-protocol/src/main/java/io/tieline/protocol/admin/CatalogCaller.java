@@ -1,0 +1,99 @@
+package io.tieline.protocol.admin;
+
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.cluster.SiteMapDelta;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+
+/**
+ * Finds the leader of a site's catalog for an {@link AdminClient}, and changes the site's map
+ * there.
+ */
+final class CatalogCaller {
+  private final AdminClient admin;
+
+  /** By site: the node whose catalog answered last. */
+  final Map<String, NodeInfo> catalogLeaders;
+
+  CatalogCaller(AdminClient admin, Map<String, NodeInfo> catalogLeaders) {
+    this.admin = admin;
+    this.catalogLeaders = catalogLeaders;
+  }
+
+  CompletableFuture<SiteMap> updateSite(SiteMap known, UnaryOperator<SiteMap> change) {
+    return retryAtCatalog(known, (site, node) -> updateSiteOnce(site, node, change));
+  }
+
+  CompletableFuture<SiteMap> updateKnownSite(SiteMap known, UnaryOperator<SiteMap> change) {
+    NodeInfo leader = catalogLeaders.get(known.name());
+    SiteMap changed = change.apply(known);
+    return leader == null || changed.equals(known)
+        ? updateSite(known, change)
+        : sendUpdate(leader, known, changed)
+            .exceptionallyCompose(failure -> updateSite(known, change));
+  }
+
+  <T> CompletableFuture<T> retryAtCatalog(
+      SiteMap known, BiFunction<SiteMap, NodeInfo, CompletableFuture<T>> request) {
+    NodeInfo lastLeader = catalogLeaders.get(known.name());
+    AtomicReference<SiteMap> newest = new AtomicReference<>(known);
+    return admin.retryStep(
+        "reach the catalog of site " + known.name(),
+        attempt -> {
+          // The catalog may have left the nodes that the map names, so try the others in turn.
+          SiteMap site = Objects.requireNonNull(newest.get());
+          List<String> replicas = site.catalog().replicas();
+          int position = attempt % (replicas.size() + 1);
+          int firstPosition =
+              lastLeader == null ? 0 : Math.max(0, replicas.indexOf(lastLeader.name()));
+          int nodeIndex =
+              position < replicas.size()
+                  ? site.findNodeIndex(replicas.get((firstPosition + position) % replicas.size()))
+                  : attempt / (replicas.size() + 1) % site.nodes().size();
+          NodeInfo node = site.nodes().get(nodeIndex);
+          if (position == replicas.size()) {
+            // Its leader may also be a node that was added since.
+            admin
+                .getMap(node.endpoint())
+                .thenAccept(map ->
+                    newest.accumulateAndGet(
+                        map.findSite(known.name()),
+                        (held, fetched) ->
+                            fetched != null && fetched.isNewerThan(held) ? fetched : held));
+          }
+          return request.apply(site, node);
+        });
+  }
+
+  private CompletableFuture<SiteMap> updateSiteOnce(
+      SiteMap known, NodeInfo leader, UnaryOperator<SiteMap> change) {
+    return admin
+        .call(
+            leader.endpoint(),
+            known.qualifyMethod(AdminMethods.READ_CATALOG),
+            new WireWriter(0),
+            MapCodec::readSite)
+        .thenCompose(site -> {
+          catalogLeaders.put(site.name(), leader);
+          SiteMap changed = change.apply(site);
+          return changed.equals(site)
+              ? CompletableFuture.completedFuture(site)
+              : sendUpdate(leader, site, changed);
+        });
+  }
+
+  private CompletableFuture<SiteMap> sendUpdate(NodeInfo leader, SiteMap base, SiteMap changed) {
+    SiteMap target = changed.withVersion(base.version() + 1);
+    WireWriter body = SiteMapDelta.create(base, target).write(new WireWriter());
+    return admin.call(
+        leader.endpoint(), base.qualifyMethod(AdminMethods.UPDATE_CATALOG), body, reply -> target);
+  }
+}
