@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Follower {
   private static final long MAX_LAG_NS = 500_000_000L;
+  private static final long MAX_CLOCK_PROBE_INTERVAL_NS = 10_000_000_000L;
 
   private final RaftGroup group;
   private final GroupLog log;
@@ -39,6 +40,8 @@ final class Follower {
   private long lastAppendNs;
   private boolean appendUnanswered;
   private boolean answerOverdue;
+  private long nextClockProbeNs;
+  private long clockProbeIntervalNs = TimeoutClock.TICK_NS / 4;
 
   private long leaderContactNs = Replica.NO_TIME;
 
@@ -125,7 +128,29 @@ final class Follower {
     snapshotReceiver.onChunk(peer, header, chunk);
   }
 
+  /**
+   * Probes the voters whose wall clocks are unknown. One vote can elect this replica, and the
+   * median of two clocks would then let a single wrong one decide.
+   */
+  private void sampleVoterClocks() {
+    long nowNs = group.context.clock.getTimeNs();
+    if (leader == null || nowNs < nextClockProbeNs) {
+      return;
+    }
+    clockProbeIntervalNs = Math.min(2 * clockProbeIntervalNs, MAX_CLOCK_PROBE_INTERVAL_NS);
+    nextClockProbeNs = nowNs + clockProbeIntervalNs;
+    for (String voter : group.getVoters()) {
+      if (!voter.equals(group.context.nodeName)) {
+        PeerChannel peer = group.context.network.getChannel(voter);
+        if (!peer.getPeerClock().hasSample()) {
+          group.send(peer, new Message.Probe(group.context.loop.getNowNs(), false));
+        }
+      }
+    }
+  }
+
   void onTick() {
+    sampleVoterClocks();
     if (appendUnanswered) {
       answerOverdue = true;
       group.requestCycle();

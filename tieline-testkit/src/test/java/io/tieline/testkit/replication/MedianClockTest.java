@@ -30,6 +30,15 @@ class MedianClockTest extends ThreeVoterFixture {
   }
 
   @Test
+  void restartedFollowerKnowsTheClockOfTheOtherFollower() {
+    a.getLoop().stepWallClock(120_000);
+    c.restart();
+    cluster.waitForReplication(GROUP, VOTERS);
+    cluster.world.runFor(200 * MS);
+    assertMedianStaysCorrect(c);
+  }
+
+  @Test
   void framesThatWaitedDuringAPauseDoNotLowerTheMedian() {
     a.getMachine(GROUP).proposeCommand();
     long sentFrameCount = a.getLoop().getSentFrameCount();
