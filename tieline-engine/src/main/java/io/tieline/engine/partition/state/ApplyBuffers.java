@@ -14,7 +14,8 @@ final class ApplyBuffers {
 
   final EventStage stage = new EventStage();
   final byte[] stageResults = new byte[EventStage.CAPACITY];
-  final int[] stageViews = new int[EventStage.CAPACITY];
+  final int[] runViews = new int[EventStage.CAPACITY];
+  final int[] runStarts = new int[EventStage.CAPACITY];
 
   // By event of the batch.
   byte[] results = new byte[0];

@@ -19,9 +19,6 @@ public final class EventApplier {
   /** The ordinal of {@link EventResult#SAVED}. */
   static final byte SAVED = 0;
 
-  /** An unsorted event has a view of its own, and this many fit in the first-level cache. */
-  private static final int UNSORTED_STAGE_EVENT_COUNT = 64;
-
   private static final BitSet NO_EVENTS = new BitSet(0);
 
   final EventSorter sorter;
@@ -140,16 +137,16 @@ public final class EventApplier {
     int fieldCount = graph.types.getEventFieldCount(batch.getTypeIndex());
     stage.openBatch(batch);
     boolean sorted = maySort && sorter.sortEvents(batch, buffers);
-    int stageCount = sorted ? EventStage.CAPACITY : UNSORTED_STAGE_EVENT_COUNT;
-    for (int start = 0; start < eventCount; start += stageCount) {
-      stage.selectEvents(start, stageCount);
+    graph.evaluator.loadParents(eventCount);
+    for (int start = 0; start < eventCount; start += EventStage.CAPACITY) {
+      stage.selectEvents(start, EventStage.CAPACITY);
       stage.decodeColumns(EventStage.HANDLES, EventStage.FIELDS + fieldCount * EventStage.CAPACITY);
       if (!validator.validateStage(
               stage, unprovenColumns, graph.getWallClockMs(), buffers.stageResults)
           || !implausibleEvents.isEmpty()) {
         refuseEvents(buffers, implausibleEvents);
       }
-      updater.applyStage(sorted && start + stageCount < eventCount);
+      updater.applyStage(sorted && start + EventStage.CAPACITY < eventCount);
     }
   }
 

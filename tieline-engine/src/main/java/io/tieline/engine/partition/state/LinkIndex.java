@@ -13,6 +13,7 @@ final class LinkIndex {
   /** Views with the same parents share one array. */
   private final int[][] parentsByView;
 
+  private final int[] allParents;
   private final BitSet remoteViews = new BitSet();
   private final BitSet viewsWithViewInputs = new BitSet();
 
@@ -25,10 +26,15 @@ final class LinkIndex {
       remoteViews.set(view, node.isRemote());
       viewsWithViewInputs.set(view, !node.inputs().isEmpty());
     }
+    allParents = viewsWithViewInputs.stream().toArray();
   }
 
   int[] getParents(int view) {
     return parentsByView[view];
+  }
+
+  int[] getAllParents() {
+    return allParents;
   }
 
   boolean isRemote(int view) {

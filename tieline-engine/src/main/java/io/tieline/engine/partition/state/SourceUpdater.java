@@ -24,6 +24,9 @@ final class SourceUpdater {
   /** Up to this many rows per event, a stream of all rows is faster than loading single ones. */
   private static final int MAX_DENSE_STEP = 5;
 
+  /** This many views are dirty at a time, so that the copies of their rows stay in the cache. */
+  private static final int GROUP_VIEW_COUNT = 16;
+
   private static final int NO_VIEW = -1;
 
   private final ActorGraph graph;
@@ -80,26 +83,35 @@ final class SourceUpdater {
     long[] values = buffers.stage.values;
     int count = buffers.stage.getCount();
     loadSources(values, count);
-    int viewCount = listViews(values, count, buffers.stageViews);
-    boolean hasOneViewType = prepareViews(buffers.stageViews, viewCount);
-    boolean hasCommonEvents = !backfill && !legacy;
-    for (int index = 0; index < count; index++) {
-      int end = hasCommonEvents ? recordCommonEvents(values, index, count) : index;
-      while (index < end) {
-        index = applyCommonEvents(values, index, hasOneViewType ? end : index + 1);
+    int runCount = listRuns(values, count, buffers.runViews, buffers.runStarts);
+    evaluator.loadViews(buffers.runViews, runCount);
+    for (int run = 0, start = 0; start < count; run += GROUP_VIEW_COUNT) {
+      int endRun = Math.min(runCount, run + GROUP_VIEW_COUNT);
+      int end = endRun < runCount ? buffers.runStarts[endRun] : count;
+      applyEvents(values, start, end, prepareViews(buffers.runViews, run, endRun));
+      if (endRun > 0) {
+        int lastView = buffers.runViews[endRun - 1];
+        evaluator.publishLeafViews(
+            views.getTypeIndex(lastView), continuesView && end == count ? lastView : NO_VIEW);
       }
-      if (index < count && values[index] >= 0) {
-        applyRareEvent((int) values[index], index);
-      }
+      start = end;
     }
     for (int index = 0; index < count && graph.observer.observesSources(); index++) {
       if (values[index] >= 0) {
         graph.observer.onSourceChanged((int) values[index]);
       }
     }
-    if (viewCount > 0) {
-      int lastView = buffers.stageViews[viewCount - 1];
-      evaluator.publishLeafViews(views.getTypeIndex(lastView), continuesView ? lastView : NO_VIEW);
+  }
+
+  private void applyEvents(long[] values, int start, int end, boolean hasOneViewType) {
+    for (int index = start; index < end; index++) {
+      int commonEnd = backfill || legacy ? index : recordCommonEvents(values, index, end);
+      while (index < commonEnd) {
+        index = applyCommonEvents(values, index, hasOneViewType ? commonEnd : index + 1);
+      }
+      if (index < end && values[index] >= 0) {
+        applyRareEvent((int) values[index], index);
+      }
     }
   }
 
@@ -126,30 +138,30 @@ final class SourceUpdater {
     sources.sequences.loadSources(handles, count);
   }
 
-  /** Lists the view of each run of events, and returns the number of runs. */
-  private int listViews(long[] handles, int count, int[] stageViews) {
+  /** Lists the runs of events that have one view, and returns their number. */
+  private int listRuns(long[] handles, int count, int[] runViews, int[] runStarts) {
     long[] rows = sources.rows;
-    int viewCount = 0;
+    int runCount = 0;
     for (int index = 0, lastView = NO_VIEW; index < count; index++) {
       int offset = (int) handles[index] * sources.stride;
       if (offset >= 0 && (rows[offset + METADATA] & SourceTable.FROZEN) == 0) {
         int view = SourceTable.extractView(rows[offset + METADATA]);
-        stageViews[viewCount] = view;
+        runViews[runCount] = view;
+        runStarts[runCount] = index;
         // Without a branch, which would be mispredicted at each change of the view.
-        viewCount += ((view - lastView) | (lastView - view)) >>> (Integer.SIZE - 1);
+        runCount += ((view - lastView) | (lastView - view)) >>> (Integer.SIZE - 1);
         lastView = view;
       }
     }
-    return viewCount;
+    return runCount;
   }
 
   /** Makes the views dirty, without a new version. Returns whether all have the same type. */
-  private boolean prepareViews(int[] stageViews, int viewCount) {
-    evaluator.loadViews(stageViews, viewCount);
+  private boolean prepareViews(int[] runViews, int startRun, int endRun) {
     boolean hasOneType = true;
-    for (int index = 0; index < viewCount; index++) {
-      evaluator.markDirty(stageViews[index], 0);
-      hasOneType &= views.getTypeIndex(stageViews[index]) == views.getTypeIndex(stageViews[0]);
+    for (int run = startRun; run < endRun; run++) {
+      evaluator.markDirty(runViews[run], 0);
+      hasOneType &= views.getTypeIndex(runViews[run]) == views.getTypeIndex(runViews[startRun]);
     }
     return hasOneType;
   }

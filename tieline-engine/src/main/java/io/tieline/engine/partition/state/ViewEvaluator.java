@@ -167,6 +167,7 @@ final class ViewEvaluator {
       dirty.clear();
     }
     hasFeedChanges = false;
+    views.resetCopies();
     graph.getCombiners().notifyListeners();
   }
 
@@ -186,6 +187,15 @@ final class ViewEvaluator {
         dirty.fastUnorderedRemove(index);
         graph.observer.onViewPublished(view, publishView(view));
       }
+    }
+  }
+
+  /** Loads all views that link views, if {@code eventCount} events will change most of them. */
+  void loadParents(int eventCount) {
+    int[] parents = links.getAllParents();
+    if (eventCount >= parents.length) {
+      views.loadViews(parents, parents.length);
+      views.loadCopies(Math.min(eventCount, 2 * parents.length));
     }
   }
 

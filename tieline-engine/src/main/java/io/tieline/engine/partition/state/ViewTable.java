@@ -41,6 +41,8 @@ public final class ViewTable {
 
   static final int FIRST_FIELD = ROW + RowLayout.FIRST_FIELD;
 
+  private static final int NO_COPY = -1;
+
   static final int MAX_PARAMETER_COUNT = 48;
 
   final int stride;
@@ -71,8 +73,10 @@ public final class ViewTable {
 
   private long[] copies = new long[0];
 
-  /** The head of a list through the first values of the unused copies, which ends at the length. */
-  private int freeCopyOffset;
+  /** The head of a list through the first values of the copies that were used and are free. */
+  private int freeCopyOffset = NO_COPY;
+
+  private int usedCopiesLength;
 
   ViewTable(ActorTypes types) {
     this.types = types;
@@ -260,6 +264,10 @@ public final class ViewTable {
     }
   }
 
+  void loadCopies(int count) {
+    loader.loadRange(copies, 0, Math.min(copies.length, count * stride));
+  }
+
   boolean isDirty(int view) {
     return working[getOffset(view) + COPY] != 0;
   }
@@ -276,16 +284,24 @@ public final class ViewTable {
   /** Makes a clean view dirty: its present row stays the published one. */
   void copyRow(int view) {
     int length = stride - extremeCapacity;
-    if (freeCopyOffset == copies.length) {
-      copies = Arrays.copyOf(copies, 2 * copies.length + length);
-      for (int offset = freeCopyOffset; offset < copies.length; offset += length) {
-        copies[offset] = offset + length;
+    int copyOffset = freeCopyOffset;
+    if (copyOffset != NO_COPY) {
+      freeCopyOffset = (int) copies[copyOffset];
+    } else {
+      copyOffset = usedCopiesLength;
+      usedCopiesLength += length;
+      if (usedCopiesLength > copies.length) {
+        copies = Arrays.copyOf(copies, 2 * usedCopiesLength);
       }
     }
-    int copyOffset = freeCopyOffset;
-    freeCopyOffset = (int) copies[copyOffset];
     System.arraycopy(working, getOffset(view), copies, copyOffset, length);
     working[getOffset(view) + COPY] = copyOffset + 1;
+  }
+
+  /** Call this when no view is dirty, so that the next copies are adjacent. */
+  void resetCopies() {
+    usedCopiesLength = 0;
+    freeCopyOffset = NO_COPY;
   }
 
   /** Makes the working row of a dirty view the published one. */
