@@ -30,6 +30,7 @@ public final class RegionObservers implements AutoCloseable {
   /** Bounds the sampler's CPU: with more links than this, it skips intervals in proportion. */
   private static final int MAX_READS_PER_INTERVAL = 64;
 
+  private static final long MIN_REPORTED_LAG_NS = 160_000_000;
   private static final int MAX_INTERVALS_PER_SAMPLE = 5;
 
   private final List<String> regionIds;
@@ -52,6 +53,8 @@ public final class RegionObservers implements AutoCloseable {
   private volatile boolean windowOpen;
   private String staleExtent = "no";
   private long intervalCount;
+  private long recentMaxLagNs;
+  private long lagReportSecond;
 
   RegionObservers(
       List<String> regionIds, MarkerPlan markers, long startNs, Consumer<String> progress) {
@@ -122,15 +125,18 @@ public final class RegionObservers implements AutoCloseable {
         != 0) {
       return;
     }
+    reportHighLag();
     int staleRegionCount = 0;
     for (Map.Entry<ViewSubscription, LagRecorder.Cursor> region : regions.entrySet()) {
       long nowNs = System.nanoTime();
       ViewSnapshot view = region.getKey().getSnapshot();
+      long lagNs =
+          view == null ? 0 : region.getValue().getLagNs(view.getField("min_voltage_mv"), nowNs);
+      recentMaxLagNs = Math.max(recentMaxLagNs, lagNs);
       if (ViewChecker.isStale(view)) {
         staleRegionCount++;
-      } else if (view != null) {
-        maxUnflaggedLagNs.accumulateAndGet(
-            region.getValue().getLagNs(view.getField("min_voltage_mv"), nowNs), Math::max);
+      } else {
+        maxUnflaggedLagNs.accumulateAndGet(lagNs, Math::max);
       }
     }
     long staleLocalCount =
@@ -145,6 +151,21 @@ public final class RegionObservers implements AutoCloseable {
           newExtent + " regions are stale at Unix time " + System.currentTimeMillis() + " ms");
     }
     staleExtent = newExtent;
+  }
+
+  /**
+   * Logs each second with a high lag, so that faults from outside can be matched with their effect.
+   */
+  private void reportHighLag() {
+    long second = System.currentTimeMillis() / 1_000;
+    if (second != lagReportSecond) {
+      if (windowOpen && recentMaxLagNs >= MIN_REPORTED_LAG_NS) {
+        progress.accept(
+            "a lag of " + recentMaxLagNs / 1_000_000 + " ms in Unix second " + lagReportSecond);
+      }
+      lagReportSecond = second;
+      recentMaxLagNs = 0;
+    }
   }
 
   /** While sites are cut off from each other, a stale region is right and is not counted. */
