@@ -24,6 +24,9 @@ final class PacedDownloader {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
   private static final long TARGET_QUEUE_DELAY_NS = 25_000_000;
 
+  /** A full link delays every chunk, and a busy event loop only some. */
+  private static final int CONGESTED_CHUNK_COUNT = 4;
+
   /** Keeps a copy within the site from writing at the disk's full speed. */
   private static final long MIN_CHUNK_INTERVAL_NS = 30_000_000;
 
@@ -33,6 +36,7 @@ final class PacedDownloader {
   private final CheckpointStore store;
   private int chunkBytes = MIN_CHUNK_BYTES;
   private long baseRoundTripNs;
+  private int lateChunkCount;
 
   PacedDownloader(AdminClient admin, CheckpointClient client, CheckpointStore store) {
     this.admin = admin;
@@ -103,9 +107,12 @@ final class PacedDownloader {
 
   private void adaptChunkSize(int length, long roundTripNs) {
     baseRoundTripNs = Math.min(baseRoundTripNs, roundTripNs);
-    chunkBytes =
-        roundTripNs - baseRoundTripNs > TARGET_QUEUE_DELAY_NS
-            ? Math.max(MIN_CHUNK_BYTES, chunkBytes / 4 * 3)
-            : Math.clamp(length * 3L / 2, chunkBytes, MAX_CHUNK_BYTES);
+    if (roundTripNs - baseRoundTripNs <= TARGET_QUEUE_DELAY_NS) {
+      lateChunkCount = 0;
+      chunkBytes = Math.clamp(length * 3L / 2, chunkBytes, MAX_CHUNK_BYTES);
+    } else if (++lateChunkCount == CONGESTED_CHUNK_COUNT) {
+      lateChunkCount = 0;
+      chunkBytes = Math.max(MIN_CHUNK_BYTES, chunkBytes / 2);
+    }
   }
 }

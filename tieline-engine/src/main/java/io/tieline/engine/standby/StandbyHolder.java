@@ -57,6 +57,10 @@ final class StandbyHolder {
 
   private long incomingCopyId;
   private long lastCaptureNs = Long.MIN_VALUE / 2;
+
+  /** The value of {@link #lastCaptureNs} at the last warning, so that an outage is logged once. */
+  private long warnedCaptureNs = Long.MIN_VALUE;
+
   private long resumeNs;
   private boolean failing;
   private boolean needed;
@@ -193,8 +197,16 @@ final class StandbyHolder {
             located -> downloadCopy(located, nowNs - map.getSettings().staleAfterMs() * 1_000_000))
         .whenComplete((result, failure) -> {
           failing = failure != null;
-          if (!failing) {
+          if (failure == null) {
             lastCaptureNs = nowNs;
+          } else if (warnedCaptureNs != lastCaptureNs) {
+            warnedCaptureNs = lastCaptureNs;
+            loop.getLog()
+                .logWarning(
+                    "could not copy site "
+                        + site.name()
+                        + " for its standby: "
+                        + AdminClient.unwrapFailure(failure).getMessage());
           }
         });
   }
