@@ -28,6 +28,9 @@ final class FallbackPages {
   /** Request: partition id, page index, the highest useful age. Reply: page count, rows. */
   static final String PAGE_METHOD = "fallback.page";
 
+  /** How long an owner answers with a page that it has encoded before. */
+  static final long MAX_REUSE_AGE_NS = 100_000_000L;
+
   private static final long FIRST_HOLDER_AGE_NS = 3_500_000_000L;
 
   /** The golden section of the period, whose multiples spread evenly over it. */
@@ -196,13 +199,21 @@ final class FallbackPages {
       boolean first = listHolders(directory, partitionId).indexOf(directory.getSelf().name()) == 0;
       long encodingNs = nowNs - received.getAgeNs(nowNs);
       scheduleRenewal(
-          first ? alignTime(encodingNs + FIRST_HOLDER_AGE_NS) : encodingNs + SECOND_HOLDER_AGE_NS);
+          first
+              ? alignTime(encodingNs + FIRST_HOLDER_AGE_NS + 2 * MAX_REUSE_AGE_NS)
+              : encodingNs + SECOND_HOLDER_AGE_NS);
       setPageCount(pageCount);
     }
 
-    /** Rounds down to this page's phase, so that pages fall due evenly, also after a heal. */
+    /**
+     * Rounds down to this page's phase, so that pages fall due evenly, also after a heal. Phases
+     * follow the wall clock, so that the owner can give all sites one encoding.
+     */
     private long alignTime(long timeNs) {
-      long phaseNs = (31L * partitionId + pageIndex) * PHASE_STEP_NS;
+      long phaseNs =
+          (31L * partitionId + pageIndex) * PHASE_STEP_NS
+              + loop.getNowNs()
+              - loop.getWallClockMs() * 1_000_000;
       return timeNs - Math.floorMod(timeNs - phaseNs, FIRST_HOLDER_AGE_NS);
     }
 

@@ -49,6 +49,8 @@ public final class FallbackService implements FallbackSource {
 
   private record Match(int position, int partitionId, FallbackRows row) {}
 
+  private record OwnedPage(int partitionId, int pageIndex, int pageCount, FallbackRows rows) {}
+
   private final EventLoop loop;
   private final NodeDirectory directory;
   private final PartitionHost partitions;
@@ -58,6 +60,7 @@ public final class FallbackService implements FallbackSource {
 
   private final Map<Integer, FallbackPages> pagesByPartition = new TreeMap<>();
   private final Set<String> siteHolders = new TreeSet<>();
+  private final List<OwnedPage> recentPages = new ArrayList<>();
 
   public FallbackService(
       EventLoop loop, NodeDirectory directory, ControlServer server, PartitionHost partitions) {
@@ -111,21 +114,37 @@ public final class FallbackService implements FallbackSource {
     FallbackPages pages = pagesByPartition.get(partitionId);
     FallbackRows page = pages == null ? null : pages.findPage(pageIndex);
     if (table != null && index != null && table.tryPrepareSweep()) {
-      List<ActorAddress> views = listViews(index);
-      List<ActorAddress> pageViews =
-          views.stream()
-              .skip((long) pageIndex * FallbackRows.MAX_ROW_COUNT)
-              .limit(FallbackRows.MAX_ROW_COUNT)
-              .toList();
-      int pageCount = Math.max(1, Math.ceilDiv(views.size(), FallbackRows.MAX_ROW_COUNT));
-      reply.onSuccess(
-          FallbackRows.encodeRows(table, pageViews, nowNs)
-              .write(new WireWriter().writeVarLong(pageCount), nowNs));
+      recentPages.removeIf(
+          recent -> recent.rows().getAgeNs(nowNs) > FallbackPages.MAX_REUSE_AGE_NS);
+      OwnedPage owned =
+          recentPages.stream()
+              .filter(
+                  recent -> recent.partitionId() == partitionId && recent.pageIndex() == pageIndex)
+              .findFirst()
+              .orElseGet(() -> encodePage(partitionId, table, index, pageIndex));
+      reply.onSuccess(owned.rows().write(new WireWriter().writeVarLong(owned.pageCount()), nowNs));
     } else if (pages != null && page != null && page.getAgeNs(nowNs) <= maxAgeNs) {
       reply.onSuccess(page.write(new WireWriter().writeVarLong(pages.getPageCount()), nowNs));
     } else {
       reply.onFailure("no newer page " + pageIndex + " of partition " + partitionId);
     }
+  }
+
+  private OwnedPage encodePage(int partitionId, RowTable table, ActorIndex index, int pageIndex) {
+    List<ActorAddress> views = listViews(index);
+    List<ActorAddress> pageViews =
+        views.stream()
+            .skip((long) pageIndex * FallbackRows.MAX_ROW_COUNT)
+            .limit(FallbackRows.MAX_ROW_COUNT)
+            .toList();
+    int pageCount = Math.max(1, Math.ceilDiv(views.size(), FallbackRows.MAX_ROW_COUNT));
+    recentPages.add(
+        new OwnedPage(
+            partitionId,
+            pageIndex,
+            pageCount,
+            FallbackRows.encodeRows(table, pageViews, loop.getNowNs())));
+    return recentPages.getLast();
   }
 
   private List<ActorAddress> listViews(ActorIndex index) {

@@ -269,6 +269,9 @@ public abstract class LinkCache implements RowTables, ViewSource {
     long latenessNs = nowNs - tickDueNs;
     long pauseNs = latenessNs - TICK_NS;
     overloadDetector.recordTick(nowNs, latenessNs);
+    if (!nodeName.isEmpty()) {
+      overloadDetector.recordBusyTime(nowNs, loop.getBusyNs());
+    }
     tickDueNs = 0;
     detectSleep();
     for (SubscriberConnection connection : List.copyOf(connections.values())) {

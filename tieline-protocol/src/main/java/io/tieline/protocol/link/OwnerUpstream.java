@@ -6,18 +6,22 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a table from the partition that this node owns, one whole sweep per callback.
  *
- * <p>A sweep follows each commit that changes a linked row. Proofs alone wait briefly for such a
- * commit.
+ * <p>A sweep follows a commit that changes a linked row, and proofs alone wait briefly for one.
+ * Each {@link SweepPace} has its own proof groups, which only its sweeps renew.
  */
 final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** The time after a sweep until proofs are renewed without a changed row. */
   private static final long PROOF_DELAY_NS = 20_000_000L;
+
+  /** How long a slower class that is due waits for a commit. */
+  private static final long COMMIT_WAIT_NS = 12_000_000L;
 
   /** How many rows are read before the first is compared, so that their cache misses overlap. */
   private static final int BATCH_ROW_COUNT = 32;
@@ -40,16 +44,33 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     }
   }
 
+  /** The rows that are swept together. */
+  private static final class RowClass {
+    final SweepPace pace;
+    final BitSet changedSlots = new BitSet();
+
+    /** By the owner's number. */
+    final Map<Integer, OwnerGroup> groups = new HashMap<>();
+
+    long nextSweepNs;
+    boolean updated;
+
+    RowClass(SweepPace pace) {
+      this.pace = pace;
+    }
+  }
+
   final RowTable ownedTable;
 
   private final EventLoop loop;
   private final CopyTable table;
   private final Timer sweepTimer;
 
-  /** By the owner's number. */
-  private final Map<Integer, OwnerGroup> groups = new HashMap<>();
+  private final LinkCache cache;
+  private final List<RowClass> classes =
+      Arrays.stream(SweepPace.values()).map(RowClass::new).toList();
 
-  /** The slots that the next sweep copies. */
+  /** The slots that do not wait for the sweep of their class. */
   private final BitSet dueSlots = new BitSet();
 
   private final int[] batchSlots = new int[BATCH_ROW_COUNT];
@@ -63,6 +84,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   private final BitSet uncheckedSlots = new BitSet();
 
   private int[] tableSlots = new int[8];
+  private RowClass[] classesBySlot = new RowClass[8];
 
   /** The indexes at which the owner's row may differ from the copy, as a bit mask. */
   private long[] changedMasks = new long[8];
@@ -73,8 +95,9 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   private long historyId;
   private long nextProofNs;
 
-  OwnerUpstream(EventLoop loop, RowTable ownedTable, CopyTable table) {
-    this.loop = loop;
+  OwnerUpstream(LinkCache cache, RowTable ownedTable, CopyTable table) {
+    loop = cache.loop;
+    this.cache = cache;
     this.ownedTable = ownedTable;
     this.table = table;
 
@@ -88,6 +111,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     int slot = ownedTable.acquire(copy.address);
     if (slot >= tableSlots.length) {
       tableSlots = Arrays.copyOf(tableSlots, 2 * slot);
+      classesBySlot = Arrays.copyOf(classesBySlot, 2 * slot);
       groupsBySlot = Arrays.copyOf(groupsBySlot, 2 * slot);
       changedMasks = Arrays.copyOf(changedMasks, 2 * slot);
     }
@@ -97,8 +121,16 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     table.setRefused(copy, false);
     acquiredSlots.set(slot);
 
-    dueSlots.set(slot);
-    uncheckedSlots.set(slot);
+    resubscribeCopy(copy);
+  }
+
+  @Override
+  public void resubscribeCopy(Copy copy) {
+    classesBySlot[copy.upstreamId] =
+        classes.get(SweepPace.selectPace(copy, cache.directory.getMap()).ordinal());
+    // The check also moves the copy to a group of its pace.
+    uncheckedSlots.set(copy.upstreamId);
+    dueSlots.set(copy.upstreamId);
     onUpdate();
   }
 
@@ -126,13 +158,18 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   public void onValuesChanged(int slot, long changedMask) {
     if (acquiredSlots.get(slot)) {
       changedMasks[slot] |= changedMask;
-      dueSlots.set(slot);
+      classesBySlot[slot].changedSlots.set(slot);
     }
   }
 
   @Override
   public void onUpdate() {
-    sweepTimer.scheduleBy(dueSlots.isEmpty() ? nextProofNs : 0);
+    boolean hasDueRows = !dueSlots.isEmpty();
+    for (RowClass rowClass : classes) {
+      rowClass.updated = true;
+      hasDueRows |= !rowClass.changedSlots.isEmpty() && loop.getNowNs() >= rowClass.nextSweepNs;
+    }
+    sweepTimer.scheduleBy(hasDueRows ? 0 : nextProofNs);
   }
 
   private void runSweep() {
@@ -145,15 +182,33 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
       uncheckedSlots.or(acquiredSlots);
       dueSlots.or(acquiredSlots);
     }
-    // The rows come first: a copy that leaves a group must not get that group's next proof.
     copyRows(dueSlots);
-    renewProofs();
+    classes.forEach(this::sweepClass);
     nextProofNs = loop.getNowNs() + PROOF_DELAY_NS;
     table.commitChanges();
   }
 
-  private void renewProofs() {
-    for (Iterator<OwnerGroup> iterator = groups.values().iterator(); iterator.hasNext(); ) {
+  private void sweepClass(RowClass rowClass) {
+    if (!rowClass.updated || (rowClass.groups.isEmpty() && rowClass.changedSlots.isEmpty())) {
+      return;
+    }
+    if (loop.getNowNs() < rowClass.nextSweepNs) {
+      sweepTimer.scheduleBy(rowClass.nextSweepNs + COMMIT_WAIT_NS);
+      return;
+    }
+    rowClass.updated = false;
+    rowClass.nextSweepNs =
+        rowClass.pace.computeNextSweepNs(
+            loop.getNowNs(),
+            rowClass.changedSlots.cardinality(),
+            cache.overloadDetector.getPressure());
+    // The rows come first: a copy that leaves a group must not get that group's next proof.
+    copyRows(rowClass.changedSlots);
+    renewProofs(rowClass.groups);
+  }
+
+  private void renewProofs(Map<Integer, OwnerGroup> renewedGroups) {
+    for (Iterator<OwnerGroup> iterator = renewedGroups.values().iterator(); iterator.hasNext(); ) {
       OwnerGroup group = iterator.next();
       if (group.memberCount == 0) {
         iterator.remove();
@@ -234,7 +289,8 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
 
   private void joinGroup(int slot, int number) {
     OwnerGroup group =
-        groups.computeIfAbsent(number, key -> new OwnerGroup(key, ownedTable.getProof(key)));
+        classesBySlot[slot].groups.computeIfAbsent(
+            number, key -> new OwnerGroup(key, ownedTable.getProof(key)));
     setGroup(slot, group);
     if (readProof(group).hasOlderTime(group.source.proof)) {
       table.setProof(group.source, group.currentProof.combineWith(group.source.proof));

@@ -15,13 +15,8 @@ import java.util.Set;
  * three, because a saturated machine delays every frame by more than the lower budget does.
  */
 final class PublisherPool {
-  /** The mean lateness of ticks up to which the whole budget applies; see journal/scale-runs.md. */
-  private static final long NORMAL_LATENESS_NS = 1_000_000;
 
   private static final int MAX_SLOWDOWN = 3;
-
-  /** The inverse weight of the newest tick in the moving average. */
-  private static final int SMOOTHING_TICK_COUNT = 32;
 
   /** No slowdown extends a wait beyond this, which is well inside the silence timeouts. */
   private static final long MAX_WAIT_NS = 80_000_000;
@@ -36,7 +31,6 @@ final class PublisherPool {
   private final Timer tickTimer;
   private long sentRowCount;
   private long tickDueNs;
-  private long meanLatenessNs;
 
   PublisherPool(EventLoop loop, PublisherLimits limits) {
     this.loop = loop;
@@ -90,8 +84,7 @@ final class PublisherPool {
         Math.min(
             1_000_000_000L / limits.framesPerSecond(),
             limits.maxFlushIntervalNs() / publisherCount);
-    double slowdown =
-        Math.min(MAX_SLOWDOWN, Math.max(1, (double) meanLatenessNs / NORMAL_LATENESS_NS));
+    double slowdown = Math.min(MAX_SLOWDOWN, Math.max(1, overloadDetector.getLatenessFactor()));
     return Math.min((long) (budgetedNs * slowdown), MAX_WAIT_NS / publisherCount);
   }
 
@@ -104,9 +97,7 @@ final class PublisherPool {
 
   private void runTick() {
     overloadDetector.recordTick(loop.getNowNs(), loop.getNowNs() - tickDueNs);
-    // The cap keeps one pause from lowering the budget.
-    long latenessNs = Math.min(loop.getNowNs() - tickDueNs, 4 * MAX_SLOWDOWN * NORMAL_LATENESS_NS);
-    meanLatenessNs += (latenessNs - meanLatenessNs) / SMOOTHING_TICK_COUNT;
+
     tickDueNs = 0;
     for (Publisher publisher : List.copyOf(publishers)) {
       publisher.runTick(loop.getNowNs());

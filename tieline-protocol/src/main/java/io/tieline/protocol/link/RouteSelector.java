@@ -71,8 +71,9 @@ final class RouteSelector {
   }
 
   void resubscribeCopy(Copy copy) {
-    if (active != null) {
-      active.resubscribeCopy(copy);
+    Upstream upstream = getUpstream();
+    if (upstream != null) {
+      upstream.resubscribeCopy(copy);
     }
   }
 
@@ -139,7 +140,7 @@ final class RouteSelector {
     if (ownedTable != null) {
       if (owner == null) {
         closeChannels();
-        owner = new OwnerUpstream(cache.loop, ownedTable, table);
+        owner = new OwnerUpstream(cache, ownedTable, table);
         table.setPath(List.of(cache.nodeName));
       }
       return;

@@ -116,7 +116,8 @@ final class SubscriberChannel implements Upstream {
   }
 
   /** Repeats a subscription, to change its pace. The present link works until that is sent. */
-  void resubscribeCopy(Copy copy) {
+  @Override
+  public void resubscribeCopy(Copy copy) {
     if (copy.upstreamId != NOT_SUBSCRIBED) {
       queueSubscription(copy);
     }

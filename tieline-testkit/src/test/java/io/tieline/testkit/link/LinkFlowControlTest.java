@@ -220,6 +220,30 @@ class LinkFlowControlTest {
     assertThat(countRowsInOneSecond("region")).isBetween(95L, 101L);
   }
 
+  @Test
+  void busyOwnerConflatesManyTransformersButNotTheRegionBesideThem() {
+    LinkTestCluster site = new LinkTestCluster(1, 1, 3);
+    List<ModelActor> transformers = site.addActors("transformer", "a0", 1_000);
+    site.subscribeAll("a1", transformers);
+    CheckedReader region = site.subscribe("a1", site.getRegion("a0"));
+    site.startTraffic(transformers, 1_000, () -> true);
+    site.startTraffic(
+        List.of(site.getRegion("a0")),
+        1,
+        () -> {
+          site.getNode("a0").loop.addBusyTime(6 * MS);
+          return true;
+        });
+    site.runFor(SECOND);
+    long rowCount = site.getNode("a0").links.getServer().getSentRowCount();
+    for (int step = 0; step < 100; step++) {
+      site.runFor(10 * MS);
+      assertThat(region.getLagNs()).isLessThan(25 * MS);
+    }
+    assertThat(site.getNode("a0").links.getServer().getSentRowCount() - rowCount)
+        .isBetween(8_000L, 11_500L);
+  }
+
   /** Returns how often an actor that changes every 10 ms is sent to one subscriber. */
   private static long countRowsInOneSecond(String type) {
     LinkTestCluster site = new LinkTestCluster(1, 1, 3);

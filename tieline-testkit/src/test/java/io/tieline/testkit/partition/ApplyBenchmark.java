@@ -2,9 +2,11 @@ package io.tieline.testkit.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.ViewDefinition;
 import io.tieline.grid.GridApplication;
+import io.tieline.grid.actors.GridTypes;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.grid.topology.GridShape;
 import io.tieline.grid.topology.TopologyGenerator;
@@ -12,6 +14,8 @@ import io.tieline.protocol.ingest.EventBatchCodec;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestTarget;
+import io.tieline.protocol.link.PartialAddress;
+import io.tieline.protocol.link.RowTable;
 import io.tieline.runtime.wire.WireWriter;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -46,6 +50,7 @@ final class ApplyBenchmark implements IngestTarget.Callback {
   private final long[] skippedSequences = new long[METER_COUNT];
   private final long[] timestampsMs = new long[METER_COUNT];
   private final long[] powersW = new long[METER_COUNT];
+  private final List<Runnable> partialReads = new ArrayList<>();
   private final boolean numbered;
 
   private ApplyBenchmark(boolean numbered) {
@@ -65,6 +70,7 @@ final class ApplyBenchmark implements IngestTarget.Callback {
                 TopologyGenerator.generate(GridShape.create(METER_COUNT, 1, 1).withRegionCount(1)))
             .views();
     cluster.define(Collections.nCopies(PARTITION_COUNT, views));
+    linkPartials(views);
     List<Integer> order = new ArrayList<>(IntStream.range(0, METER_COUNT).boxed().toList());
     Collections.shuffle(order, random);
     long roundNs = CYCLE_NS / Math.ceilDiv(METER_COUNT, batchSize);
@@ -89,6 +95,24 @@ final class ApplyBenchmark implements IngestTarget.Callback {
         / (PARTITION_COUNT * METER_COUNT);
   }
 
+  /** Links what a region and a global region in other partitions would. */
+  private void linkPartials(List<ViewDefinition> views) {
+    for (String type : List.of(GridTypes.TRANSFORMER, GridTypes.SUBSTATION)) {
+      List<String> ids =
+          views.stream()
+              .map(ViewDefinition::address)
+              .filter(address -> address.type().equals(type))
+              .map(ActorAddress::id)
+              .sorted()
+              .toList();
+      for (int id = 0; id < PARTITION_COUNT; id++) {
+        RowTable table = requireNonNull(cluster.getPartition(id).getHost().findOwnedTable(id));
+        int slot = table.acquire(new PartialAddress(GridTypes.REGION, type, ids).encode());
+        partialReads.add(() -> table.getState(slot));
+      }
+    }
+  }
+
   private void runRound(byte[] batch) {
     for (int id = 0; id < PARTITION_COUNT; id++) {
       cluster.getPartition(id).defersFollower = true;
@@ -98,6 +122,7 @@ final class ApplyBenchmark implements IngestTarget.Callback {
     for (int id = 0; id < PARTITION_COUNT; id++) {
       cluster.getPartition(id).commitProposals();
     }
+    partialReads.forEach(Runnable::run);
   }
 
   private byte[] createBatch(List<Integer> handles) {
