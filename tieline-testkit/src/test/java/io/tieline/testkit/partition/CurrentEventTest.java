@@ -307,6 +307,13 @@ class CurrentEventTest {
   }
 
   @Test
+  void clockThatIsSetBackWithinTheLimitStaysLiveWithJitter() {
+    reportLive(3, timeMs -> timeMs);
+    reportLive(1, timeMs -> timeMs - 5_950);
+    reportLive(3, timeMs -> timeMs - 6_150);
+  }
+
+  @Test
   void clockThatIsSetBackIsLiveOnceItsOffsetIsSteady() {
     reportLive(3, timeMs -> timeMs);
     for (long elapsedMs = 0; elapsedMs < 4_000; elapsedMs += INTERVAL_MS) {

@@ -134,6 +134,10 @@ final class SourceClock {
               && (elapsedMs >= MIN_REPORT_INTERVAL_MS || referenceLagMs > MAX_LAG_MS));
     }
     if (getLagMs() <= MAX_LAG_MS) {
+      if (setBack) {
+        // That part of the lag is no delay, so jitter must not take it over the limit later.
+        baselineMs += Math.min(getLagMs(), -getAdvanceMs());
+      }
       baselineMs += computeUpwardDriftMs(getLagMs(), elapsedMs - getAdvanceMs(), elapsedMs);
       return true;
     }
