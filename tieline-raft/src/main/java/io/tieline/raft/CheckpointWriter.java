@@ -1,7 +1,10 @@
 package io.tieline.raft;
 
+import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +27,15 @@ final class CheckpointWriter {
   /** Checkpoints take at most this many bytes of log for each byte of commands. */
   private static final int MAX_CHECKPOINT_RATIO = 2;
 
+  /** Lets a commit's acknowledgements and rows leave first. Encoding takes milliseconds. */
+  private static final long START_DELAY_NS = 500_000;
+
   private static final int MIN_CHUNK_BYTES = 256;
 
   private final StateBuffer buffer = new StateBuffer();
   private final WireWriter header = new WireWriter();
+  private final Timer startTimer;
+  private @Nullable RaftGroup dueGroup;
   private @Nullable RaftGroup activeGroup;
   private long term;
   private long stateIndex;
@@ -36,6 +44,10 @@ final class CheckpointWriter {
 
   /** The bytes of chunks that the commands of all groups allow now. */
   private long allowedBytes;
+
+  CheckpointWriter(EventLoop loop) {
+    startTimer = loop.createTimer(this::startCheckpoint);
+  }
 
   void addCommandBytes(long byteCount) {
     allowedBytes += MAX_CHECKPOINT_RATIO * byteCount;
@@ -46,9 +58,18 @@ final class CheckpointWriter {
     if (activeGroup != null && (activeGroup.getTerm() != term || !activeGroup.isLeader())) {
       activeGroup = null;
     }
-    if (activeGroup == null
-        && isDue(group)
-        && group.applier.getStateMachine().prepareCheckpoint()) {
+    if (activeGroup == group) {
+      proposeChunks(group);
+    } else if (activeGroup == null && dueGroup == null && isDue(group)) {
+      dueGroup = group;
+      startTimer.scheduleBy(group.context.loop.getNowNs() + START_DELAY_NS);
+    }
+  }
+
+  private void startCheckpoint() {
+    RaftGroup group = Objects.requireNonNull(dueGroup);
+    dueGroup = null;
+    if (group.isLeader() && group.applier.getStateMachine().prepareCheckpoint()) {
       group.applier.writeCheckpoint(buffer.resetWriter(group.applier.getStateBytes()));
       activeGroup = group;
       term = group.getTerm();
@@ -56,8 +77,6 @@ final class CheckpointWriter {
       loggedBytes = 0;
       lastChunkIndex = 0;
       allowedBytes = 0;
-    }
-    if (activeGroup == group) {
       proposeChunks(group);
     }
   }

@@ -24,7 +24,7 @@ final class HostContext {
   final RoundPacer pacer;
   final NodeHealth health = new NodeHealth();
 
-  final CheckpointWriter checkpoints = new CheckpointWriter();
+  final CheckpointWriter checkpoints;
   final ReplayScheduler replays;
 
   private final Timer cycleTimer;
@@ -46,6 +46,7 @@ final class HostContext {
     clock = new TimeoutClock(loop);
     pacer = new RoundPacer(loop);
     cycleTimer = loop.createTimer(this::runCycle);
+    checkpoints = new CheckpointWriter(loop);
     replays = new ReplayScheduler(loop);
     network = new PeerNetwork(loop, clock, nodeName, resolver, listener, this::scheduleCycle);
   }
