@@ -30,6 +30,7 @@ import java.util.function.Consumer;
  */
 public final class IngestRouter {
   private static final long MAX_LINGER_NS = 50_000_000L;
+  private static final long ROUND_LEAD_NS = 1_500_000L;
   private static final long ACTIVE_TICK_NS = 25_000_000L;
   private static final long IDLE_TICK_NS = 1_000_000_000L;
 
@@ -163,7 +164,7 @@ public final class IngestRouter {
     nextFlushNs =
         unflushedChannels.isEmpty() && roundTasks.isEmpty() && unflushedQueues.isEmpty()
             ? 0
-            : loop.getNowNs() + lingerNs;
+            : computeFlushTimeNs(lingerNs);
     unflushedChannels.forEach(NodeChannel::flushFrame);
     unflushedChannels.clear();
     flushTimer.cancel();
@@ -171,6 +172,18 @@ public final class IngestRouter {
       flushTimer.scheduleBy(nextFlushNs);
     }
     scheduleTick(ACTIVE_TICK_NS);
+  }
+
+  /**
+   * Rounds the end of a linger to the nearest half period of the owners' rounds, less a lead. With
+   * synchronized clocks, a frame then arrives just before each round; nothing else depends on them.
+   */
+  private long computeFlushTimeNs(long lingerNs) {
+    long endNs = loop.getNowNs() + lingerNs;
+    long stepNs = EventLoop.ROUND_PERIOD_NS / 2;
+    return lingerNs < stepNs
+        ? endNs
+        : (endNs + ROUND_LEAD_NS + stepNs / 2) / stepNs * stepNs - ROUND_LEAD_NS;
   }
 
   private void runTick() {
