@@ -14,8 +14,8 @@ import java.util.List;
  * period starts it at once, together with all that was read in the same cycle.
  */
 final class RoundPacer {
-  /** A round this large is worth its fixed cost, so it does not wait. */
-  private static final int FULL_ROUND_BYTES = 512 << 10;
+  /** A round this large does not wait, so that the limits on pending bytes do not cap the rate. */
+  private static final int FULL_ROUND_BYTES = 4 << 20;
 
   private final EventLoop loop;
   private final Timer timer;

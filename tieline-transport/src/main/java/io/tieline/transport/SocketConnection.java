@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class SocketConnection extends AbstractConnection {
   private static final long HANDSHAKE_TIMEOUT_NS = 2_000_000_000L;
 
+  /** Such a frame is sent at once, or the sender would take its own bytes for congestion. */
+  private static final int IMMEDIATE_FLUSH_BYTES = 256 << 10;
+
   /** Null if the connection is inbound. */
   private final @Nullable Endpoint target;
 
@@ -153,6 +156,9 @@ final class SocketConnection extends AbstractConnection {
     checkFrameLength(length);
     encoder.startFrame(head, length, socket);
     encoder.appendPayloads(payloads, socket, releaser);
+    if (length >= IMMEDIATE_FLUSH_BYTES) {
+      encoder.flushOutput(socket);
+    }
     requestFlush();
   }
 

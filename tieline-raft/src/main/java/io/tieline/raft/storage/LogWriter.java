@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * is written.
  */
 final class LogWriter {
-  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
+  private static final int MAX_UNSYNCED_BYTES = 4 << 20;
 
   /** A reusable commit. The disk's thread owns it from its submission to its callback. */
   private static final class Batch implements Consumer<FileOperations> {
