@@ -31,7 +31,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final int SEGMENT_BYTES = 16 << 20;
   private static final int ALIGNMENT_BYTES = 4096;
   private static final String PROBE_FILE = "direct-io.tmp";
-  private static final Cleaner CLEANER = Cleaner.create();
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
   /** Closing any descriptor of a file releases the process's lock, so it is opened only once. */
@@ -87,13 +86,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     return ALIGNMENT_BYTES;
   }
 
-  /** The memory is also freed once the buffer is unreachable. */
   @Override
-  @SuppressWarnings("MustBeClosedChecker") // The deallocator closes the arena.
   public AlignedBuffer allocateBuffer(int byteCount) {
-    Arena arena = Arena.ofShared();
-    ByteBuffer bytes = arena.allocate(byteCount, ALIGNMENT_BYTES).asByteBuffer();
-    return new AlignedBuffer(bytes, CLEANER.register(bytes, arena::close)::clean);
+    return NativeMemory.allocateBuffer(byteCount, ALIGNMENT_BYTES);
   }
 
   /** Some file systems refuse direct I/O only at the first write, or need a larger alignment. */
