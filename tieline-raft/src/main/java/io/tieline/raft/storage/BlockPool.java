@@ -101,15 +101,19 @@ final class BlockPool {
 
   /** Moves one block's entries per callback, which bounds the copy to a quarter of a block. */
   private void evacuateSparseBlock() {
-    List<LogBlock> oldBlocks =
-        usedBlocks.stream()
-            .limit(Math.max(0, usedBlocks.size() - RECENT_BLOCK_COUNT))
-            .filter(block -> block.getLiveBytes() > 0)
-            .toList();
-    long liveBytes = oldBlocks.stream().mapToLong(LogBlock::getLiveBytes).sum();
-    if ((long) blockBytes * oldBlocks.size() > MAX_CAPACITY_FACTOR * liveBytes) {
-      Collections.min(oldBlocks, Comparator.comparingInt(LogBlock::getLiveBytes))
-          .moveEntriesToHeap();
+    int oldCount = usedBlocks.size() - RECENT_BLOCK_COUNT;
+    long excessBytes = 0;
+    LogBlock sparsest = null;
+    for (LogBlock block : usedBlocks) {
+      if (oldCount-- > 0 && block.getLiveBytes() > 0) {
+        excessBytes += blockBytes - (long) MAX_CAPACITY_FACTOR * block.getLiveBytes();
+        if (sparsest == null || block.getLiveBytes() < sparsest.getLiveBytes()) {
+          sparsest = block;
+        }
+      }
+    }
+    if (sparsest != null && excessBytes > 0) {
+      sparsest.moveEntriesToHeap();
       maintenanceTimer.scheduleBy(loop.getNowNs());
     }
   }

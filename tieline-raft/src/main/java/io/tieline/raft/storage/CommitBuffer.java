@@ -31,13 +31,6 @@ final class CommitBuffer {
     ranges.getFirst().putInt(offset, value);
   }
 
-  /** Returns the CRC-32C from {@code startOffset}, which is in the first range, to the end. */
-  int computeChecksum(int startOffset) {
-    CRC32C checksum = new CRC32C();
-    ranges.getFirst().position(startOffset);
-    ranges.forEach(checksum::update);
-    return (int) checksum.getValue();
-  }
 
   void writeTo(FileOperations files, String fileName, long position) {
     for (ByteBuffer range : ranges) {

@@ -70,9 +70,8 @@ final class SegmentReader {
    * predecessor is durable, so this shows corruption rather than an interrupted write.
    */
   boolean hasLaterBatch() {
-    int saltOffset = SegmentFormat.BATCH_HEADER_BYTES - Long.BYTES;
-    for (int offset = validLength; offset + saltOffset < content.length; offset++) {
-      if (content[offset + saltOffset] == (byte) salt && findBatch(offset) != null) {
+    for (int offset = validLength; offset + SegmentFormat.SALT_OFFSET < content.length; offset++) {
+      if (content[offset + SegmentFormat.SALT_OFFSET] == (byte) salt && findBatch(offset) != null) {
         return true;
       }
     }
@@ -100,8 +99,7 @@ final class SegmentReader {
     if (input.readLong() != salt || length < 0 || length > input.getRemaining()) {
       return null;
     }
-    int endOffset = input.getPosition() + length;
-    return Envelope.computeChecksum(content, offset + Integer.BYTES, endOffset) == expectedChecksum
+    return SegmentFormat.computeBatchChecksum(Envelope.readVersion(content), content, offset, length) == expectedChecksum
         ? new WireReader(content, input.getPosition(), length)
         : null;
   }
