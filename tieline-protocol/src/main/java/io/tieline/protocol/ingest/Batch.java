@@ -34,8 +34,10 @@ record Batch(
   /** This many events fit in a batch whatever their fields, and pass a slow link in time. */
   static final int SMALL_EVENT_COUNT = 1024;
 
-  /** The distance between the numbers of new batches, which leaves numbers for their parts. */
-  static final int NUMBER_STEP = 2 + EventBatchCodec.MAX_EVENT_COUNT / SMALL_EVENT_COUNT;
+  /**
+   * The distance between the numbers of new batches, which leaves numbers for two levels of parts.
+   */
+  static final int NUMBER_STEP = 2 + 2 * EventBatchCodec.MAX_EVENT_COUNT;
 
   Batch(
       Lane lane,
@@ -56,17 +58,23 @@ record Batch(
         new int[OutdatedRoutes.CACHED_SITE_COUNT]);
   }
 
-  /** Returns small batches that hold this batch's {@code events}, and sort where it did. */
+  /**
+   * Returns batches that hold this batch's {@code events}, and sort where it did. {@code
+   * partEventCount} is halved until they fit, because an event costs its owner more in a small
+   * batch.
+   */
   List<Batch> split(EventColumns events, int partEventCount) {
     List<Batch> parts = new ArrayList<>();
     WireWriter encoded = new WireWriter();
     for (int start = 0; start < getCount(); start += partEventCount) {
       int end = Math.min(getCount(), start + partEventCount);
-      EventBatchCodec.encodeRange(events, start, end, encoded.reset());
+      if (!EventBatchCodec.encodeRange(events, start, end, encoded.reset())) {
+        return split(events, (partEventCount + 1) / 2);
+      }
       parts.add(
           new Batch(
               lane,
-              number + 1 + parts.size(),
+              number + 1 + 2L * start,
               oldestNs,
               feedNs,
               encoded.toByteArray(),

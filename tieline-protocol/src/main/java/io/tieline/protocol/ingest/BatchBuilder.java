@@ -93,6 +93,6 @@ final class BatchBuilder {
             fits ? encoded.toByteArray() : new byte[0],
             Arrays.copyOf(sources, columns.getCount()),
             Arrays.copyOf(tags, columns.getCount()));
-    return fits ? List.of(batch) : batch.split(columns, Batch.SMALL_EVENT_COUNT);
+    return fits ? List.of(batch) : batch.split(columns, (columns.getCount() + 1) / 2);
   }
 }

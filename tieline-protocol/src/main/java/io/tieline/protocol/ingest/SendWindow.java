@@ -54,10 +54,7 @@ final class SendWindow {
   /** {@code bufferedCount} counts the queue's events without a result, the batch's included. */
   void onApplied(int eventCount, int bufferedCount, long nowNs) {
     if (nowNs - lastSendNs < MAX_GROWTH_LATENCY_NS && 2 * bufferedCount >= batchEventLimit) {
-      // Each part of a split batch needs a number.
-      int maxEventCount =
-          Math.min(EventBatchCodec.MAX_EVENT_COUNT, (Batch.NUMBER_STEP - 1) * smallBatchEvents);
-      batchEventLimit = Math.min(maxEventCount, batchEventLimit + eventCount);
+      batchEventLimit = Math.min(EventBatchCodec.MAX_EVENT_COUNT, batchEventLimit + eventCount);
     }
   }
 

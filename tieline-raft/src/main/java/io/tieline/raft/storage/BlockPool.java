@@ -6,8 +6,6 @@ import io.tieline.runtime.disk.AlignedBuffer;
 import io.tieline.runtime.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /** The bytes of one commit: an aligned range of each {@link LogBlock} that it spans, mostly one. */
 final class CommitBuffer {
@@ -30,7 +29,6 @@ final class CommitBuffer {
   void setInt(int offset, int value) {
     ranges.getFirst().putInt(offset, value);
   }
-
 
   void writeTo(FileOperations files, String fileName, long position) {
     for (ByteBuffer range : ranges) {

@@ -1,6 +1,4 @@
 package io.tieline.raft.storage;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
@@ -8,9 +6,11 @@ import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.Disk.JobQueue;
 import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /**
  * Group commit. Records collect in one batch while the other batch is on its way to the disk, and
@@ -105,8 +105,8 @@ final class LogWriter {
   }
 
   /**
-   * Adds a record's {@code header}, and returns the block at whose position {@link #putPayload} puts the
-   * {@code payloadBytes} that follow it.
+   * Adds a record's {@code header}, and returns the block at whose position {@link #putPayload}
+   * puts the {@code payloadBytes} that follow it.
    */
   LogBlock startRecord(WireWriter header, int payloadBytes) {
     int length = getOpenLength();

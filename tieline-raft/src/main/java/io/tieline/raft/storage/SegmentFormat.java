@@ -1,7 +1,7 @@
 package io.tieline.raft.storage;
-import java.util.zip.CRC32C;
 
 import io.tieline.runtime.wire.WireWriter;
+import java.util.zip.CRC32C;
 
 /**
  * The layout of a log segment: an {@link Envelope} with the segment's sequence number and random

@@ -99,7 +99,9 @@ final class SegmentReader {
     if (input.readLong() != salt || length < 0 || length > input.getRemaining()) {
       return null;
     }
-    return SegmentFormat.computeBatchChecksum(Envelope.readVersion(content), content, offset, length) == expectedChecksum
+    return SegmentFormat.computeBatchChecksum(
+                Envelope.readVersion(content), content, offset, length)
+            == expectedChecksum
         ? new WireReader(content, input.getPosition(), length)
         : null;
   }

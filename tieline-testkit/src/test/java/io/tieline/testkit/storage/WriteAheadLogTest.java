@@ -231,7 +231,9 @@ class WriteAheadLogTest {
             (byte) random.nextInt(1 << random.nextInt(1, 9)));
       }
       Map<String, byte[]> changedImage = new TreeMap<>(image);
-      changedImage.put(name, isSnapshot ? updateChecksum(content, 4, endOffset) : updateBatchChecksum(content, 48));
+      changedImage.put(
+          name,
+          isSnapshot ? updateChecksum(content, 4, endOffset) : updateBatchChecksum(content, 48));
       machine.disk.restoreImage(changedImage);
       for (RecoveredGroup group : machine.restart()) {
         long index = group.snapshot() == null ? 0 : group.snapshot().index();
