@@ -31,6 +31,8 @@ public interface Scenario {
     scenarios.put("slow-subscriber", new SlowSubscriberScenario());
     scenarios.put("startup", new StartupScenario());
     scenarios.put("backfill", new BackfillScenario());
+    scenarios.put("paging", ReadScenario.PAGING);
+    scenarios.put("queries", ReadScenario.QUERIES);
     scenarios.put("overload", new OverloadScenario());
     scenarios.put("catch-up", new CatchUpScenario());
     scenarios.put("topology", new TopologyScenario());
