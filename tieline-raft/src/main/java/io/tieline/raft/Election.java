@@ -236,7 +236,7 @@ final class Election {
 
   private void answerPreVote(
       PeerChannel peer, Header header, VoteRequest request, boolean logIsCurrent) {
-    boolean acceptable = logIsCurrent && !takesPrecedenceOver(header, request);
+    boolean acceptable = logIsCurrent && !takesPrecedenceOver(header, request) && !winsTieBreak(peer, request);
     boolean available = !group.isElected() && phase != Phase.VOTE && !hearsLeader(peer);
     group.respond(
         peer,
@@ -253,6 +253,24 @@ final class Election {
     }
   }
 
+  /**
+   * Returns whether this replica should campaign instead of the sender, which merely timed out
+   * first. It does so once per leader, so a voter that cannot win costs one pre-vote interval.
+   */
+  private boolean winsTieBreak(PeerChannel peer, VoteRequest request) {
+    return leader != null
+        && request.lastEntry().equals(group.log.getLastPosition())
+        && !isPrecededBy(peer, request)
+        && !isColderThan(getUptimeS(), request.uptimeS())
+        && group.getBarrierState() == JoinBarrier.State.JOINED
+        && !context.health.slowPeriod.isActive(context.clock.getTimeNs())
+        && canCampaign();
+  }
+
+  private static boolean isColderThan(long uptimeS, long otherUptimeS) {
+    return uptimeS < WARM_UP_S && otherUptimeS > 2 * (uptimeS + 1);
+  }
+
   /** Requires that the log of {@code request} is not behind this replica's. */
   private boolean isPrecededBy(PeerChannel peer, VoteRequest request) {
     return request.lastEntry().isAfter(group.log.getLastPosition())
@@ -266,8 +284,7 @@ final class Election {
    */
   private boolean takesPrecedenceOver(Header candidate, VoteRequest request) {
     boolean warmingUp =
-        request.uptimeS() < WARM_UP_S
-            && getUptimeS() > 2 * (request.uptimeS() + 1)
+        isColderThan(request.uptimeS(), getUptimeS())
             && request.lastEntry().equals(group.log.getLastPosition())
             && canCampaign();
     return (candidate.barrierState() != JoinBarrier.State.JOINED || warmingUp)
