@@ -158,8 +158,15 @@ final class Election {
    */
   boolean isElectionLikely() {
     return leader != null
-        && isSilentFor(leader, PREPARATION_TIMEOUT_NS)
+        && (isSilentFor(leader, PREPARATION_TIMEOUT_NS) || (group.latency.isLeaderSlow() && isPreferredSuccessor()))
         && getUptimeS() >= context.loop.varyConstant(MIN_PREPARATION_UPTIME_S, 0, 1);
+  }
+
+  /** Returns whether this replica would win an election between the followers with equal logs. */
+  boolean isPreferredSuccessor() {
+    int rank = getTieBreakRank(context.nodeName);
+    return group.getVoters().stream()
+        .noneMatch(name -> !name.equals(getLeaderName()) && getTieBreakRank(name) < rank);
   }
 
   private boolean isSilentFor(PeerChannel currentLeader, long timeoutNs) {

@@ -57,6 +57,7 @@ final class LatencyMonitor {
   private long minOffsetNs;
 
   private boolean leaderUnresponsive;
+  private boolean leaderSlow;
 
   LatencyMonitor(RaftGroup group) {
     this.group = group;
@@ -68,7 +69,13 @@ final class LatencyMonitor {
     return leaderUnresponsive;
   }
 
+  /** Returns whether the leader answers this follower several times later than the others do. */
+  boolean isLeaderSlow() {
+    return leaderSlow;
+  }
+
   void onNewTerm() {
+    leaderSlow = false;
     long nowNs = context.clock.getTimeNs();
     if (leader != null && (probe != null || nowNs - lastAppendNs > 2 * SUSPICIOUS_DELAY_NS)) {
       context.health.recordLeaderFailure(leader.getName(), nowNs);
@@ -151,6 +158,11 @@ final class LatencyMonitor {
             ? LatencyProbe.UNKNOWN
             : running.getQuorumLatencyNs(leader.getName(), MIN_REPORT_SAMPLE_COUNT);
     leaderUnresponsive = false;
+    leaderSlow =
+        running != null
+            && leader != null
+            && running.getRoundTripNs(leader.getName()) > SUSPICIOUS_DELAY_NS + leader.getAllowanceNs()
+            && running.getRoundTripNs(leader.getName()) / SLOW_FACTOR > running.getQuorumLatencyNs(leader.getName(), 0);
     if (running == null || leader == null || latencyNs == LatencyProbe.UNKNOWN) {
       return;
     }

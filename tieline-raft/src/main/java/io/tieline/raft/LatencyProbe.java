@@ -63,6 +63,12 @@ final class LatencyProbe {
     }
   }
 
+  /** Returns the upper quartile of the round trips to {@code name}. */
+  long getRoundTripNs(String name) {
+    Target target = targets.get(name);
+    return target == null ? 0 : target.roundTrips.getHighestNs(HIGH_SAMPLE_COUNT);
+  }
+
   /**
    * Returns the age of the oldest request that {@code name} has not answered; 0 if there is none.
    */
@@ -86,7 +92,7 @@ final class LatencyProbe {
                 targets.entrySet().stream()
                     .filter(entry -> !entry.getKey().equals(excludedName))
                     .mapToLong(
-                        entry -> entry.getValue().roundTrips.getHighestNs(HIGH_SAMPLE_COUNT)),
+                        entry -> getRoundTripNs(entry.getKey())),
                 getMajority() - 1));
   }
 

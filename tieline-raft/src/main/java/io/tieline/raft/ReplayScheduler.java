@@ -24,6 +24,7 @@ final class ReplayScheduler {
   private static final Comparator<RaftGroup> ORDER =
       Comparator.<RaftGroup, Boolean>comparing(group -> !group.isElected())
           .thenComparing(group -> !group.mayLeadSoon())
+          .thenComparing(group -> !group.election.isPreferredSuccessor())
           .thenComparingLong(group -> group.applier.getReplayBytes());
 
   /** Holds a checkpoint during one step. */
