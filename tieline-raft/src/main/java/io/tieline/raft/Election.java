@@ -158,7 +158,8 @@ final class Election {
    */
   boolean isElectionLikely() {
     return leader != null
-        && (isSilentFor(leader, PREPARATION_TIMEOUT_NS) || (group.latency.isLeaderSlow() && isPreferredSuccessor()))
+        && (isSilentFor(leader, PREPARATION_TIMEOUT_NS)
+            || (group.latency.isLeaderSlow() && isPreferredSuccessor()))
         && getUptimeS() >= context.loop.varyConstant(MIN_PREPARATION_UPTIME_S, 0, 1);
   }
 
@@ -243,7 +244,8 @@ final class Election {
 
   private void answerPreVote(
       PeerChannel peer, Header header, VoteRequest request, boolean logIsCurrent) {
-    boolean acceptable = logIsCurrent && !takesPrecedenceOver(header, request) && !winsTieBreak(peer, request);
+    boolean acceptable =
+        logIsCurrent && !takesPrecedenceOver(header, request) && !winsTieBreak(peer, request);
     boolean available = !group.isElected() && phase != Phase.VOTE && !hearsLeader(peer);
     group.respond(
         peer,

@@ -161,8 +161,10 @@ final class LatencyMonitor {
     leaderSlow =
         running != null
             && leader != null
-            && running.getRoundTripNs(leader.getName()) > SUSPICIOUS_DELAY_NS + leader.getAllowanceNs()
-            && running.getRoundTripNs(leader.getName()) / SLOW_FACTOR > running.getQuorumLatencyNs(leader.getName(), 0);
+            && running.getRoundTripNs(leader.getName())
+                > SUSPICIOUS_DELAY_NS + leader.getAllowanceNs()
+            && running.getRoundTripNs(leader.getName()) / SLOW_FACTOR
+                > running.getQuorumLatencyNs(leader.getName(), 0);
     if (running == null || leader == null || latencyNs == LatencyProbe.UNKNOWN) {
       return;
     }

@@ -91,8 +91,7 @@ final class LatencyProbe {
             selectLowestNs(
                 targets.entrySet().stream()
                     .filter(entry -> !entry.getKey().equals(excludedName))
-                    .mapToLong(
-                        entry -> getRoundTripNs(entry.getKey())),
+                    .mapToLong(entry -> getRoundTripNs(entry.getKey())),
                 getMajority() - 1));
   }
 

@@ -30,9 +30,10 @@ final class BinaryEncoder implements FrameEncoder {
     this.output = output;
   }
 
-  void writeStatus(int channelId, List<String> path, int pinnedCopyCount) {
+  void writeStatus(int channelId, List<String> chain, boolean reachesOwner, int pinnedCopyCount) {
     LinkFormat.writeTag(output, LinkFormat.STATUS, channelId)
-        .writeList(path, WireWriter::writeString)
+        .writeList(chain, WireWriter::writeString)
+        .writeBoolean(reachesOwner)
         .writeVarLong(pinnedCopyCount);
   }
 

@@ -171,7 +171,8 @@ final class BinarySession implements ConnectionListener {
           pinnedCopyCount += table.findState(address) == RowTable.State.PRESENT ? 1 : 0;
         }
       }
-      encoder.writeStatus(channel.id, table.getPath(), pinnedCopyCount);
+      encoder.writeStatus(
+          channel.id, table.getChain(), !table.getPath().isEmpty(), pinnedCopyCount);
     }
 
     void subscribe(SubscriptionCodec codec, long tag, WireReader frame) {

@@ -51,6 +51,7 @@ final class CopyTable extends ObservableRowTable {
   private int slotLimit;
   private boolean maintenanceDue;
   private List<String> path = List.of();
+  private List<String> chain = List.of();
   private boolean proofsChanged;
   private long nextMaintenanceNs;
 
@@ -156,9 +157,16 @@ final class CopyTable extends ObservableRowTable {
     return path;
   }
 
-  void setPath(List<String> newPath) {
-    if (!path.equals(newPath)) {
+  /** Returns this node and its upstream nodes in order, whether or not they reach the owner. */
+  List<String> getChain() {
+    return chain;
+  }
+
+  void setChain(List<String> newChain, boolean reachesOwner) {
+    List<String> newPath = reachesOwner ? newChain : List.of();
+    if (!path.equals(newPath) || !chain.equals(newChain)) {
       path = newPath;
+      chain = newChain;
       proofsChanged = true;
       channels.forEach(PublisherChannel::onStatusChanged);
       commitChanges();

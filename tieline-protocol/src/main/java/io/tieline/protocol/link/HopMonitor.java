@@ -15,6 +15,11 @@ final class HopMonitor {
   static final long SUSPECT_ABOVE_DELAY_NS = 120_000_000L;
   private static final long CONGESTED_ABOVE_DELAY_NS = 300_000_000L;
 
+  /**
+   * A healthy connection's mean exceeds its round trip by up to a heartbeat interval and a wait.
+   */
+  private static final long MAX_HEALTHY_EXCESS_NS = 90_000_000L;
+
   /** With this cap, one long pause stays below {@link #SLOW_SCORE}. */
   private static final long MAX_SAMPLE_NS = 400_000_000L;
 
@@ -126,8 +131,10 @@ final class HopMonitor {
   }
 
   /** Returns whether frames are so late that the publisher's last status may be outdated. */
-  boolean isCongested() {
-    return sampleCount > 0 && meanDelayNs > CONGESTED_ABOVE_DELAY_NS;
+  boolean isCongested(long roundTripNs) {
+    return sampleCount > 0
+        && (meanDelayNs > CONGESTED_ABOVE_DELAY_NS
+            || (isSuspected() && meanDelayNs > roundTripNs + MAX_HEALTHY_EXCESS_NS));
   }
 
   boolean isSlow(long nowNs) {

@@ -5,6 +5,7 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.Timer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,7 @@ final class RouteSelector {
   }
 
   private @Nullable Upstream getUpstream() {
-    return owner != null ? owner : active;
+    return owner != null ? owner : active != null && active.isActive() ? active : null;
   }
 
   void addCopy(Copy copy) {
@@ -130,7 +131,7 @@ final class RouteSelector {
   void updateUpstream() {
     if (!table.isInUse() || cache.isClosed()) {
       close();
-      table.setPath(List.of());
+      table.setChain(List.of(), false);
       return;
     }
     RowTable ownedTable = cache.ownedTables.findOwnedTable(table.partitionId);
@@ -141,7 +142,7 @@ final class RouteSelector {
       if (owner == null) {
         closeChannels();
         owner = new OwnerUpstream(cache, ownedTable, table);
-        table.setPath(List.of(cache.nodeName));
+        table.setChain(List.of(cache.nodeName), true);
       }
       return;
     }
@@ -149,16 +150,37 @@ final class RouteSelector {
     if (active == null && !routes.isEmpty()) {
       activateChannel(cache.openChannel(selectFirstNode(), table));
     }
-    List<String> path = new ArrayList<>();
+    List<String> chain = new ArrayList<>(List.of(cache.nodeName));
     if (active != null) {
       selectChannel(active);
+      breakCycle(active);
       updateProbes(active);
-      if (getRank(active) != UNUSABLE) {
-        path.add(cache.nodeName);
-        path.addAll(active.getPath());
+      if (active.isActive()) {
+        active.getChain().stream()
+            .takeWhile(name -> !name.equals(cache.nodeName))
+            .forEach(chain::add);
       }
     }
-    table.setPath(path);
+    table.setChain(chain, active != null && getRank(active) != UNUSABLE);
+  }
+
+  /**
+   * Nodes without a path can come to subscribe to each other. They would pass proofs around without
+   * end, because each conversion between clocks makes them older. The cycle's first node by name
+   * therefore keeps only a probe, until its upstream no longer depends on it.
+   */
+  private void breakCycle(SubscriberChannel current) {
+    List<String> chain = current.getChain();
+    int ownIndex = chain.indexOf(cache.nodeName);
+    if (!current.isActive()) {
+      if (ownIndex < 0 && current.isResponsive()) {
+        current.activate();
+      }
+    } else if (ownIndex >= 0
+        && Collections.min(chain.subList(0, ownIndex + 1)).equals(cache.nodeName)) {
+      current.close();
+      active = cache.openChannel(current.connection.nodeName, table);
+    }
   }
 
   private void refreshRoutes() {
@@ -231,7 +253,7 @@ final class RouteSelector {
   }
 
   private static boolean isCongested(SubscriberChannel channel) {
-    return channel.connection.hopMonitor.isCongested();
+    return channel.connection.hopMonitor.isCongested(channel.connection.dialer.getRoundTripNs());
   }
 
   private int getPenalty(SubscriberChannel channel) {

@@ -44,6 +44,7 @@ final class SubscriberChannel implements Upstream {
   private boolean active;
   private boolean statusKnown;
   private List<String> path = List.of();
+  private List<String> chain = List.of();
   private boolean pathReported;
   private int pinnedCopyCount;
   private int lastSerial;
@@ -74,6 +75,11 @@ final class SubscriberChannel implements Upstream {
   /** Returns the nodes from the publisher to the owner; empty if either is unreachable. */
   List<String> getPath() {
     return isResponsive() ? path : List.of();
+  }
+
+  /** Returns the publisher's {@link CopyTable#getChain}; empty if it is unreachable. */
+  List<String> getChain() {
+    return isResponsive() ? chain : List.of();
   }
 
   /** Returns whether the channel has had a path, and has none now. */
@@ -191,10 +197,11 @@ final class SubscriberChannel implements Upstream {
     }
   }
 
-  void onStatus(List<String> newPath, int newPinnedCopyCount) {
+  void onStatus(List<String> newChain, boolean reachesOwner, int newPinnedCopyCount) {
     statusKnown = true;
-    path = newPath;
-    pathReported |= !newPath.isEmpty();
+    chain = newChain;
+    path = reachesOwner ? newChain : List.of();
+    pathReported |= reachesOwner;
     pinnedCopyCount = newPinnedCopyCount;
     table.routeSelector.scheduleUpdate();
   }

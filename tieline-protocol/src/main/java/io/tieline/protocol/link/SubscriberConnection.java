@@ -243,10 +243,11 @@ final class SubscriberConnection implements Dialer.Listener {
   }
 
   private static void readStatus(WireReader frame, @Nullable SubscriberChannel channel) {
-    List<String> path = frame.readList(WireReader::readString);
+    List<String> chain = frame.readList(WireReader::readString);
+    boolean reachesOwner = frame.readBoolean();
     int pinnedCopyCount = frame.readVarInt();
     if (channel != null) {
-      channel.onStatus(path, pinnedCopyCount);
+      channel.onStatus(chain, reachesOwner, pinnedCopyCount);
     }
   }
 

@@ -5,10 +5,17 @@ import static io.tieline.testkit.catalog.GridFixture.MS;
 import static io.tieline.testkit.catalog.GridFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.catalog.placement.PlacementLimits;
+import io.tieline.protocol.ingest.EventBuffer;
+import io.tieline.protocol.link.Freshness;
+import io.tieline.protocol.link.ViewSubscription;
 import io.tieline.raft.GroupStatus;
+import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** The numbers of leaders and of active nodes follow the load. Durations are virtual. */
@@ -78,6 +85,34 @@ final class ReplicaSetTest {
     grid.world.runFor(10 * SECOND);
 
     assertThat(spare.getLoop().getSentFrameCount() - frameCount).isLessThan(130);
+  }
+
+  @Test
+  void agesStayExactWhileReplicasWithoutAQuorumReadFromEachOther() {
+    GridFixture grid = startWithOneLeader(1, 5);
+    List<SimulatedNode> nodes = grid.cluster.listNodes();
+    SimulatedLoop loop = nodes.getFirst().getLoop();
+    ActorAddress meter = new ActorAddress("meter", grid.listMeters(HOME).getFirst());
+    EventBuffer events = new EventBuffer(3);
+    events.addEvent(meter.id(), 0, 1, loop.getWallClockMs(), new long[] {100, 1, 230_000}, 0);
+    nodes
+        .getFirst()
+        .getNode()
+        .getIngestRouter()
+        .openStream(GridFixture.METER_TYPE, "gateway", false, (token, result) -> {})
+        .offer(events, 0);
+    ViewSubscription subscription =
+        nodes.getFirst().getNode().getLinkService().subscribe(meter, updated -> {});
+    nodes.get(1).getNode().getLinkService().subscribe(meter, updated -> {});
+    grid.world.runFor(2 * SECOND);
+
+    nodes.subList(2, 5).forEach(SimulatedNode::kill);
+    grid.world.runFor(8 * SECOND);
+
+    Freshness freshness =
+        Objects.requireNonNull(subscription.getSnapshot())
+            .getFreshness(loop.getNowNs(), loop.getWallClockMs());
+    assertThat(freshness.feedAgeMs()).isBetween(8_000L, 10_100L);
   }
 
   private static GridFixture startWithOneLeader(int siteCount, int nodesPerSite) {
