@@ -31,6 +31,9 @@ final class ActorTracker {
   final ActorAddress address;
   final Set<Observer> observers = new LinkedHashSet<>();
 
+  /** A copy of {@link #observers} for notifications; null after a change. */
+  @Nullable List<Observer> observerList;
+
   /** The number of observers that read snapshots. */
   int readerCount;
 
@@ -114,7 +117,7 @@ final class ActorTracker {
     boolean updated = false;
     if (readerCount > 0 && canPublish(source)) {
       publishedHistoryId = source.historyId;
-      TimedProof proof = source.table.snapshots.createTimedProof(group.proof);
+      TimedProof proof = source.table.snapshots.getTimedProof(group.proof);
       ViewSnapshot earlier = getSnapshot();
       updated =
           earlier == null
@@ -157,7 +160,10 @@ final class ActorTracker {
 
   void notifyReaders() {
     if (readerCount > 0) {
-      List.copyOf(observers).forEach(Observer::onSnapshotChanged);
+      if (observerList == null) {
+        observerList = List.copyOf(observers);
+      }
+      observerList.forEach(Observer::onSnapshotChanged);
     }
   }
 

@@ -80,6 +80,7 @@ final class ActorTrackers {
   ActorTracker addObserver(ActorAddress address, ActorTracker.Observer observer) {
     ActorTracker tracker = trackers.computeIfAbsent(address, key -> new ActorTracker(this, key));
     tracker.observers.add(observer);
+    tracker.observerList = null;
     if (tracker.needsLocation()) {
       requestLocation(tracker);
     }
@@ -87,6 +88,7 @@ final class ActorTrackers {
   }
 
   void removeObserver(ActorTracker tracker, ActorTracker.Observer observer) {
+    tracker.observerList = null;
     if (tracker.observers.remove(observer) && tracker.observers.isEmpty()) {
       trackers.remove(tracker.address);
       unreachableTrackers.waiting.remove(tracker);

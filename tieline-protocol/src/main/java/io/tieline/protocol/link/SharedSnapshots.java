@@ -4,24 +4,27 @@ import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.ViewSnapshot.TimedProof;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares one table's rows and proofs with other threads: first the changed rows, then one proof per
  * group, so that a renewal costs nothing per subscription.
  */
 final class SharedSnapshots {
-  private final Map<Integer, ActorTracker> trackersBySlot = new LinkedHashMap<>();
-  private final BitSet trackedSlots = new BitSet();
 
   private final LinkCache cache;
   private final ProofGroups groups;
   private final List<ActorTracker> changedTrackers = new ArrayList<>();
+  private @Nullable ActorTracker[] trackersBySlot = {};
+  private int trackerCount;
+
+  /** Shared by the consecutive rows of one publication that have the same proof. */
+  private @Nullable TimedProof lastTimedProof;
 
   SharedSnapshots(LinkCache cache, ProofGroups groups) {
     this.cache = cache;
@@ -29,17 +32,20 @@ final class SharedSnapshots {
   }
 
   void addTracker(int slot, ActorTracker tracker) {
-    trackersBySlot.put(slot, tracker);
-    trackedSlots.set(slot);
+    if (slot >= trackersBySlot.length) {
+      trackersBySlot = Arrays.copyOf(trackersBySlot, slot + slot / 4 + 1);
+    }
+    trackersBySlot[slot] = tracker;
+    trackerCount++;
   }
 
   void removeTracker(int slot) {
-    trackersBySlot.remove(slot);
-    trackedSlots.clear(slot);
+    trackersBySlot[slot] = null;
+    trackerCount--;
   }
 
   void markSlotChanged(int slot) {
-    ActorTracker tracker = trackedSlots.get(slot) ? trackersBySlot.get(slot) : null;
+    ActorTracker tracker = slot < trackersBySlot.length ? trackersBySlot[slot] : null;
     if (tracker != null) {
       markChanged(tracker);
     }
@@ -52,7 +58,16 @@ final class SharedSnapshots {
     }
   }
 
-  TimedProof createTimedProof(Proof proof) {
+  TimedProof getTimedProof(Proof proof) {
+    if (lastTimedProof == null
+        || lastTimedProof.observedNs() != cache.loop.getNowNs()
+        || !lastTimedProof.proof().equals(proof)) {
+      lastTimedProof = createTimedProof(proof);
+    }
+    return lastTimedProof;
+  }
+
+  private TimedProof createTimedProof(Proof proof) {
     ClusterMap map = cache.directory.getMap();
     long staleAfterMs =
         map == null ? ClusterSettings.DEFAULT_STALE_AFTER_MS : map.getSettings().staleAfterMs();
@@ -66,10 +81,11 @@ final class SharedSnapshots {
   }
 
   void publishChanges(boolean proofsChanged) {
-    if (changedTrackers.isEmpty() && (!proofsChanged || trackersBySlot.isEmpty())) {
+    if (changedTrackers.isEmpty() && (!proofsChanged || trackerCount == 0)) {
       return;
     }
-    Set<ActorTracker> updatedTrackers = new LinkedHashSet<>();
+
+    List<ActorTracker> updatedTrackers = new ArrayList<>(changedTrackers.size());
     for (ActorTracker tracker : changedTrackers) {
       tracker.changed = false;
       if (tracker.refreshSnapshot()) {
@@ -83,7 +99,7 @@ final class SharedSnapshots {
     updatedTrackers.forEach(ActorTracker::notifyReaders);
   }
 
-  private void publishProofs(Set<ActorTracker> updatedTrackers) {
+  private void publishProofs(List<ActorTracker> updatedTrackers) {
     Set<ProofGroup> recoveredGroups = new LinkedHashSet<>();
     for (int number = 0; number < groups.getNumberLimit(); number++) {
       ProofGroup group = groups.findGroup(number);
@@ -97,8 +113,12 @@ final class SharedSnapshots {
       }
     }
     if (!recoveredGroups.isEmpty()) {
-      for (ActorTracker tracker : trackersBySlot.values()) {
-        if (tracker.copy != null && recoveredGroups.contains(tracker.copy.getGroup())) {
+      Set<ActorTracker> listedTrackers = new HashSet<>(updatedTrackers);
+      for (ActorTracker tracker : trackersBySlot) {
+        if (tracker != null
+            && !listedTrackers.contains(tracker)
+            && tracker.copy != null
+            && recoveredGroups.contains(tracker.copy.getGroup())) {
           updatedTrackers.add(tracker);
         }
       }

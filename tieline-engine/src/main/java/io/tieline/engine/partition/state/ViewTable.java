@@ -63,9 +63,9 @@ public final class ViewTable {
   final PublishedColumns columns = new PublishedColumns(this);
 
   /** The definitions as in the last snapshot; empty if one has changed since. */
-byte[] encodedDefinitions = {};
+  byte[] encodedDefinitions = {};
 
-private final ActorTypes types;
+  private final ActorTypes types;
   private final RowLoader loader = new RowLoader();
   final int extremeCapacity;
   private final List<ViewNode> nodes = new ArrayList<>();
@@ -372,7 +372,7 @@ private final ActorTypes types;
   }
 
   private void readParameters(int view, WireReader input) {
-encodedDefinitions = new byte[0];
+    encodedDefinitions = new byte[0];
     int parameterCount = input.readIndex(MAX_PARAMETER_COUNT + 1);
     while (parameters.length < parameterCount) {
       long[] column = new long[topologyVersions.length];

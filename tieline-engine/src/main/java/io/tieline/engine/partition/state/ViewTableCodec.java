@@ -16,9 +16,9 @@ record ViewTableCodec(ViewTable views, PartialTable partials, ActorTypes types) 
     output.writeVarLong(count).writeVarLong(views.stride).writeVarLong(views.extremeCapacity);
 
     if (views.encodedDefinitions.length == 0) {
-views.encodedDefinitions = encodeDefinitions();
-}
-output.writeRaw(views.encodedDefinitions, 0, views.encodedDefinitions.length);
+      views.encodedDefinitions = encodeDefinitions();
+    }
+    output.writeRaw(views.encodedDefinitions, 0, views.encodedDefinitions.length);
     RowCodec.writeRows(output, views.working, count, views.stride);
     RowCodec.writeRows(output, views.silenceDeadlinesMs, count, 1);
     RowCodec.writeRows(output, views.topologyVersions, count, 1);
@@ -28,15 +28,21 @@ output.writeRaw(views.encodedDefinitions, 0, views.encodedDefinitions.length);
   }
 
   private byte[] encodeDefinitions() {
-WireWriter output = new WireWriter();
-for (int view = 0; view < views.getCount(); view++) {
-ViewNode node = views.getNode(view);
-ViewTable.writeDefinition(output, node.typeIndex(), node.address().id(), node.remotePartitionId(), views.listParameters(view), node.inputs());
-}
-return output.toByteArray();
-}
+    WireWriter output = new WireWriter();
+    for (int view = 0; view < views.getCount(); view++) {
+      ViewNode node = views.getNode(view);
+      ViewTable.writeDefinition(
+          output,
+          node.typeIndex(),
+          node.address().id(),
+          node.remotePartitionId(),
+          views.listParameters(view),
+          node.inputs());
+    }
+    return output.toByteArray();
+  }
 
-/** Fills an empty table. The caller restores the lists of sources. */
+  /** Fills an empty table. The caller restores the lists of sources. */
   void restoreSnapshot(WireReader input, int formatVersion) {
     SnapshotRows stored = SnapshotRows.read(input, formatVersion, "view", VERSION_1_FIRST_FIELD);
     int count = stored.count();
