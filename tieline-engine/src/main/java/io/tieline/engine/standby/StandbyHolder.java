@@ -224,9 +224,10 @@ final class StandbyHolder {
     if (copy == null) {
       completeNs = loop.getNowNs();
     }
+    long successorCount =
+        reports.stream().filter(report -> !createReport().hasNewerCopyThan(report)).count();
     return copy == null
-            || reports.isEmpty()
-            || reports.stream().anyMatch(createReport()::hasNewerCopyThan)
+            || successorCount < Math.clamp(reports.size(), 1, StandbyLayout.HOLDER_COUNT)
         ? CompletableFuture.completedFuture(true)
         : replaceCopy(null, loop.getNowNs());
   }

@@ -33,6 +33,9 @@ public final class StandbyService {
    */
   public static final String PROBE_METHOD = "standby.probe-site";
 
+  /** Outlasts a change of owner. */
+  private static final long RETRY_TIMEOUT_NS = 1_000_000_000;
+
   private final Disk disk;
   private final NodeDirectory directory;
   private final AdminClient admin;
@@ -51,7 +54,7 @@ public final class StandbyService {
       ReplicationHost replication) {
     this.disk = disk;
     this.directory = directory;
-    admin = new AdminClient(loop, new ControlClient(loop), 0);
+    admin = new AdminClient(loop, new ControlClient(loop), RETRY_TIMEOUT_NS);
     store = new CheckpointStore(loop, disk, server, partitions, replication);
     new SeedService(disk, directory, admin, server, store, partitions, replication);
     for (String name : disk.getBlockingOperations().listFiles()) {

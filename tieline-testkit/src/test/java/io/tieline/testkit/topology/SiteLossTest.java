@@ -9,6 +9,7 @@ import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.ClusterRestorer;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
@@ -35,8 +36,9 @@ final class SiteLossTest {
   private final SimulatedCluster cluster = fixture.cluster;
 
   @Test
-  void theStandbyStaysWithinItsLagWhileAHolderIsDown() {
+  void theStandbyStaysWithinItsLagWhileAHolderOrAnOwnerIsDown() {
     cluster.getNode("b-2").losePower();
+    cluster.getNode("c-1").kill();
     for (int second = 0; second < 20; second += 4) {
       fixture.world.runFor(2_000 * MS);
       assertThat(fixture.getStatus().sites())
@@ -137,6 +139,14 @@ final class SiteLossTest {
       assertThat(staleMs).isLessThan(2_000);
     }
     topology.checkConvergence();
+    ClusterMap map = fixture.getMap();
+    assertThat(
+            cluster.waitForResult(
+                StandbyReport.collectReports(
+                    cluster.createAdminClient("c"), map.listNodes(), map.getSites().getFirst())))
+        .filteredOn(report -> report.copy() != null)
+        .extracting(report -> report.node().name())
+        .containsExactly("b-2", "b-3");
     assertThat(fixture.getStatus().healthy()).isTrue();
   }
 

@@ -13,6 +13,8 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,13 +53,13 @@ final class SiteSeeder {
         site.withEpoch(epoch).withNodes(nodes, List.of()).withReservedPartitions(List.of());
     List<PartitionInfo> groups = site.listGroups();
     for (int index = 0; index < groups.size(); index++) {
-      List<String> replicas = sets.get(index % sets.size());
-      // The first node of a set usually leads the host's own groups.
-      placed =
-          placed.withGroup(
-              new PartitionInfo(
-                  groups.get(index).id(),
-                  placed.isHosted() ? List.copyOf(replicas.reversed()) : replicas));
+      List<String> replicas = new ArrayList<>(sets.get(index % sets.size()));
+      // Starting an owner blocks a loop, so the nodes share that. The first of a set leads the
+      // host's own groups.
+      int skippedCount = placed.isHosted() && replicas.size() > 1 ? 1 : 0;
+      Collections.rotate(
+          replicas, -(skippedCount + index / sets.size() % (replicas.size() - skippedCount)));
+      placed = placed.withGroup(new PartitionInfo(groups.get(index).id(), List.copyOf(replicas)));
     }
     return placed;
   }
