@@ -19,17 +19,13 @@ final class RingControl {
   private static final int CLOCK_OFFSET_UNIT_SHIFT = 10;
 
   /**
-   * An event is delayed if its clock offset differs from the recent one by more than this many
-   * steps. That holds throughout a backlog or a file, which may come in any order, and twice, and
-   * so keeps exact steps. It does not hold for a constant latency or a wrong clock.
+   * A longer step than this many usual ones is an outage. It moves the ring to the pages unchanged,
+   * since the writer may resend the events before it much later.
    */
-  private static final int MAX_DELAY_FACTOR = 6;
+  private static final int MAX_RING_STEP_FACTOR = 4;
 
-  /**
-   * The same limit for a fast source, which has an inexact run only in a large fleet. Exact steps
-   * would turn a short overload by that fleet into a lasting one.
-   */
-  static final int MAX_FAST_DELAY_MS = 60_000;
+  /** In the offset's units; it covers the rounding of the offsets and of the step. */
+  private static final int DELAY_MARGIN = 2;
 
   private RingControl() {}
 
@@ -49,9 +45,14 @@ final class RingControl {
     return (char) (control >>> MAX_RUN_STEP_SHIFT);
   }
 
-  /** Returns the usual step of an inexact run; for a fast source, the result can be lower. */
-  static int estimateUsualStep(long control) {
-    return getMinRunStep(control) * 4 / 3;
+  /**
+   * A fast source has an inexact run only in a large fleet, and gets the highest limit: exact steps
+   * would turn a short overload by that fleet into a lasting one.
+   */
+  static int computeMaxRingStep(int usualStepMs) {
+    return usualStepMs < History.FAST_STEP_LIMIT_MS
+        ? StepRings.MAX_STEP
+        : Math.min(MAX_RING_STEP_FACTOR * usualStepMs, StepRings.MAX_STEP);
   }
 
   static int getMaxRingStep(long control) {
@@ -81,12 +82,14 @@ final class RingControl {
     return (int) (leadMs >> CLOCK_OFFSET_UNIT_SHIFT) & CLOCK_OFFSET_MASK;
   }
 
-  /** Returns a negative value if an event is delayed. It has no branch. */
-  static int computeDelayMargin(long leadMs, int recentOffset, int stepMs) {
-    int fastMask = (stepMs - History.FAST_STEP_LIMIT_MS) >> (Integer.SIZE - 1);
-    int toleranceMs = (fastMask & MAX_FAST_DELAY_MS) | (~fastMask & (MAX_DELAY_FACTOR * stepMs));
-    int tolerance = toleranceMs >> CLOCK_OFFSET_UNIT_SHIFT;
-    return 2 * tolerance
-        - ((computeClockOffset(leadMs) - recentOffset + tolerance) & CLOCK_OFFSET_MASK);
+  /**
+   * Returns whether an event's clock offset differs from the recent one by more than the ring's
+   * longest step. That holds throughout a backlog or a file, which may come in any order, and twice,
+   * and so keeps exact steps. It does not hold for a constant latency or a wrong clock.
+   */
+  static boolean isDelayed(long leadMs, int recentOffset, int maxRingStepMs) {
+    int tolerance = (maxRingStepMs >> CLOCK_OFFSET_UNIT_SHIFT) + DELAY_MARGIN;
+    return ((computeClockOffset(leadMs) - recentOffset + tolerance) & CLOCK_OFFSET_MASK)
+        > 2 * tolerance;
   }
 }

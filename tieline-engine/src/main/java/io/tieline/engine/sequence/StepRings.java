@@ -94,13 +94,12 @@ final class StepRings {
     }
   }
 
-  /** Reads from each cache line of the rings of {@code handles}, which may be invalid. */
+  /** Reads from the rings of {@code handles}, which may be invalid. */
   long sampleRings(long[] handles, int count) {
     long sum = 0;
     for (int index = 0; index < count && words.length > 0; index++) {
       if (handles[index] >= 0 && handles[index] < getCapacity()) {
-        int offset = getOffset((int) handles[index]);
-        sum += words[offset] + words[offset + WORD_COUNT - 1];
+        sum += words[getOffset((int) handles[index])];
       }
     }
     return sum;

@@ -16,11 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class TailEditor {
   private static final int OLDEST_INDEX = StepRings.STEP_COUNT - 1;
 
-  /**
-   * A run that can take a doubled step is judged again once in 2^20 ms, at a time that varies by
-   * handle.
-   */
-  private static final int REVIEW_INTERVAL_SHIFT = 20;
+  /** An inexact run is judged again at this interval, at a time that varies by handle. */
+  private static final int REVIEW_INTERVAL_MS = 1 << 22;
 
   private static final int REVIEW_PHASE_MULTIPLIER = 0x9E3779B9;
 
@@ -28,9 +25,7 @@ final class TailEditor {
   private final StepRings rings;
   private final PageList pages;
   private long wallClockMs;
-
-  /** Negative if every event of the batch counts as delayed; otherwise 0. */
-  private int batchDelayMargin;
+  private boolean allDelayed;
 
   TailEditor(SummaryTable summaries, StepRings rings, PageList pages) {
     this.summaries = summaries;
@@ -41,7 +36,7 @@ final class TailEditor {
   /** With {@code batchDelayed}, every event counts as delayed, and so keeps its steps exact. */
   void startBatch(long batchWallClockMs, boolean batchDelayed) {
     wallClockMs = batchWallClockMs;
-    batchDelayMargin = batchDelayed ? -1 : 0;
+    allDelayed = batchDelayed;
   }
 
   boolean isNextEvent(
@@ -62,30 +57,27 @@ final class TailEditor {
         && RingControl.acceptsStep(control, rings.getStep(handle, OLDEST_INDEX));
   }
 
-  /**
-   * Each condition is the sign of a margin. A branch for each would first be taken when a fleet's
-   * rate or delay changes, and would deoptimize the caller's loop at the peak of the load.
-   */
   private boolean canEnterRing(int handle, long control, long headMs, long timestampMs) {
     long stepMs = timestampMs - headMs;
-    int minStepMs = RingControl.getMinRunStep(control);
-    int maxStepMs = RingControl.getMaxRunStep(control);
-    int phaseMs = handle * REVIEW_PHASE_MULTIPLIER;
-    long stepMargin = (stepMs - 1) | (RingControl.getMaxRingStep(control) - stepMs);
-    long domainMargin = History.MIN_TIME_SEQUENCE - 1 - (timestampMs ^ headMs);
-    long delayMargin =
-        (minStepMs - maxStepMs)
-            & computeDelayMargin(control, timestampMs, RingControl.estimateUsualStep(control));
-    long reviewMargin =
-        (2L * minStepMs - maxStepMs - 1)
-            & -(((timestampMs + phaseMs) ^ (headMs + phaseMs)) >>> REVIEW_INTERVAL_SHIFT);
-    return (stepMargin | domainMargin | delayMargin | reviewMargin) >= 0;
+    int maxStepMs = RingControl.getMaxRingStep(control);
+    int sinceReviewMs = ((int) timestampMs + handle * REVIEW_PHASE_MULTIPLIER) & (REVIEW_INTERVAL_MS - 1);
+    return stepMs > 0
+        && stepMs <= maxStepMs
+        && (timestampMs ^ headMs) < History.MIN_TIME_SEQUENCE
+        && ((stepMs <= sinceReviewMs && !isDelayed(control, timestampMs, maxStepMs))
+            || RingControl.hasExactRun(control));
   }
 
-  private int computeDelayMargin(long control, long timestampMs, int stepMs) {
-    return batchDelayMargin
-        | RingControl.computeDelayMargin(
-            timestampMs - wallClockMs, RingControl.getClockOffset(control), stepMs);
+  private boolean isDelayed(long control, long timestampMs, int maxRingStepMs) {
+    return allDelayed
+        || RingControl.isDelayed(
+            timestampMs - wallClockMs, RingControl.getClockOffset(control), maxRingStepMs);
+  }
+
+  /** The usual step of a sample may be unknown, so {@code stepMs} serves instead. */
+  private boolean isDelayedInSample(long control, long timestampMs, int stepMs) {
+    return RingControl.isSample(control)
+        && isDelayed(control, timestampMs, RingControl.computeMaxRingStep(stepMs));
   }
 
   void recordNextEvent(long[] row, int offset, int handle, long timestampMs) {
@@ -94,7 +86,7 @@ final class TailEditor {
       row[offset + CONTROL] = control + 1;
     } else {
       int stepMs = (int) (timestampMs - row[offset + HEAD_TIMESTAMP_MS]);
-      if (RingControl.isSample(control) && computeDelayMargin(control, timestampMs, stepMs) < 0) {
+      if (isDelayedInSample(control, timestampMs, stepMs)) {
         row[offset + CONTROL] = control | RingControl.DELAYED_SAMPLE;
       }
       rings.pushStep(handle, stepMs);
@@ -199,12 +191,8 @@ final class TailEditor {
         return SequenceOutcome.DUPLICATE;
       }
       if (distanceMs < stepMs) {
-        int usualStepMs =
-            RingControl.isSample(control)
-                ? History.FAST_STEP_LIMIT_MS
-                : summaries.getUsualStepMs(handle);
         if (headMs - wallClockMs > EventOrder.MAX_HEAD_LEAD_MS
-            || computeDelayMargin(control, timestampMs, usualStepMs) < 0
+            || isDelayed(control, timestampMs, RingControl.getMaxRingStep(control)) || isDelayedInSample(control, timestampMs, stepMs)
             || !releaseOldestStep(handle, control, headMs)) {
           return null;
         }

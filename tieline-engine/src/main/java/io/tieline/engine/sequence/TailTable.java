@@ -37,12 +37,6 @@ final class TailTable {
   private static final int MIN_SAMPLE_COUNT = 9;
 
   /**
-   * A longer step than this many usual ones is an outage, unless the source is fast. It moves the
-   * ring to the pages unchanged, since the writer may resend the events before it much later.
-   */
-  private static final int MAX_RING_STEP_FACTOR = 4;
-
-  /**
    * Fast sources keep exact steps, because their rings would not outlast a retry. With more of them
    * in a partition, those steps would exhaust its budget and dominate each checkpoint.
    */
@@ -156,7 +150,7 @@ final class TailTable {
 
   /** Returns the row's control value. */
   private long storeTimestampTail(int handle, History history, StepList tail, long timestampMs) {
-    int stepCount = tail.copyLastSteps(getMaxRingStep(history), ringSteps);
+    int stepCount = tail.copyLastSteps(RingControl.computeMaxRingStep(history.usualStepMs), ringSteps);
     if (stepCount < MIN_SAMPLE_COUNT) {
       if (stepCount == 0 && tail.getCount() == 1) {
         UsualStepEstimator.recordSlowerSteps(history, wallClockMs);
@@ -206,7 +200,7 @@ final class TailTable {
   private boolean keepsFastStepsExact(History history) {
     return history.usualStepMs < MIN_LOSSY_STEP_MS
         || summaries.getFastSourceCount() <= MAX_EXACT_FAST_SOURCE_COUNT
-        || wallClockMs - history.getHeadTimestampMs() > RingControl.MAX_FAST_DELAY_MS;
+        || wallClockMs - history.getHeadTimestampMs() > MAX_STEP;
   }
 
   /**
@@ -229,13 +223,7 @@ final class TailTable {
 
   private static long createControl(History history, long minRunStep, long maxRunStep) {
     return RingControl.createControl(
-        minRunStep, maxRunStep, getMaxRingStep(history), history.clockOffset);
-  }
-
-  private static int getMaxRingStep(History history) {
-    return history.usualStepMs < History.FAST_STEP_LIMIT_MS
-        ? MAX_STEP
-        : Math.min(MAX_RING_STEP_FACTOR * history.usualStepMs, MAX_STEP);
+        minRunStep, maxRunStep, RingControl.computeMaxRingStep(history.usualStepMs), history.clockOffset);
   }
 
   /**
@@ -272,8 +260,7 @@ final class TailTable {
   }
 
   private boolean isDelayed(long timestampMs, int recentOffset, int stepMs) {
-    return allDelayed
-        || RingControl.computeDelayMargin(timestampMs - wallClockMs, recentOffset, stepMs) < 0;
+    return allDelayed || RingControl.isDelayed(timestampMs - wallClockMs, recentOffset, RingControl.computeMaxRingStep(stepMs));
   }
 
   /** Counts the steps that differ from their neighbour, by at most {@code maxChangeMs}. */
