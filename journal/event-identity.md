@@ -85,6 +85,9 @@ Over six simulated hours with jitter, the snapshot was 112, 165, 176, 177, 177 a
   the one exact timestamp that would have shown the reset. Such ranges no longer merge upward. Refusing those late events was rejected: a
   backlog from a topic without keys looks the same. A hash of the first event's values would cover a stopped clock, but would turn a resend with
   corrected values, which is a duplicate, into a conflict.
+- The conflict belonged to the source, and only to its active history. One reading without a sequence erased it, and resends of rejected readings became
+  duplicates (seed 70007375). So did a new generation, a second reset, or passing the head on a clock that counts from boot. Each history now keeps
+  bounds on all its conflicts, inside which only an exactly known timestamp is a duplicate.
 
 ## A backlog that fits in one sample
 

@@ -24,9 +24,11 @@ final class History {
   private static final int HAS_USUAL_STEP = 2;
   private static final int HAS_SLOWER_STEPS = 4;
   private static final int TIMESTAMP_SEQUENCES = 8;
-  private static final int FLAG_BITS = 4;
+  private static final int HAS_CONFLICTS = 16;
+  private static final int FLAG_BITS = 5;
 
   final TimestampBounds bounds = new TimestampBounds();
+  final ConflictRecord conflicts = new ConflictRecord();
   long generation;
   boolean timeDomain;
   int pageCount;
@@ -77,6 +79,7 @@ final class History {
     delayedSample = false;
     slowerSinceMs = 0;
     deactivatedMs = 0;
+    conflicts.clear();
     bounds.reset(sequence, sequence, timestampMs, timestampMs);
   }
 
@@ -120,11 +123,15 @@ final class History {
   void encode(boolean active, WireWriter output) {
     output.writeVarLong(
         pageCount << FLAG_BITS
+            | (conflicts.isEmpty() ? 0 : HAS_CONFLICTS)
             | (timeDomain ? TIME_DOMAIN : 0)
             | (usualStepMs != 0 && !active ? HAS_USUAL_STEP : 0)
             | (timestampSequences ? TIMESTAMP_SEQUENCES : 0)
             | (slowerSinceMs != 0 ? HAS_SLOWER_STEPS : 0));
     bounds.encode(output);
+    if (!conflicts.isEmpty()) {
+      conflicts.encode(output);
+    }
     if (usualStepMs != 0 && !active) {
       output.writeVarLong(usualStepMs);
     }
@@ -148,6 +155,10 @@ final class History {
     clockOffset = 0;
     delayedSample = false;
     bounds.decode(input);
+    conflicts.clear();
+    if ((flags & HAS_CONFLICTS) != 0) {
+      conflicts.decode(input);
+    }
     usualStepMs = (flags & HAS_USUAL_STEP) != 0 ? input.readVarInt() : 0;
     slowerSinceMs = (flags & HAS_SLOWER_STEPS) != 0 ? input.readVarLong() : 0;
     if (!active) {

@@ -85,17 +85,19 @@ final class HistoryEditor {
     }
     int index = source.findHistory(generation, sequence);
     if (index >= 0 && sequence <= source.getHistory(index).getHeadSequence()) {
-      boolean activeCounter = index == source.getActiveIndex() && sequence != timestampMs;
+      History history = source.getHistory(index);
+      boolean numbered = sequence != timestampMs;
       SequenceOutcome outcome =
           recordBelowHead(
               index,
               sequence,
               timestampMs,
-              activeCounter && source.followsConflict(sequence, timestampMs));
-      if (activeCounter && outcome == SequenceOutcome.CONFLICT) {
-        source.storeConflict(sequence, timestampMs);
-      } else if (activeCounter && outcome == SequenceOutcome.LATE) {
-        source.recordLateEvent(sequence, timestampMs);
+              numbered && history.conflicts.continuesRestart(history, sequence, timestampMs));
+      if (numbered && outcome == SequenceOutcome.CONFLICT) {
+        history.conflicts.addConflict(history, sequence, timestampMs);
+        source.storeHeader();
+      } else if (numbered && outcome == SequenceOutcome.LATE) {
+        history.conflicts.addLateEvent(sequence, timestampMs);
       }
       return outcome;
     }
@@ -129,8 +131,12 @@ final class HistoryEditor {
     Membership membership = steps.findSequence(sequence);
     if (membership == Membership.SAVED) {
       Range range = history.bounds.getRange(history.bounds.findRange(sequence));
+      boolean mayBeUnsaved =
+          followsConflict
+              || (sequence != timestampMs
+                  && history.conflicts.mayIncludeEvent(sequence, timestampMs));
       if (range.admitsEvent(sequence, timestampMs)
-          && (!followsConflict || range.hasExactTimestamp(sequence))) {
+          && (!mayBeUnsaved || range.hasExactTimestamp(sequence))) {
         return SequenceOutcome.DUPLICATE;
       }
       return SequenceOutcome.CONFLICT;

@@ -84,8 +84,8 @@ final class RingControl {
 
   /**
    * Returns whether an event's clock offset differs from the recent one by more than the ring's
-   * longest step. That holds throughout a backlog or a file, which may come in any order, and twice,
-   * and so keeps exact steps. It does not hold for a constant latency or a wrong clock.
+   * longest step. That holds throughout a backlog or a file, which may come in any order, and
+   * twice, and so keeps exact steps. It does not hold for a constant latency or a wrong clock.
    */
   static boolean isDelayed(long leadMs, int recentOffset, int maxRingStepMs) {
     int tolerance = (maxRingStepMs >> CLOCK_OFFSET_UNIT_SHIFT) + DELAY_MARGIN;

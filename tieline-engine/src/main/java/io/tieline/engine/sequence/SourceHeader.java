@@ -16,7 +16,6 @@ final class SourceHeader {
 
   private static final int MAX_HISTORY_COUNT = 2 * MAX_GENERATION_COUNT;
   private static final int COUNT_BITS = 4;
-  private static final long NO_CONFLICT = -1;
 
   private final SummaryTable summaries;
   private final RecordStore headers;
@@ -26,18 +25,6 @@ final class SourceHeader {
   private int handle;
   private int count;
   private int activeIndex;
-
-  /** The head sequence of the active history at its last conflict, or {@link #NO_CONFLICT}. */
-  private long conflictHeadSequence;
-
-  /** The lowest timestamp of the conflicts below that head. */
-  private long conflictTimestampMs;
-
-  /** The timestamp of that head, or a higher one of a late event that was since saved below it. */
-  private long conflictHeadTimestampMs;
-
-  /** The highest sequence of those conflicts. */
-  private long conflictSequence;
 
   /** The generations below this one were dropped. */
   long lowestGeneration;
@@ -55,7 +42,6 @@ final class SourceHeader {
     count = 0;
     activeIndex = 0;
     lowestGeneration = 0;
-    conflictHeadSequence = NO_CONFLICT;
     if (!summaries.hasFlag(handle, SummaryTable.PRESENT)) {
       return;
     }
@@ -83,18 +69,12 @@ final class SourceHeader {
       histories[index].decode(index == activeIndex, input);
     }
     lowestGeneration = input.hasRemaining() ? input.readVarLong() : 0;
-    if (input.hasRemaining()) {
-      conflictHeadSequence = input.readVarLong();
-      conflictTimestampMs = input.readVarLong();
-      conflictHeadTimestampMs = input.readVarLong();
-      conflictSequence = input.readVarLong();
-    }
   }
 
   void storeHeader() {
     History active = getActiveHistory();
     TimestampBounds.Range range = active.bounds.getLastRange();
-    boolean consistent = range.exactEnds && !hasConflict();
+    boolean consistent = range.exactEnds && active.conflicts.isEmpty();
     boolean appendable =
         activeIndex == count - 1 && active.pageCount > 0 && active.slowerSinceMs == 0;
     int attributes =
@@ -121,68 +101,10 @@ final class SourceHeader {
     for (int index = 0; index < count; index++) {
       histories[index].encode(index == activeIndex, encoded);
     }
-    if (lowestGeneration != 0 || hasConflict()) {
+    if (lowestGeneration != 0) {
       encoded.writeVarLong(lowestGeneration);
     }
-    if (hasConflict()) {
-      encoded.writeVarLong(conflictHeadSequence).writeVarLong(conflictTimestampMs);
-      encoded.writeVarLong(conflictHeadTimestampMs).writeVarLong(conflictSequence);
-    }
     headers.writeRecord(handle, encoded.getArray(), 0, encoded.getLength());
-  }
-
-  private boolean hasConflict() {
-    return conflictHeadSequence != NO_CONFLICT;
-  }
-
-  /** Stores that an event at or below the head of the active history was a conflict. */
-  void storeConflict(long sequence, long timestampMs) {
-    History active = getActiveHistory();
-    boolean contradictsNewHead =
-        conflictHeadSequence != active.getHeadSequence()
-            && timestampMs > active.getHeadTimestampMs();
-    if (contradictsNewHead || !followsConflict(sequence, timestampMs)) {
-      conflictHeadSequence = active.getHeadSequence();
-      conflictHeadTimestampMs = active.getHeadTimestampMs();
-      conflictTimestampMs = timestampMs;
-      conflictSequence = sequence;
-    }
-    conflictSequence = Math.max(conflictSequence, sequence);
-    storeHeader();
-  }
-
-  /** Call this for each late event of the active history, so that its resends stay duplicates. */
-  void recordLateEvent(long sequence, long timestampMs) {
-    if (sequence <= conflictHeadSequence) {
-      conflictHeadTimestampMs = Math.max(conflictHeadTimestampMs, timestampMs);
-    }
-  }
-
-  /**
-   * Returns whether an event at or below the head of the active history can be a successor or a
-   * resend of a conflicting one. The head must be loaded.
-   */
-  boolean followsConflict(long sequence, long timestampMs) {
-    // A timestamp of a set clock does not continue one that counts from an epoch.
-    if (sequence > conflictHeadSequence
-        || timestampMs < conflictTimestampMs
-        || History.isInTimeDomain(timestampMs) != History.isInTimeDomain(conflictTimestampMs)) {
-      return false;
-    }
-    if (timestampMs == conflictTimestampMs
-        && sequence - conflictSequence > EventOrder.MAX_REORDER_DISTANCE) {
-      // With a stopped clock, only the distance separates a resend from a successor.
-      return false;
-    }
-    History active = getActiveHistory();
-    if (conflictHeadSequence == active.getHeadSequence()) {
-      return true;
-    }
-    // A restarted counter that passes the former head extends its range over the conflicts.
-    TimestampBounds.Range range = active.bounds.getRange(active.bounds.findRange(sequence));
-    return timestampMs > conflictHeadTimestampMs
-        && range.last >= conflictHeadSequence
-        && range.exactEnds;
   }
 
   int getHandle() {
@@ -206,8 +128,10 @@ final class SourceHeader {
   }
 
   void setActiveIndex(int index) {
+    if (histories[index].generation > getActiveHistory().generation) {
+      Arrays.stream(histories, 0, count).forEach(history -> history.conflicts.endRestart());
+    }
     activeIndex = index;
-    conflictHeadSequence = NO_CONFLICT;
   }
 
   /** Returns the index of the history to which an event belongs, or -1. */

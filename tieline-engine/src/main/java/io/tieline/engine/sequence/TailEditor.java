@@ -60,7 +60,8 @@ final class TailEditor {
   private boolean canEnterRing(int handle, long control, long headMs, long timestampMs) {
     long stepMs = timestampMs - headMs;
     int maxStepMs = RingControl.getMaxRingStep(control);
-    int sinceReviewMs = ((int) timestampMs + handle * REVIEW_PHASE_MULTIPLIER) & (REVIEW_INTERVAL_MS - 1);
+    int sinceReviewMs =
+        ((int) timestampMs + handle * REVIEW_PHASE_MULTIPLIER) & (REVIEW_INTERVAL_MS - 1);
     return stepMs > 0
         && stepMs <= maxStepMs
         && (timestampMs ^ headMs) < History.MIN_TIME_SEQUENCE
@@ -192,7 +193,8 @@ final class TailEditor {
       }
       if (distanceMs < stepMs) {
         if (headMs - wallClockMs > EventOrder.MAX_HEAD_LEAD_MS
-            || isDelayed(control, timestampMs, RingControl.getMaxRingStep(control)) || isDelayedInSample(control, timestampMs, stepMs)
+            || isDelayed(control, timestampMs, RingControl.getMaxRingStep(control))
+            || isDelayedInSample(control, timestampMs, stepMs)
             || !releaseOldestStep(handle, control, headMs)) {
           return null;
         }

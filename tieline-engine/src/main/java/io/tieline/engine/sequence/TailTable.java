@@ -150,7 +150,8 @@ final class TailTable {
 
   /** Returns the row's control value. */
   private long storeTimestampTail(int handle, History history, StepList tail, long timestampMs) {
-    int stepCount = tail.copyLastSteps(RingControl.computeMaxRingStep(history.usualStepMs), ringSteps);
+    int stepCount =
+        tail.copyLastSteps(RingControl.computeMaxRingStep(history.usualStepMs), ringSteps);
     if (stepCount < MIN_SAMPLE_COUNT) {
       if (stepCount == 0 && tail.getCount() == 1) {
         UsualStepEstimator.recordSlowerSteps(history, wallClockMs);
@@ -223,7 +224,10 @@ final class TailTable {
 
   private static long createControl(History history, long minRunStep, long maxRunStep) {
     return RingControl.createControl(
-        minRunStep, maxRunStep, RingControl.computeMaxRingStep(history.usualStepMs), history.clockOffset);
+        minRunStep,
+        maxRunStep,
+        RingControl.computeMaxRingStep(history.usualStepMs),
+        history.clockOffset);
   }
 
   /**
@@ -260,7 +264,9 @@ final class TailTable {
   }
 
   private boolean isDelayed(long timestampMs, int recentOffset, int stepMs) {
-    return allDelayed || RingControl.isDelayed(timestampMs - wallClockMs, recentOffset, RingControl.computeMaxRingStep(stepMs));
+    return allDelayed
+        || RingControl.isDelayed(
+            timestampMs - wallClockMs, recentOffset, RingControl.computeMaxRingStep(stepMs));
   }
 
   /** Counts the steps that differ from their neighbour, by at most {@code maxChangeMs}. */

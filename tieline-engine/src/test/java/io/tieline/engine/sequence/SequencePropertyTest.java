@@ -156,8 +156,11 @@ class SequencePropertyTest {
     int spread = 1 << random.nextInt(1, 12);
     int anomalyInterval = 1 << random.nextInt(1, 9);
     long firstSequence = 0;
-    // By handle, the lowest timestamp of the conflicts since the last newest event.
-    Map<Integer, Long> conflictTimestampsMs = new HashMap<>();
+    // By handle and generation, the lowest timestamp of the numbered conflicts.
+    Map<List<Long>, Long> conflictTimestampsMs = new HashMap<>();
+    // The numbered events that were conflicts while their identity was saved with another
+    // timestamp.
+    Set<List<Object>> contradictions = new HashSet<>();
     for (int index = 0; index < 3000; index++) {
       sources.wallClockMs +=
           random.nextInt(500) == 0 ? random.nextLong(1L << 30) : random.nextInt(900, 1100);
@@ -190,15 +193,21 @@ class SequencePropertyTest {
         boolean mayConflict =
             savedMs != event.timestampMs
                 || (event.sequence != event.timestampMs
-                    && savedMs >= conflictTimestampsMs.getOrDefault(handle, Long.MAX_VALUE));
+                    && savedMs
+                        >= conflictTimestampsMs.getOrDefault(
+                            identity.subList(0, 2), Long.MAX_VALUE));
         assertThat(outcome)
             .as("%s", event)
             .isIn(DUPLICATE, EXPIRED, mayConflict ? CONFLICT : DUPLICATE);
       }
-      if (outcome == NEWEST) {
-        conflictTimestampsMs.remove(handle);
-      } else if (outcome == CONFLICT && event.sequence != event.timestampMs) {
-        conflictTimestampsMs.merge(handle, event.timestampMs, Math::min);
+      if (contradictions.contains(List.of(handle, event))) {
+        assertThat(outcome).as("%s", event).isNotEqualTo(DUPLICATE);
+      }
+      if (outcome == CONFLICT && event.sequence != event.timestampMs) {
+        conflictTimestampsMs.merge(identity.subList(0, 2), event.timestampMs, Math::min);
+        if (savedMs != null && savedMs != event.timestampMs) {
+          contradictions.add(List.of(handle, event));
+        }
       }
       if (outcome == NEWEST || outcome == LATE) {
         savedTimestampsMs.put(identity, event.timestampMs);

@@ -120,6 +120,38 @@ class SequenceTrackerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1",
+    "0, 4",
+    "0, 12",
+    "-1800000000000, 1",
+    "-1800000000000, 4",
+    "-1800000000000, 99"
+  })
+  void reportsResentConflictsAsConflictsAfterAnyOtherEvent(
+      long epochOffsetMs, int unnumberedIndex) {
+    assertCurrentReadings(1, 10, epochOffsetMs, NEWEST);
+    // A clock that counts from boot restarts with the counter.
+    long resetMs = epochOffsetMs == 0 ? sources.wallClockMs : 31;
+    for (long sequence = 1; sequence <= 13; sequence++) {
+      if (sequence == unnumberedIndex) {
+        assertThat(recordTimestamp(sources.wallClockMs + 1000)).isEqualTo(NEWEST);
+      }
+      advanceClock();
+      assertThat(recordEvent(0, sequence, resetMs + 2000 * sequence))
+          .isEqualTo(sequence <= 10 ? CONFLICT : NEWEST);
+    }
+    for (int generation = 1; generation <= 2; generation++) {
+      for (long sequence = 1; sequence <= 13; sequence++) {
+        assertThat(sources.restoreCopy().recordEvent(3, 0, sequence, resetMs + 2000 * sequence))
+            .as("sequence %d before generation %d", sequence, generation)
+            .isEqualTo(sequence <= 10 ? CONFLICT : DUPLICATE);
+      }
+      assertThat(recordEvent(generation, 1, advanceClock())).isEqualTo(NEWEST);
+    }
+  }
+
   @Test
   void keepsThePreviousGenerations() {
     recordEvent(2, 7, 10);

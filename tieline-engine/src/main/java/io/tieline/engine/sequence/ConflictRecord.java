@@ -1,0 +1,125 @@
+package io.tieline.engine.sequence;
+
+import io.tieline.runtime.wire.WireReader;
+import io.tieline.runtime.wire.WireWriter;
+
+/**
+ * What a history remembers of the numbered events that were conflicts at or below its head. Their
+ * resends and successors can have timestamps that fit the saved events, and must not be duplicates.
+ */
+final class ConflictRecord {
+  private static final long NONE = -1;
+
+  /** Bounds on all the conflicts. */
+  private long minSequence;
+
+  private long maxSequence;
+  private long minTimestampMs;
+  private long maxTimestampMs;
+
+  /**
+   * The head at the latest <i>restart</i>, a series of conflicts that may come from one reset of
+   * the counter; or {@link #NONE}.
+   */
+  private long restartHeadSequence;
+
+  /** The timestamp of that head, or a higher one of a late event that was since saved below it. */
+  private long restartHeadTimestampMs;
+
+  /** The lowest timestamp and the highest sequence of the restart's conflicts. */
+  private long restartTimestampMs;
+
+  private long restartSequence;
+
+  void clear() {
+    minSequence = Long.MAX_VALUE;
+    maxSequence = NONE;
+    minTimestampMs = Long.MAX_VALUE;
+    maxTimestampMs = NONE;
+    endRestart();
+  }
+
+  /** Call this when the generation rises, so that the restarted counter has no more successors. */
+  void endRestart() {
+    restartHeadSequence = NONE;
+  }
+
+  boolean isEmpty() {
+    return maxSequence == NONE;
+  }
+
+  /** {@code history} is this record's, with its head loaded. */
+  void addConflict(History history, long sequence, long timestampMs) {
+    boolean contradictsNewHead =
+        restartHeadSequence != history.getHeadSequence()
+            && timestampMs > history.getHeadTimestampMs();
+    if (contradictsNewHead || !continuesRestart(history, sequence, timestampMs)) {
+      restartHeadSequence = history.getHeadSequence();
+      restartHeadTimestampMs = history.getHeadTimestampMs();
+      restartTimestampMs = timestampMs;
+      restartSequence = sequence;
+    }
+    restartSequence = Math.max(restartSequence, sequence);
+    minSequence = Math.min(minSequence, sequence);
+    maxSequence = Math.max(maxSequence, sequence);
+    minTimestampMs = Math.min(minTimestampMs, timestampMs);
+    maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
+  }
+
+  /** Call this for each late event, so that its resends stay duplicates. */
+  void addLateEvent(long sequence, long timestampMs) {
+    if (sequence <= restartHeadSequence) {
+      restartHeadTimestampMs = Math.max(restartHeadTimestampMs, timestampMs);
+    }
+  }
+
+  /** Returns whether an event can be a resend of a conflicting one. */
+  boolean mayIncludeEvent(long sequence, long timestampMs) {
+    return sequence >= minSequence
+        && sequence <= maxSequence
+        && timestampMs >= minTimestampMs
+        && timestampMs <= maxTimestampMs;
+  }
+
+  /** Returns whether an event at or below the head can come from the restarted counter. */
+  boolean continuesRestart(History history, long sequence, long timestampMs) {
+    // A timestamp of a set clock does not continue one that counts from an epoch.
+    if (sequence > restartHeadSequence
+        || timestampMs < restartTimestampMs
+        || History.isInTimeDomain(timestampMs) != History.isInTimeDomain(restartTimestampMs)) {
+      return false;
+    }
+    if (timestampMs == restartTimestampMs
+        && sequence - restartSequence > EventOrder.MAX_REORDER_DISTANCE) {
+      // With a stopped clock, only the distance separates a resend from a successor.
+      return false;
+    }
+    if (restartHeadSequence == history.getHeadSequence()) {
+      return true;
+    }
+    // A restarted counter that passes the former head extends its range over the conflicts.
+    TimestampBounds.Range range = history.bounds.getRange(history.bounds.findRange(sequence));
+    return timestampMs > restartHeadTimestampMs
+        && range.last >= restartHeadSequence
+        && range.exactEnds;
+  }
+
+  /** The record must not be empty. */
+  void encode(WireWriter output) {
+    output.writeVarLong(minSequence).writeVarLong(maxSequence);
+    output.writeVarLong(minTimestampMs).writeVarLong(maxTimestampMs);
+    output.writeVarLong(restartHeadSequence - NONE).writeVarLong(restartHeadTimestampMs);
+    output.writeVarLong(restartTimestampMs).writeVarLong(restartSequence);
+  }
+
+  void decode(WireReader input) {
+    minSequence = input.readVarLong();
+    maxSequence = input.readVarLong();
+    minTimestampMs = input.readVarLong();
+    maxTimestampMs = input.readVarLong();
+    restartHeadSequence = input.readVarLong() + NONE;
+    restartHeadTimestampMs = input.readVarLong();
+    restartTimestampMs = input.readVarLong();
+    restartSequence = input.readVarLong();
+  }
+}
