@@ -108,6 +108,7 @@ final class NodeFaults {
             >> context.random.nextInt(12);
     if (stepMs >= 0 || !host.getLoop().wouldStepBackHideSleep()) {
       context.exemptHost(host);
+      context.disruptions.recordClockStep(stepMs);
       host.getLoop().stepWallClock(stepMs);
       if (host instanceof SimulatedNode) {
         context.recordNodeClockStep(host.getSite(), stepMs);

@@ -1,5 +1,6 @@
 package io.tieline.testkit.simulation.groundtruth;
 
+import io.tieline.testkit.simulation.oracle.ReadChecker;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.grid.actors.GridTypes;
@@ -114,6 +115,7 @@ final class ViewTruth {
   }
 
   void checkRead(SimulatedHost reader, ViewSnapshot snapshot, Freshness freshness, long nowNs) {
+    ReadChecker.checkAgeIsPossible(snapshot, freshness, nowNs);
     if (freshness.status() == ViewStatus.STALE) {
       if (!mayBeCutOff(reader, nowNs)) {
         Read read =

@@ -39,6 +39,7 @@ public final class Disruptions {
   private final Map<String, Long> slowNodeEndTimesNs = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
+  private long clockStepSumNs;
   private long ownerChangeNs;
   private boolean hasRelocatedSite;
   private long crossSiteExemptionNs;
@@ -53,6 +54,15 @@ public final class Disruptions {
   public void exemptSite(String site, long untilNs) {
     siteExemptionsNs.merge(site, untilNs, Math::max);
     exemptCrossSiteLinks(untilNs);
+  }
+
+  /** A reader can take a step of its wall clock for a sleep. */
+  public void recordClockStep(long stepMs) {
+    clockStepSumNs += Math.abs(stepMs) * 1_000_000;
+  }
+
+  long getClockStepSumNs() {
+    return clockStepSumNs;
   }
 
   public void recordOwnerChange(long nowNs) {

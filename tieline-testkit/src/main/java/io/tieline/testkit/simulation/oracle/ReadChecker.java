@@ -77,6 +77,7 @@ public final class ReadChecker {
 
   /** Checks a read at true time {@code nowNs}. */
   public void checkRead(ViewSnapshot snapshot, Freshness freshness, long nowNs) {
+    checkAgeIsPossible(snapshot, freshness, nowNs + disruptions.getClockStepSumNs());
     Version current = decodeCopy(snapshot);
     if (current != null && freshness.ageMs() != Freshness.UNKNOWN) {
       long claimedNs = nowNs - freshness.ageMs() * NS_PER_MS;
@@ -104,6 +105,13 @@ public final class ReadChecker {
     }
     if (!view.isMeter()) {
       checkSilence(current, provenTimeNs, nowNs);
+    }
+  }
+
+  /** A proof that circulates between nodes gains their drift margin at every hop. */
+  public static void checkAgeIsPossible(ViewSnapshot snapshot, Freshness freshness, long runDurationNs) {
+    if (freshness.ageMs() > 2 * (runDurationNs + Disruptions.RECOVERY_NS) / NS_PER_MS) {
+      throw new Violation("P4", snapshot + " is older than the cluster: " + freshness);
     }
   }
 
