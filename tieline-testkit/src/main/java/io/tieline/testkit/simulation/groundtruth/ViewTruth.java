@@ -1,6 +1,5 @@
 package io.tieline.testkit.simulation.groundtruth;
 
-import io.tieline.testkit.simulation.oracle.ReadChecker;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.grid.actors.GridTypes;
@@ -11,6 +10,7 @@ import io.tieline.protocol.link.ViewSnapshot;
 import io.tieline.protocol.link.ViewStatus;
 import io.tieline.testkit.simulation.cluster.SimulatedHost;
 import io.tieline.testkit.simulation.oracle.Disruptions;
+import io.tieline.testkit.simulation.oracle.ReadChecker;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -109,7 +109,8 @@ public final class ReadChecker {
   }
 
   /** A proof that circulates between nodes gains their drift margin at every hop. */
-  public static void checkAgeIsPossible(ViewSnapshot snapshot, Freshness freshness, long runDurationNs) {
+  public static void checkAgeIsPossible(
+      ViewSnapshot snapshot, Freshness freshness, long runDurationNs) {
     if (freshness.ageMs() > 2 * (runDurationNs + Disruptions.RECOVERY_NS) / NS_PER_MS) {
       throw new Violation("P4", snapshot + " is older than the cluster: " + freshness);
     }
