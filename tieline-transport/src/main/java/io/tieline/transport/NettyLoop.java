@@ -3,9 +3,7 @@ package io.tieline.transport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.Connection;
@@ -75,9 +73,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
 
   public NettyLoop(TransportOptions options) {
     this.options = options;
-    group =
-        new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("tieline-loop", true), this::createIoHandler);
+    group = new LoopThread(this::createIoHandler);
     thread = group.next();
     group.terminationFuture().addListener(result -> frameBuffers.close());
     socketFactory = new SocketFactory(this, group, timers);

@@ -22,9 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -226,6 +228,26 @@ class NettyLoopTest {
     }
     assertThat(node.submit(unreleasedCount::get).get()).isZero();
     assertThat(events).isEmpty();
+  }
+
+  @Test
+  void endlessTasksDoNotDelayATimer() throws Exception {
+    AtomicInteger taskCount = new AtomicInteger();
+    CompletableFuture<Integer> countAtTimer = new CompletableFuture<>();
+    Runnable task =
+        new Runnable() {
+          @Override
+          public void run() {
+            LockSupport.parkNanos(1_000_000);
+            taskCount.incrementAndGet();
+            client.execute(this);
+          }
+        };
+    client.execute(() -> {
+      client.createTimer(() -> countAtTimer.complete(taskCount.get())).scheduleBy(0);
+      task.run();
+    });
+    assertThat(countAtTimer.get(10, SECONDS)).isLessThan(10);
   }
 
   @Test
