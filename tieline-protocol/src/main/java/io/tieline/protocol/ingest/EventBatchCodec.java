@@ -12,8 +12,8 @@ import java.nio.ByteOrder;
 /**
  * The batch format that a client encodes once, and that is logged and replicated without decoding.
  *
- * <p>Each column stores its minimum, then every value's distance from it in the same number of
- * bytes (frame-of-reference coding). A constant or absent column takes two bytes and up. The layout
+ * <p>Each column stores its minimum, then every value's distance from it in the same number of bits
+ * (frame-of-reference coding). A constant or absent column takes two bytes and up. The layout
  * depends only on the headers, so {@link #validate} does not read the values, and a batch that
  * passes it always decodes. See docs/formats/ingest.md.
  */
@@ -24,15 +24,16 @@ public final class EventBatchCodec {
   /** The limit on the length of a batch. */
   public static final int MAX_BYTES = 1_720_000;
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   /** In the first byte; see {@link #markIncomplete}. */
   static final int INCOMPLETE = 0x80;
 
-  static final int WIDTH_MASK = 0x0F;
+  /** Two such values fit in eight bytes at any bit offset. Wider ones have whole bytes. */
+  static final int MAX_UNALIGNED_WIDTH = 28;
 
   /** In a column header: the distance with all bits set means "absent". */
-  static final int HAS_ABSENT = 0x10;
+  static final int HAS_ABSENT = 0x80;
 
   /** Ends a batch, so that every value can be accessed as eight bytes. */
   static final int PADDING_BYTES = 7;
@@ -95,17 +96,55 @@ public final class EventBatchCodec {
       hasAbsent |= values[index] == NULL;
     }
     long highestDistance = maximum - minimum + (hasAbsent ? 1 : 0);
-    int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(highestDistance)) / 8;
+    int width = roundWidth(Long.SIZE - Long.numberOfLeadingZeros(highestDistance));
     output.writeByte(width | (hasAbsent ? HAS_ABSENT : 0)).writeSignedVarLong(minimum);
-    if (width > 0) {
-      output.ensureCapacity(count * width + PADDING_BYTES);
-      int offset = output.skipBytes(count * width);
-      byte[] bytes = output.getArray();
-      for (int index = start; index < end; index++) {
-        long value = values[index];
-        LONG.set(bytes, offset + (index - start) * width, value == NULL ? -1L : value - minimum);
+    int length = getColumnLength(count, width);
+    output.ensureCapacity(length + PADDING_BYTES);
+    int offset = output.skipBytes(length);
+    byte[] bytes = output.getArray();
+    if (width > MAX_UNALIGNED_WIDTH) {
+      for (int index = start; index < end; index++, offset += width / Byte.SIZE) {
+        LONG.set(bytes, offset, values[index] == NULL ? -1L : values[index] - minimum);
       }
+    } else if (width > 0) {
+      packValues(values, start, end, minimum, width, bytes, offset);
     }
+  }
+
+  private static void packValues(
+      long[] values, int start, int end, long minimum, int width, byte[] bytes, int offset) {
+    long mask = getMask(width);
+    long pendingBits = 0;
+    int pendingCount = 0;
+    int index = start;
+    for (; index < end - 1; index += 2) {
+      long second = values[index + 1] == NULL ? mask : values[index + 1] - minimum;
+      long first = values[index] == NULL ? mask : values[index] - minimum;
+      pendingBits |= (first | second << width) << pendingCount;
+      LONG.set(bytes, offset, pendingBits);
+      pendingCount += 2 * width;
+      offset += pendingCount >>> 3;
+      pendingBits >>>= pendingCount & ~7;
+      pendingCount &= 7;
+    }
+    if (index < end) {
+      long last = values[index] == NULL ? mask : values[index] - minimum;
+      LONG.set(bytes, offset, pendingBits | last << pendingCount);
+    }
+  }
+
+  /** Returns the least valid width for a distance of {@code bitCount} bits. */
+  static int roundWidth(int bitCount) {
+    return bitCount <= MAX_UNALIGNED_WIDTH ? bitCount : (bitCount + 7) & ~7;
+  }
+
+  static int getColumnLength(int count, int width) {
+    return (count * width + 7) >>> 3;
+  }
+
+  /** Returns the highest distance that {@code width} bits can hold. */
+  static long getMask(int width) {
+    return width == 0 ? 0 : -1L >>> (Long.SIZE - width);
   }
 
   /**

@@ -4,7 +4,8 @@ import static io.tieline.api.ActorSchema.NULL;
 import static io.tieline.protocol.ingest.EventBatchCodec.HAS_ABSENT;
 import static io.tieline.protocol.ingest.EventBatchCodec.MAX_BYTES;
 import static io.tieline.protocol.ingest.EventBatchCodec.PADDING_BYTES;
-import static io.tieline.protocol.ingest.EventBatchCodec.WIDTH_MASK;
+import static io.tieline.protocol.ingest.EventBatchCodec.getColumnLength;
+import static io.tieline.protocol.ingest.EventBatchCodec.getMask;
 
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventField;
@@ -22,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class EventBatchReader {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int VERSION_1_HAS_ABSENT = 0x10;
 
   /** Columns are loaded and sorted in parts of this many values. */
   private static final int PART_VALUE_COUNT = 4096;
 
-  /** Keeps the compiler from removing the loads of {@link #loadBatch}. */
+  /** Keeps the compiler from removing the loads of {@link #loadValues}. */
   @SuppressWarnings("UnusedVariable")
   private int loadedSum;
 
@@ -57,22 +59,22 @@ public final class EventBatchReader {
     int firstByte = input.readByte();
     int version = firstByte & ~EventBatchCodec.INCOMPLETE;
     incomplete = version != firstByte;
-    if (version != EventBatchCodec.VERSION) {
+    if (version < 1 || version > EventBatchCodec.VERSION) {
       throw new MalformedDataException(
-          "batch has format version " + version + "; expected " + EventBatchCodec.VERSION);
+          "batch has format version " + version + "; expected 1 to " + EventBatchCodec.VERSION);
     }
     bytes = batchBytes.order(ByteOrder.LITTLE_ENDIAN);
     typeIndex = input.readVarInt();
     columnCount = EventColumns.FIRST_FIELD + input.readIndex(ActorSchema.MAX_FIELD_COUNT + 1);
     count = input.readIndex(EventBatchCodec.MAX_EVENT_COUNT + 1);
-    readColumnHeaders(input);
+    readColumnHeaders(input, version);
     if (input.hasRemaining()) {
       throw new MalformedDataException("batch has " + input.getRemaining() + " trailing bytes");
     }
     return this;
   }
 
-  private void readColumnHeaders(WireReader input) {
+  private void readColumnHeaders(WireReader input, int version) {
     if (columnCount > headers.length) {
       headers = new int[columnCount];
       valueOffsets = new int[columnCount];
@@ -80,15 +82,22 @@ public final class EventBatchReader {
       firstPlanes = new int[columnCount + 1];
     }
     for (int column = 0; column < columnCount; column++) {
-      headers[column] = input.readByte();
-      if ((headers[column] & ~HAS_ABSENT) > Long.BYTES) {
-        throw new MalformedDataException("invalid column header " + headers[column]);
-      }
+      headers[column] = parseHeader(input.readByte(), version);
       minimums[column] = input.readSignedVarLong();
-      valueOffsets[column] = input.skipBytes(count * getWidth(column));
+      valueOffsets[column] = input.skipBytes(getColumnLength(count, getWidth(column)));
       firstPlanes[column + 1] =
-          firstPlanes[column] + (getWidth(column) + Integer.BYTES - 1) / Integer.BYTES;
+          firstPlanes[column] + (getWidth(column) + Integer.SIZE - 1) / Integer.SIZE;
     }
+  }
+
+  /** Format version 1 has the width in bytes, and another bit for absent values. */
+  private static int parseHeader(int header, int version) {
+    int absentFlag = version == 1 ? VERSION_1_HAS_ABSENT : HAS_ABSENT;
+    int width = (header & ~absentFlag) * (version == 1 ? Byte.SIZE : 1);
+    if (width > Long.SIZE || width != EventBatchCodec.roundWidth(width)) {
+      throw new MalformedDataException("invalid column header " + header);
+    }
+    return width | ((header & absentFlag) != 0 ? HAS_ABSENT : 0);
   }
 
   /** Lets the collector free the batch's bytes. */
@@ -135,22 +144,13 @@ public final class EventBatchReader {
       Arrays.fill(values, valueOffset, end, absent ? NULL : minimums[column]);
       return;
     }
-    // With a constant width, the compiler unrolls the loops and removes their range checks.
     if (words != null) {
       widenWords(column, words, start, valueCount, values, valueOffset);
     } else {
       if (start % PART_VALUE_COUNT == 0) {
-        loadBytes(
-            valueOffsets[column] + start * getWidth(column),
-            Math.min(PART_VALUE_COUNT, count - start) * getWidth(column));
+        loadValues(column, start, Math.min(count, start + PART_VALUE_COUNT));
       }
-      switch (getWidth(column)) {
-        case 1 -> unpackValues(column, 1, start, valueCount, values, valueOffset);
-        case 2 -> unpackValues(column, 2, start, valueCount, values, valueOffset);
-        case 3 -> unpackValues(column, 3, start, valueCount, values, valueOffset);
-        case 4 -> unpackValues(column, 4, start, valueCount, values, valueOffset);
-        default -> unpackValues(column, getWidth(column), start, valueCount, values, valueOffset);
-      }
+      unpackValues(column, start, valueCount, values, valueOffset);
     }
     if (hasAbsent(column)) {
       long absentValue = minimums[column] + getMask(getWidth(column));
@@ -160,15 +160,27 @@ public final class EventBatchReader {
     }
   }
 
-  private void unpackValues(
-      int column, int width, int start, int valueCount, long[] values, int valueOffset) {
+  private void unpackValues(int column, int start, int valueCount, long[] values, int valueOffset) {
     ByteBuffer input = bytes;
-    int offset = valueOffsets[column] + start * width;
+    int width = getWidth(column);
+    int bitOffset = valueOffsets[column] * Byte.SIZE + start * width;
     long minimum = minimums[column];
     long mask = getMask(width);
-    for (int index = 0; index < valueCount; index++) {
-      values[valueOffset + index] = minimum + (input.getLong(offset + index * width) & mask);
+    int index = valueOffset;
+    int end = valueOffset + valueCount;
+    int pairEnd = width <= EventBatchCodec.MAX_UNALIGNED_WIDTH ? end - 1 : 0;
+    for (; index < pairEnd; index += 2, bitOffset += 2 * width) {
+      long bits = readBits(input, bitOffset);
+      values[index] = minimum + (bits & mask);
+      values[index + 1] = minimum + (bits >>> width & mask);
     }
+    for (; index < end; index++, bitOffset += width) {
+      values[index] = minimum + (readBits(input, bitOffset) & mask);
+    }
+  }
+
+  private static long readBits(ByteBuffer input, int bitOffset) {
+    return input.getLong(bitOffset >>> 3) >>> (bitOffset & 7);
   }
 
   /**
@@ -178,11 +190,12 @@ public final class EventBatchReader {
    */
   void sortColumns(int[] order, int[] words) {
     for (int column = 0; column < columnCount; column++) {
-      loadBytes(valueOffsets[column], count * getWidth(column));
+      loadValues(column, 0, count);
       for (int plane = firstPlanes[column]; plane < firstPlanes[column + 1]; plane++) {
-        int offset = valueOffsets[column] + (plane - firstPlanes[column]) * Integer.BYTES;
+        int bitOffset =
+            valueOffsets[column] * Byte.SIZE + (plane - firstPlanes[column]) * Integer.SIZE;
         for (int start = 0; start < count; start += PART_VALUE_COUNT) {
-          gatherWords(offset, getWidth(column), order, start, words, plane * count);
+          gatherWords(bitOffset, getWidth(column), order, start, words, plane * count);
         }
       }
     }
@@ -194,10 +207,10 @@ public final class EventBatchReader {
   }
 
   private void gatherWords(
-      int offset, int width, int[] order, int start, int[] words, int wordOffset) {
+      int bitOffset, int width, int[] order, int start, int[] words, int wordOffset) {
     ByteBuffer input = bytes;
     for (int index = start, end = Math.min(count, start + PART_VALUE_COUNT); index < end; index++) {
-      words[wordOffset + index] = input.getInt(offset + order[index] * width);
+      words[wordOffset + index] = (int) readBits(input, bitOffset + order[index] * width);
     }
   }
 
@@ -206,7 +219,7 @@ public final class EventBatchReader {
     int wordOffset = firstPlanes[column] * count + start;
     long minimum = minimums[column];
     long mask = getMask(getWidth(column));
-    long lowMask = mask & getMask(Integer.BYTES);
+    long lowMask = mask & getMask(Integer.SIZE);
     for (int index = 0; index < valueCount; index++) {
       values[valueOffset + index] = minimum + (words[wordOffset + index] & lowMask);
     }
@@ -217,9 +230,12 @@ public final class EventBatchReader {
   }
 
   /** Reads from each cache line of a range, so that the misses overlap. */
-  private void loadBytes(int offset, int length) {
+  private void loadValues(int column, int start, int end) {
+    int endOffset = valueOffsets[column] + getColumnLength(end, getWidth(column));
     int sum = 0;
-    for (int position = offset; position < offset + length; position += CACHE_LINE_BYTES) {
+    for (int position = valueOffsets[column] + getColumnLength(start, getWidth(column));
+        position < endOffset;
+        position += CACHE_LINE_BYTES) {
       sum += bytes.get(position);
     }
     loadedSum = sum;
@@ -239,15 +255,10 @@ public final class EventBatchReader {
   }
 
   private int getWidth(int column) {
-    return headers[column] & WIDTH_MASK;
+    return headers[column] & ~HAS_ABSENT;
   }
 
   boolean hasAbsent(int column) {
     return (headers[column] & HAS_ABSENT) != 0;
-  }
-
-  /** Returns the highest distance that {@code width} bytes can hold. */
-  private static long getMask(int width) {
-    return width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
   }
 }

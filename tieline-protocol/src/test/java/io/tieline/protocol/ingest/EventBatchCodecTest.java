@@ -61,6 +61,25 @@ class EventBatchCodecTest {
   }
 
   @Test
+  void decodesInAnyOrder() {
+    SplittableRandom random = new SplittableRandom(5);
+    EventStage stage = new EventStage();
+    for (int round = 0; round < 5_000; round++) {
+      EventColumns events = createRandomEvents(random);
+      int[] order = random.ints(events.getCount(), 0, Math.max(1, events.getCount())).toArray();
+      stage.openBatch(openBatch(events));
+      stage.sortBatch(order);
+      stage.selectEvents(order.length / 3, EventStage.CAPACITY);
+      for (int column = 0; column < events.getColumnCount(); column++) {
+        for (int index = 0; index < stage.getCount(); index++) {
+          assertThat(stage.getValue(column * EventStage.CAPACITY, index))
+              .isEqualTo(events.getColumn(column)[order[order.length / 3 + index]]);
+        }
+      }
+    }
+  }
+
+  @Test
   void decodesEveryCorruptBatchThatItValidates() {
     SplittableRandom random = new SplittableRandom(2);
     EventColumns decoded = new EventColumns();
