@@ -64,8 +64,8 @@ public final class TopologyService {
   private static final long RETRY_DELAY_NS = 100_000_000;
 
   /**
-   * An edit that is not in place rebuilds a partition on the event loop. This is longer than its
-   * commit, so that a node's other partitions are served between two of them.
+   * A large edit rebuilds much of a partition on the event loop. This is longer than its commit, so
+   * that a node's other partitions are served between two of them.
    */
   private static final long ACTIVATION_INTERVAL_NS = 30_000_000;
 
@@ -290,13 +290,13 @@ public final class TopologyService {
             steps -> new SiteCoordinator(steps, schedule, site.getIndex()).completeSite());
       }
       if (status.phase() == Phase.SEALED && site.topologyVersion() >= status.version()) {
-        activateChange(partitionId, state.getChange().isEditInPlace());
+        activateChange(partitionId, state.getChange().isEditSmall());
       }
     }
   }
 
-  private void activateChange(int partitionId, boolean inPlace) {
-    if (inPlace) {
+  private void activateChange(int partitionId, boolean small) {
+    if (small) {
       host.activateChange(partitionId);
     } else if (loop.getNowNs() >= nextActivationNs) {
       nextActivationNs = loop.getNowNs() + ACTIVATION_INTERVAL_NS;

@@ -152,6 +152,9 @@ final class LocateBatch {
         || segment.listener().acceptsLocation(segment.getIdIndex(position), location)) {
       openPositions.clear(position);
       segment.listener().onLocation(segment.getIdIndex(position), location);
+    } else {
+      // The id exists, so a second round could not confirm its absence.
+      incomplete = true;
     }
   }
 

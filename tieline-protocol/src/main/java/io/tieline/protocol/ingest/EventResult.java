@@ -8,7 +8,7 @@ public enum EventResult {
   OWNER_UNREACHABLE,
   /** Retry: a queue is full. */
   OVERLOADED,
-  /** Retry after locating the source again: it is frozen, or the handle is invalid. */
+  /** Retry: the source is frozen for a move, or its partition is not loaded. */
   MOVED,
   UNKNOWN_SOURCE,
   INVALID_FIELD,
@@ -17,7 +17,7 @@ public enum EventResult {
   SEQUENCE_CONFLICT,
   /** A field is within its range, but the source's type rejects it as no measurement. */
   IMPLAUSIBLE_VALUE,
-  /** Retry after locating the source again: it has left the partition. Only routers get this. */
+  /** Retry after locating the source again: it is not in the partition. Only routers get this. */
   DEPARTED;
 
   public boolean isAcknowledged() {

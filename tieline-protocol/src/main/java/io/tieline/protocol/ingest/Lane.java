@@ -146,7 +146,8 @@ final class Lane {
             queue,
             createRow(batch, decoded, index),
             batch.oldestNs(),
-            result == EventResult.DEPARTED);
+            result == EventResult.DEPARTED,
+            result == EventResult.MOVED && stride != 0);
       } else {
         stream.reportResult(batch.tags()[index], result);
       }

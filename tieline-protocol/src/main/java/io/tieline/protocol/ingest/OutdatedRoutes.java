@@ -51,6 +51,10 @@ final class OutdatedRoutes {
     return sources.get(source);
   }
 
+  void retainUnconfirmed(BitSet candidates) {
+    candidates.and(sources);
+  }
+
   void onLocated(int source) {
     markOutdated(source);
     locatedSources.set(source);

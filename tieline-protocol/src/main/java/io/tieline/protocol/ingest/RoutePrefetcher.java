@@ -35,6 +35,9 @@ final class RoutePrefetcher {
   /** By the location of a range's first handle. */
   private final Map<Long, int[]> matchCounts = new HashMap<>();
 
+  /** The sources that have had a route. Locating one again, as after a move, is no match. */
+  private final BitSet countedSources = new BitSet();
+
   private final ArrayDeque<Long> dueRanges = new ArrayDeque<>();
 
   /** The downloaded sources whose earlier events may still wait for a look-up. */
@@ -64,7 +67,11 @@ final class RoutePrefetcher {
     lookupFilter.set(sources.computeHash(bytes, 0, bytes.length) & FILTER_MASK);
   }
 
-  void onLocated(long location) {
+  void onLocated(int source, long location) {
+    if (countedSources.get(source)) {
+      return;
+    }
+    countedSources.set(source);
     long range = location - location % LookupCodec.RANGE_HANDLE_COUNT;
     if (++matchCounts.computeIfAbsent(range, key -> new int[1])[0] == minMatchCount
         && router.loop.getNowNs() >= resumeNs) {
@@ -116,6 +123,7 @@ final class RoutePrefetcher {
               : sources.addSource(hashes[index], bytes, offsets[index], length);
       if (source != SourceTable.ABSENT && sources.getRoute(source) == SourceTable.NO_ROUTE) {
         verifier.setLocation(source, range + index);
+        countedSources.set(source);
         if (lookupFilter.get(hashes[index] & FILTER_MASK)) {
           lookedUpSources.set(source);
         }

@@ -153,6 +153,7 @@ final class RouteVerifier {
   }
 
   private void startLookup() {
+    outdatedRoutes.retainUnconfirmed(pendingSources);
     List<Integer> batch = new ArrayList<>();
     while (batch.size() < LookupCodec.MAX_ID_COUNT && !pendingSources.isEmpty()) {
       int source = pendingSources.nextSetBit(nextSource);

@@ -54,6 +54,9 @@ final class SourceLocator {
     /** The partition that has answered {@link EventResult#DEPARTED}, or -1. */
     int formerPartitionId = -1;
 
+    /** Where the source was frozen at the last attempt, so that the next needs no search; or -1. */
+    long frozenLocation = -1;
+
     long retryNs;
     WaitingTimes.@Nullable Group timeGroup;
 
@@ -185,13 +188,24 @@ final class SourceLocator {
    * covers a source in transit.
    */
   void relocateEvent(
-      int source, PartitionQueue queue, long[] row, long acceptedNs, boolean departed) {
+      int source,
+      PartitionQueue queue,
+      long[] row,
+      long acceptedNs,
+      boolean departed,
+      boolean frozen) {
     boolean moving =
         !departed
             && !stream.verifier.getOutdatedRoutes().containsSource(source)
             && !stream.verifier.hasMoved(source, queue);
+    long route = stream.sources.getRoute(source);
     stream.sources.setRoute(source, SourceTable.NO_ROUTE);
     Lookup lookup = getLookup(stream.sources.getId(source), moving || misroutedSources.get(source));
+    if (!frozen) {
+      lookup.frozenLocation = -1;
+    } else if (route >>> 32 == queue.queueIndex) {
+      lookup.frozenLocation = Directory.createLocation(queue.partitionId, (int) route);
+    }
     if (departed) {
       lookup.formerPartitionId = queue.partitionId;
     }
@@ -209,21 +223,19 @@ final class SourceLocator {
     return oldestTimes.findOldestNs(getSiteBit(siteIndex));
   }
 
-  /** After a topology change, discards the answers so far: any source may have been released. */
+  /** After a topology change, discards the denials so far: any source may have been released. */
   void restartOutdatedLookups() {
     int epoch = stream.verifier.getOutdatedRoutes().getEpoch();
     if (epoch == routeEpoch) {
       return;
     }
     routeEpoch = epoch;
-    unansweredIdCount = 0;
-    newLookups.clear();
+    newLookups.addAll(delayedLookups);
     delayedLookups.clear();
     for (Lookup lookup : lookups.values()) {
       countLookup(lookup, -1);
       lookup.absentSites = 0;
       countLookup(lookup, 1);
-      newLookups.add(lookup);
       timer.scheduleBy(router.loop.getNowNs());
     }
   }
@@ -325,8 +337,13 @@ final class SourceLocator {
     } else if (!delayedLookups.isEmpty()) {
       timer.scheduleBy(delayedLookups.element().retryNs);
     }
+    unansweredIdCount += started.size();
+    List<Lookup> frozenLookups =
+        started.stream().filter(lookup -> lookup.frozenLocation >= 0).toList();
+    started.removeIf(lookup -> lookup.frozenLocation >= 0);
+    frozenLookups.forEach(
+        lookup -> completeLookup(lookup, lookup.frozenLocation, nowNs, startEpoch));
     if (!started.isEmpty()) {
-      unansweredIdCount += started.size();
       router.directory.locate(
           stream.typeIndex,
           started.stream().map(lookup -> lookup.id).toList(),
@@ -334,9 +351,7 @@ final class SourceLocator {
             @Override
             public void onLocation(int idIndex, long location) {
               restartOutdatedLookups();
-              if (startEpoch == routeEpoch) {
-                completeLookup(started.get(idIndex), location, nowNs);
-              }
+              completeLookup(started.get(idIndex), location, nowNs, startEpoch);
             }
 
             @Override
@@ -375,7 +390,7 @@ final class SourceLocator {
     }
   }
 
-  private void completeLookup(Lookup lookup, long location, long startNs) {
+  private void completeLookup(Lookup lookup, long location, long startNs, int startEpoch) {
     if (stream.isClosed()) {
       // The request has timed out, and its resend will need the route.
       if (location >= 0) {
@@ -384,6 +399,11 @@ final class SourceLocator {
       return;
     }
     unansweredIdCount -= startNs >= windowStartNs ? 1 : 0;
+    if (location < 0 && startEpoch != routeEpoch) {
+      newLookups.add(lookup);
+      timer.scheduleBy(router.loop.getNowNs());
+      return;
+    }
     countLookup(lookup, -1);
     if (location == Directory.UNREACHABLE
         && lookup.eventCount > 0
@@ -405,7 +425,7 @@ final class SourceLocator {
     int source = cacheRoute(lookup.id, location);
     boolean misrouted = Directory.getPartitionId(location) == lookup.formerPartitionId;
     misroutedSources.set(source, misrouted);
-    if (misrouted) {
+    if (misrouted || startEpoch != routeEpoch) {
       stream.verifier.getOutdatedRoutes().markOutdated(source);
     }
     long route = stream.sources.getRoute(source);
@@ -422,7 +442,7 @@ final class SourceLocator {
   private int cacheRoute(String id, long location) {
     int source = stream.sources.addSource(id);
     stream.verifier.setLocation(source, location);
-    stream.verifier.prefetcher.onLocated(location);
+    stream.verifier.prefetcher.onLocated(source, location);
     return source;
   }
 }

@@ -90,7 +90,7 @@ final class ScriptedPartition {
       SavedEvent event = new SavedEvent(events.getHandles()[index], events.getSequences()[index]);
       EventResult result =
           movedHandles.contains(event.handle())
-              ? EventResult.MOVED
+              ? EventResult.DEPARTED
               : savedEvents.add(event) ? EventResult.SAVED : EventResult.DUPLICATE;
       results[index] = (byte) result.ordinal();
     }

@@ -2,7 +2,6 @@ package io.tieline.testkit.partition;
 
 import static io.tieline.protocol.ingest.EventResult.DUPLICATE;
 import static io.tieline.protocol.ingest.EventResult.INVALID_FIELD;
-import static io.tieline.protocol.ingest.EventResult.MOVED;
 import static io.tieline.protocol.ingest.EventResult.OVERLOADED;
 import static io.tieline.protocol.ingest.EventResult.OWNER_UNREACHABLE;
 import static io.tieline.protocol.ingest.EventResult.SAVED;
@@ -70,7 +69,7 @@ class ReadingTest {
                 createReading("M2", 1, Long.MAX_VALUE),
                 new Reading("M1", 0, 1, 5_000, List.of(99L, NULL, NULL)),
                 createReading("M2", 1, 7)))
-        .containsExactly(SAVED, MOVED, INVALID_FIELD, SEQUENCE_CONFLICT, SAVED);
+        .containsExactly(SAVED, EventResult.DEPARTED, INVALID_FIELD, SEQUENCE_CONFLICT, SAVED);
     assertThat(cluster.read("transformer/T").value())
         .containsEntry("power_w", 17L)
         .containsEntry("reading_count", 2L);

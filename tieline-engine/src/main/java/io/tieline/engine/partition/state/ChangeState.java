@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * change.
  */
 public final class ChangeState {
+  private static final int MAX_SMALL_EDIT_BYTES = 16 << 10;
+
   private final StagedImports imports = new StagedImports();
   private EditVersions versions = EditVersions.INITIAL;
   private EpochState epoch = EpochState.INITIAL;
@@ -102,6 +104,11 @@ public final class ChangeState {
 
   public boolean isEditInPlace() {
     return edit != null && edit.inPlace();
+  }
+
+  /** Returns whether the activation is too short to delay a heartbeat. */
+  public boolean isEditSmall() {
+    return isEditInPlace() && editBytes.length <= MAX_SMALL_EDIT_BYTES;
   }
 
   /** Returns the actors that a staged edit will remove or move away. */

@@ -90,11 +90,15 @@ final class InPlaceEditor {
     IntArrayList handles = views.getNode(view).sources();
     int[] candidates = handles.toIntArray();
     handles.clear();
-    Arrays.stream(candidates)
-        .filter(handle -> !sources.isRemoved(handle) && sources.getView(handle) == view)
-        .sorted()
-        .distinct()
-        .forEach(handles::addInt);
+    Arrays.sort(candidates);
+    for (int index = 0; index < candidates.length; index++) {
+      int handle = candidates[index];
+      if ((index == 0 || handle != candidates[index - 1])
+          && !sources.isRemoved(handle)
+          && sources.getView(handle) == view) {
+        handles.addInt(handle);
+      }
+    }
     views.silenceDeadlinesMs[view] = 0;
     graph.evaluator.recomputeView(view, version);
     graph.observer.onViewEdited(view);

@@ -127,7 +127,7 @@ final class SourceUpdater {
     for (int index = 0; !valid && index < count; index++) {
       if (!sources.hasHandle(handles[index])
           && buffers.results[buffers.stage.getBatchIndex(index)] == EventApplier.SAVED) {
-        buffers.refuseEvent(index, EventResult.MOVED.ordinal());
+        buffers.refuseEvent(index, EventResult.DEPARTED.ordinal());
       }
     }
     if (valid && lastHandle - firstHandle < MAX_DENSE_STEP * count) {
@@ -231,7 +231,10 @@ final class SourceUpdater {
 
   private void applyRareEvent(int handle, int index) {
     if (!SourceTable.acceptsEvents(source.moveTo(handle).getMetadata(), typeIndex)) {
-      EventResult refusal = sources.isRemoved(handle) ? EventResult.DEPARTED : EventResult.MOVED;
+      EventResult refusal =
+          sources.isRemoved(handle) || sources.getTypeIndex(handle) != typeIndex
+              ? EventResult.DEPARTED
+              : EventResult.MOVED;
       buffers.refuseEvent(index, refusal.ordinal());
       return;
     }
