@@ -2,7 +2,7 @@ package io.tieline.raft;
 
 /**
  * The upper bits of a term. A group that starts again from a checkpoint, on any nodes, gets a later
- * epoch. Replicas of different epochs ignore each other, except that a leader replaces an earlier
+ * epoch. Replicas of different epochs ignore each other, except that a leader or candidate replaces an earlier
  * one.
  */
 public final class GroupEpoch {
