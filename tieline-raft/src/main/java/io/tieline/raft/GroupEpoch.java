@@ -2,8 +2,8 @@ package io.tieline.raft;
 
 /**
  * The upper bits of a term. A group that starts again from a checkpoint, on any nodes, gets a later
- * epoch. Replicas of different epochs ignore each other, except that a leader or candidate replaces an earlier
- * one.
+ * epoch. Replicas of different epochs ignore each other, except that a leader or candidate replaces
+ * an earlier one.
  */
 public final class GroupEpoch {
   private static final int TERM_BITS = 40;

@@ -279,7 +279,8 @@ public final class ReplicationHost {
     public void onMessage(PeerChannel peer, Header header, Message message) {
       RaftGroup group = groupsById.get(header.groupId());
       if (group != null && group.getEpoch() != GroupEpoch.getEpoch(header.term())) {
-        if (header.term() < group.getTerm() || !(message instanceof Message.Append || message instanceof Message.VoteRequest)) {
+        if (header.term() < group.getTerm()
+            || !(message instanceof Message.Append || message instanceof Message.VoteRequest)) {
           return;
         }
         discardReplica(header.groupId());

@@ -88,6 +88,7 @@ final class ReconciliationPlanner {
       throw new IllegalArgumentException(conflict);
     }
     selectLocations();
+    dropReplacedCopies();
     expected.partitions().forEach((id, part) -> planViews(id, part.topology()));
     planAdditions();
     actualLocations.forEach(this::planDepartures);
@@ -158,6 +159,31 @@ final class ReconciliationPlanner {
         view.listSources().stream()
             .filter(source -> candidates.getOrDefault(source, List.of()).contains(location))
             .forEach(source -> expectedLocations.put(source, location));
+      }
+    }
+  }
+
+  /**
+   * A source that left a partition and returns to it must bring the state that it got in between.
+   */
+  private void dropReplacedCopies() {
+    for (PartitionEdit edit : edits) {
+      int partitionId = edit.partitionId();
+      for (PartitionEdit.Move departure : edit.departures()) {
+        ActorAddress actor = departure.address();
+        Location destination = expectedLocations.get(actor);
+        List<Location> copies = actualLocations.getOrDefault(actor, List.of());
+        if (destination != null
+            && destination.partitionId() == partitionId
+            && !destination.view().equals(actor)
+            && copies.stream()
+                .anyMatch(copy ->
+                    copy.partitionId() != partitionId
+                        && actual.getTopology(copy.partitionId()).versions().editVersion()
+                            >= edit.versions().editVersion())
+            && copies.removeIf(copy -> copy.partitionId() == partitionId)) {
+          removedActorsByPartition.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(actor);
+        }
       }
     }
   }

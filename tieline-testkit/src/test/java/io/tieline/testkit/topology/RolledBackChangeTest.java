@@ -99,6 +99,24 @@ final class RolledBackChangeTest {
     checkReconciled();
   }
 
+  @Test
+  void aMeterThatIsMovingBackReplacesItsObsoleteCopy() {
+    Runnable rollback = captureDisks("a");
+    int transformer = fixture.draft.transformers[0];
+    fixture.draft.transformers[0] = 4;
+    fixture.applyDraft();
+    fixture.world.runFor(3_000 * MS);
+    fixture.draft.transformers[0] = transformer;
+    applyDraftUntil(1, Phase.FROZEN);
+    rollback.run();
+    waitUntilFresh();
+    checkReconciled();
+    int sentCount = fixture.getGateway("a").getSentCount(0);
+    fixture.world.runFor(1_000 * MS);
+    assertThat(fixture.getSnapshot("c", "meter/M0").getField("reading_count"))
+        .isGreaterThanOrEqualTo(sentCount);
+  }
+
   /** The gateway keeps the handles that site b gave M0 and M2, which followed that of M1. */
   @Test
   void aLostHandleNamesNoOtherMeter() {
@@ -148,6 +166,10 @@ final class RolledBackChangeTest {
     fixture.draft.transformers[0] = 4;
     fixture.draft.transformers[15] = 2;
     fixture.draft.sites[1] = "b";
+    applyDraftUntil(siteIndex, phase);
+  }
+
+  private void applyDraftUntil(int siteIndex, Phase phase) {
     TopologyEditor editor = fixture.createEditor("c");
     TopologyPlan plan = fixture.planDraft(editor);
     var unused = editor.applyPlan(plan);

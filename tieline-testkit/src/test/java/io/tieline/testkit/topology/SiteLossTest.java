@@ -150,18 +150,19 @@ final class SiteLossTest {
     assertThat(fixture.getStatus().healthy()).isTrue();
   }
 
-  @Test void aVoterWithADiskOfAnEarlierEpochTakesPartInAnElection() {
-SimulatedNode node = cluster.getNode("a-1");
-Map<String, byte[]> image = node.getDisk().captureImage();
-cluster.waitForResult(fixture.startMove("a", "b"));
-cluster.waitForResult(fixture.startMove("a", "a"));
-cluster.listNodes("a").forEach(SimulatedNode::losePower);
-node.getDisk().restoreImage(image);
-cluster.listNodes("a").forEach(SimulatedNode::start);
-topology.checkConvergence();
-}
+  @Test
+  void aVoterWithADiskOfAnEarlierEpochTakesPartInAnElection() {
+    SimulatedNode node = cluster.getNode("a-1");
+    Map<String, byte[]> image = node.getDisk().captureImage();
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    cluster.waitForResult(fixture.startMove("a", "a"));
+    cluster.listNodes("a").forEach(SimulatedNode::losePower);
+    node.getDisk().restoreImage(image);
+    cluster.listNodes("a").forEach(SimulatedNode::start);
+    topology.checkConvergence();
+  }
 
-@Test
+  @Test
   void aSiteThatIsCutOffDuringItsMoveResumesByItself() {
     var unused = fixture.startMove("a", "b");
     cluster.waitUntil(

@@ -264,6 +264,8 @@ public final class ChangeState {
             graph, getEdit().selectActors(getEdit().departures(), true), startsTransit);
         EditRecovery recovery = getEdit().recovery();
         if (recovery != null) {
+          SourceEditor.freezeSources(
+              graph, SourceEditor.listObsoleteActors(graph, getEdit()), startsTransit);
           SourceEditor.holdSources(graph, recovery.heldSources());
         }
       }

@@ -2,7 +2,6 @@ package io.tieline.engine.partition.state;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.PartitionEdit;
-import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.protocol.link.RowLayout;
 import io.tieline.runtime.wire.WireReader;
@@ -115,9 +114,9 @@ final class GraphEditor {
 
   private void editSources(ActorGraph edited, Map<ActorAddress, ActorState> imports, long version) {
     SourceTable sources = graph.getSources();
-    for (Move departure : edit.departures()) {
-      if (graph.getViews().findOwnedView(departure.address()) < 0) {
-        SourceEditor.removeSource(edited, graph.findHandle(departure.address()));
+    for (ActorAddress actor : SourceEditor.listDroppedActors(graph, edit, imports.keySet())) {
+      if (graph.getViews().findOwnedView(actor) < 0) {
+        SourceEditor.removeSource(edited, graph.findHandle(actor));
       }
     }
     for (int handle = 0; handle < sources.getCount(); handle++) {

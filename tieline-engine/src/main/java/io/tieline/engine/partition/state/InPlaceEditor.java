@@ -50,11 +50,11 @@ final class InPlaceEditor {
     graph.appliedIndex = index;
     graph.publishViews();
     long version = graph.getVersion(index);
-    for (Move departure : edit.departures()) {
-      int handle = graph.findHandle(departure.address());
+    for (ActorAddress source : SourceEditor.listDroppedActors(graph, edit, imports.keySet())) {
+      int handle = graph.findHandle(source);
       changedViews.set(sources.getView(handle));
       SourceEditor.removeSource(graph, handle);
-      graph.observer.onSourceAddedOrRemoved(departure.address());
+      graph.observer.onSourceAddedOrRemoved(source);
     }
     edit.views().forEach(entry -> editView(entry, imports, version));
     changedViews.stream().forEach(view -> recomputeView(view, version));

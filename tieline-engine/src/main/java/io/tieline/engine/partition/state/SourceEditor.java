@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,9 @@ final class SourceEditor {
     for (Move move : edit.arrivals()) {
       ActorAddress arrival = move.address();
       requireCondition(
-          named.contains(arrival) && graph.findHandle(arrival) < 0, arrival, "cannot arrive");
+          named.contains(arrival) && (graph.findHandle(arrival) < 0 || edit.recovery() != null),
+          arrival,
+          "cannot arrive");
     }
     for (Move departure : edit.departures()) {
       requireCondition(
@@ -54,6 +57,34 @@ final class SourceEditor {
           "cannot depart");
     }
     return named;
+  }
+
+  /** Returns the departing actors, and the obsolete sources that {@code importedActors} replace. */
+  static List<ActorAddress> listDroppedActors(
+      ActorGraph graph, PartitionEdit edit, Set<ActorAddress> importedActors) {
+    return Stream.concat(
+            edit.departures().stream().map(Move::address),
+            listReplacedSources(graph, edit, importedActors))
+        .toList();
+  }
+
+  /** Returns the actors whose state a reconciliation discards. */
+  static List<ActorAddress> listObsoleteActors(ActorGraph graph, PartitionEdit edit) {
+    return Stream.concat(
+            edit.departures().stream()
+                .filter(move -> move.peerId() == Move.REMOVED)
+                .map(Move::address),
+            listReplacedSources(graph, edit, edit.listArrivingActors()))
+        .toList();
+  }
+
+  private static Stream<ActorAddress> listReplacedSources(
+      ActorGraph graph, PartitionEdit edit, Set<ActorAddress> importedActors) {
+    return edit.recovery() == null
+        ? Stream.empty()
+        : edit.views().stream()
+            .flatMap(view -> view.listSources().stream())
+            .filter(source -> importedActors.contains(source) && graph.findHandle(source) >= 0);
   }
 
   /**
