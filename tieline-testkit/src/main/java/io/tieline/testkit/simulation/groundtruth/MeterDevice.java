@@ -245,8 +245,16 @@ final class MeterDevice {
     reading.followsClockStep =
         hasCounter && (followsClockStep || hasSteppedClock || clockErrorMs != previousErrorMs);
     reading.mayConflict = hasContradiction || fault == IdentityFault.OMITTED_SEQUENCE;
+    reading.isWithheld = fault == IdentityFault.OMITTED_SEQUENCE && followsUnsavedStepBack();
     truth.addMeasurement(reading);
     return reading;
+  }
+
+  /** A reading without a sequence then has only the timestamp of a late one. */
+  private boolean followsUnsavedStepBack() {
+    return wasClockSetBack && truth.getMeasurements().reversed().stream()
+        .takeWhile(earlier -> !earlier.mustShowAt(world.getTimeNs()))
+        .anyMatch(earlier -> earlier.followsClockStep);
   }
 
   private void applyLastingFault(IdentityFault fault) {
