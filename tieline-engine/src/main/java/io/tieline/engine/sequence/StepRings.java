@@ -52,6 +52,11 @@ final class StepRings {
     return (char) (words[getOffset(handle) + index / STEPS_PER_WORD] >>> computeShift(index));
   }
 
+  /** Returns the shortest of the four oldest steps. */
+  int findShortestOldStep(int handle) {
+    return findShortestStep(words[getOffset(handle) + WORD_COUNT - 1]);
+  }
+
   /** Sets a step that is 0. */
   void setStep(int handle, int index, long step) {
     words[getOffset(handle) + index / STEPS_PER_WORD] |= step << computeShift(index);

@@ -19,7 +19,10 @@ final class TailEditor {
   /** An inexact run is judged again at this interval, at a time that varies by handle. */
   private static final int REVIEW_INTERVAL_MS = 1 << 22;
 
-  private static final int REVIEW_PHASE_MULTIPLIER = 0x9E3779B9;
+  /** One short step in 2 to the power of this ends a series; see {@link #canLeaveRing}. */
+  private static final int DEFERRAL_BITS = 3;
+
+  private static final int HASH_MULTIPLIER = 0x9E3779B9;
 
   private final SummaryTable summaries;
   private final StepRings rings;
@@ -54,14 +57,29 @@ final class TailEditor {
     return control < 0
         && sequence == timestampMs
         && canEnterRing(handle, control, headMs, timestampMs)
-        && RingControl.acceptsStep(control, rings.getStep(handle, OLDEST_INDEX));
+        && canLeaveRing(handle, control, headMs);
+  }
+
+  /**
+   * Returns whether the ring's oldest step can join the run. A short step makes the ring be judged.
+   * In a series of similar ones, which hides no gap, that happens at a pseudorandom one, so that a fleet
+   * that shortens its interval is not judged in a single cycle.
+   */
+  private boolean canLeaveRing(int handle, long control, long headMs) {
+    int stepMs = rings.getStep(handle, OLDEST_INDEX);
+    int minStepMs = RingControl.getMinRunStep(control);
+    return RingControl.acceptsStep(control, stepMs)
+        || (Math.max(stepMs, rings.getStep(handle, OLDEST_INDEX - 1)) < minStepMs
+            && !RingControl.hasExactRun(control)
+            && 2 * stepMs < 3 * rings.findShortestOldStep(handle)
+            && (((int) headMs + handle) * HASH_MULTIPLIER) >>> (Integer.SIZE - DEFERRAL_BITS) != 0);
   }
 
   private boolean canEnterRing(int handle, long control, long headMs, long timestampMs) {
     long stepMs = timestampMs - headMs;
     int maxStepMs = RingControl.getMaxRingStep(control);
     int sinceReviewMs =
-        ((int) timestampMs + handle * REVIEW_PHASE_MULTIPLIER) & (REVIEW_INTERVAL_MS - 1);
+        ((int) timestampMs + handle * HASH_MULTIPLIER) & (REVIEW_INTERVAL_MS - 1);
     return stepMs > 0
         && stepMs <= maxStepMs
         && (timestampMs ^ headMs) < History.MIN_TIME_SEQUENCE
@@ -212,7 +230,7 @@ final class TailEditor {
    */
   private boolean releaseOldestStep(int handle, long control, long headMs) {
     int stepMs = rings.getStep(handle, OLDEST_INDEX);
-    if (RingControl.acceptsStep(control, stepMs)) {
+    if (canLeaveRing(handle, control, headMs)) {
       return true;
     }
     int maxStepMs = RingControl.getMaxRunStep(control);

@@ -81,6 +81,20 @@ class FleetStateTest {
   }
 
   @Test
+  void aFleetThatShortensItsIntervalKeepsItsGaps() {
+    sourceCount = 800;
+    assertCycles(0, 40, NEWEST);
+    periodMs = 1000;
+    for (int index = 79; index < 140; index++) {
+      if (index != 82 && index != 100) {
+        assertCycle(index, NEWEST);
+      }
+    }
+    assertCycle(82, LATE);
+    assertCycle(100, LATE);
+  }
+
+  @Test
   void fastSourcesKeepExactStepsUpToTheirLimit() {
     sourceCount = TailTable.MAX_EXACT_FAST_SOURCE_COUNT;
     periodMs = 150;
