@@ -56,6 +56,7 @@ final class Gateway implements AutoCloseable {
   private final List<PendingMarker> markers = new ArrayList<>();
   private final BitSet markerMeters = new BitSet();
   private final ReadingGenerator generator;
+  private final SequenceBounds sequenceBounds;
   private final SinkFactory sinkFactory;
   private final long lifetimeNs;
   private final SplittableRandom random;
@@ -119,12 +120,14 @@ final class Gateway implements AutoCloseable {
             firstSequence,
             random,
             this::writeReading);
+    sequenceBounds = new SequenceBounds(generator.getHotMeterLimit());
   }
 
   private void writeReading(int meter, long sequence, long timestampMs, long[] fields)
       throws InterruptedException {
     long readingTick = numbered ? timestampMs - wallClockOffsetMs : tick;
     long tag = ReadingTag.createTag(meter, sequence, readingTick);
+    sequenceBounds.recordSequence(meter, sequence, readingTick);
     replayBuffer.addTag(tag);
     if (readingTick == tick) {
       tag |= nextSampleBits;
@@ -143,8 +146,9 @@ final class Gateway implements AutoCloseable {
     long tickMs = wallClockOffsetMs + ReadingTag.extractTick(tag, tick);
     long[] fields = generator.loadFields(meter);
     if (numbered) {
-      sink.writeBackfill(
-          meter, ReadingTag.extractSequence(tag, states.sequences[meter]), tickMs, fields, tag);
+      long bound =
+          sequenceBounds.getBound(meter, tickMs - wallClockOffsetMs, states.sequences[meter]);
+      sink.writeBackfill(meter, ReadingTag.extractSequence(tag, bound), tickMs, fields, tag);
     } else {
       long timestampMs = ReadingTag.extractSequence(tag, tickMs + EventValidator.MAX_FUTURE_MS);
       sink.writeBackfill(meter, ActorSchema.NULL, timestampMs, fields, tag);

@@ -95,6 +95,11 @@ final class ReadingGenerator {
     }
   }
 
+  /** Returns an index above every hot meter. */
+  int getHotMeterLimit() {
+    return rotation.length == 0 ? 0 : rotation[Math.min(HOT_METER_COUNT, rotation.length) - 1] + 1;
+  }
+
   /** Sets the timestamp of the following readings. Demand follows it in a slow wave. */
   void setTimestamp(long newTimestampMs) {
     timestampMs = newTimestampMs;

@@ -62,8 +62,8 @@ final class TailEditor {
 
   /**
    * Returns whether the ring's oldest step can join the run. A short step makes the ring be judged.
-   * In a series of similar ones, which hides no gap, that happens at a pseudorandom one, so that a fleet
-   * that shortens its interval is not judged in a single cycle.
+   * In a series of similar ones, which hides no gap, that happens at a pseudorandom one, so that a
+   * fleet that shortens its interval is not judged in a single cycle.
    */
   private boolean canLeaveRing(int handle, long control, long headMs) {
     int stepMs = rings.getStep(handle, OLDEST_INDEX);
@@ -78,8 +78,7 @@ final class TailEditor {
   private boolean canEnterRing(int handle, long control, long headMs, long timestampMs) {
     long stepMs = timestampMs - headMs;
     int maxStepMs = RingControl.getMaxRingStep(control);
-    int sinceReviewMs =
-        ((int) timestampMs + handle * HASH_MULTIPLIER) & (REVIEW_INTERVAL_MS - 1);
+    int sinceReviewMs = ((int) timestampMs + handle * HASH_MULTIPLIER) & (REVIEW_INTERVAL_MS - 1);
     return stepMs > 0
         && stepMs <= maxStepMs
         && (timestampMs ^ headMs) < History.MIN_TIME_SEQUENCE
