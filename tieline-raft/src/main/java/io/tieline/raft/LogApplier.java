@@ -19,7 +19,10 @@ final class LogApplier {
   /** Bounds the work of one callback, so that a long replay does not delay heartbeats. */
   private static final int MAX_STEP_BYTES = 256 << 10;
 
-  /** The same for a follower whose leader is alive, and waits for its acknowledgements. */
+  /** The same for a new leader with compiled code. Its replay competes with the node's load. */
+ private static final int MAX_TAKEOVER_STEP_BYTES = 1 << 20;
+
+ /** The same for a follower whose leader is alive, and waits for its acknowledgements. */
   private static final int MAX_FOLLOWER_STEP_BYTES = 64 << 10;
 
   /** A follower applies the commands of such an interval if they are too few for a checkpoint. */
@@ -253,7 +256,7 @@ final class LogApplier {
   private void applyEntries(long lastIndex) {
     long remainingBytes =
         context.loop.varyConstant(
-            group.mayLeadSoon() ? MAX_STEP_BYTES : MAX_FOLLOWER_STEP_BYTES, 100, 2000);
+            getMaxStepBytes(), 100, 2000);
     while (appliedIndex < lastIndex && remainingBytes > 0) {
       LogEntry entry = log.getEntry(++appliedIndex);
       if (entry.kind() == GroupLog.COMMAND) {
@@ -265,6 +268,13 @@ final class LogApplier {
             .applyDiscontinuity(entry.index(), Discontinuity.read(entry.openPayload()));
       }
     }
+  }
+
+  private int getMaxStepBytes() {
+    if (group.isElected() && !group.isLeader() && group.election.isWarm()) {
+      return MAX_TAKEOVER_STEP_BYTES;
+    }
+    return group.mayLeadSoon() ? MAX_STEP_BYTES : MAX_FOLLOWER_STEP_BYTES;
   }
 
   /** Compares the applied state with the leader's, and continues from the leader's. */

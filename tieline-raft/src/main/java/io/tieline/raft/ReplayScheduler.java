@@ -33,7 +33,8 @@ final class ReplayScheduler {
   private final EventLoop loop;
   private final Timer timer;
   private final Set<RaftGroup> groups = new LinkedHashSet<>();
-  private int sampleShift;
+  private final Set<RaftGroup> waitingLeaders = new LinkedHashSet<>();
+ private int sampleShift;
   private long bytesUntilSample;
 
   ReplayScheduler(EventLoop loop) {
@@ -47,6 +48,22 @@ final class ReplayScheduler {
       groups.add(group);
       timer.scheduleBy(loop.getNowNs());
     }
+  }
+
+  /**
+   * Returns whether a new leader may start to serve, and otherwise requests its cycle later. The
+   * backlog that it then receives would starve the replays of the node's other new leaders.
+   */
+  boolean admitServing(RaftGroup group) {
+    if (!group.applier.replaysInParallel() || !hasReplayingLeader()) {
+      return true;
+    }
+    waitingLeaders.add(group);
+    return false;
+  }
+
+  private boolean hasReplayingLeader() {
+    return groups.stream().anyMatch(group -> group.isElected() && group.applier.needsReplay());
   }
 
   /** Returns whether to replay an interval of {@code byteCount} bytes rather than skip it. */
@@ -83,8 +100,10 @@ final class ReplayScheduler {
         timer.scheduleBy(loop.getNowNs());
       } else {
         groups.remove(group);
-        group.requestCycle();
-      }
-    }
-  }
+        group.requestCycle(); } }
+if (!hasReplayingLeader()) {
+waitingLeaders.forEach(RaftGroup::requestCycle);
+waitingLeaders.clear();
+}
+}
 }
