@@ -6,6 +6,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,18 +40,38 @@ record Checkpoint(
             index, length, offset + input.getRemaining(), previous.firstChunkIndex, chunk.index());
   }
 
+  /** Returns the checkpoint that the last of {@code entries} completes, or null. */
+  static @Nullable Checkpoint findCompleted(List<LogEntry> entries) {
+    if (entries.getLast().kind() != GroupLog.CHECKPOINT) {
+      return null;
+    }
+    WireReader input = entries.getLast().openPayload();
+    long firstPosition = input.readVarLong() - entries.getFirst().index();
+    int length = input.readVarInt();
+    if (firstPosition < 0 || input.readVarInt() + input.getRemaining() < length) {
+      return null;
+    }
+    Checkpoint checkpoint = null;
+    for (LogEntry entry : entries.subList((int) firstPosition + 1, entries.size())) {
+      if (entry.kind() == GroupLog.CHECKPOINT) {
+        checkpoint = addChunk(checkpoint, entry);
+      }
+    }
+    return checkpoint;
+  }
+
   boolean isComplete() {
     return loggedBytes == length;
   }
 
   /** Appends the state, as {@link StateMachine#writeSnapshot} wrote it, to {@code output}. */
-  WireWriter copyState(GroupLog log, WireWriter output) {
+  WireWriter copyState(LongFunction<LogEntry> log, WireWriter output) {
     listChunks(log).forEach(output::writeRaw);
     return output;
   }
 
   /** Returns the first offset at which {@code state} differs from this checkpoint, or -1. */
-  int findMismatch(GroupLog log, ByteBuffer state) {
+  int findMismatch(LongFunction<LogEntry> log, ByteBuffer state) {
     int offset = 0;
     for (ByteBuffer chunk : listChunks(log)) {
       int mismatch =
@@ -63,10 +84,10 @@ record Checkpoint(
     return offset == state.limit() ? -1 : offset;
   }
 
-  private List<ByteBuffer> listChunks(GroupLog log) {
+  private List<ByteBuffer> listChunks(LongFunction<LogEntry> log) {
     List<ByteBuffer> chunks = new ArrayList<>();
     for (long chunkIndex = firstChunkIndex; chunkIndex <= lastChunkIndex; chunkIndex++) {
-      LogEntry entry = log.getEntry(chunkIndex);
+      LogEntry entry = log.apply(chunkIndex);
       if (entry.kind() == GroupLog.CHECKPOINT) {
         WireReader input = entry.openPayload();
         input.readVarLong();

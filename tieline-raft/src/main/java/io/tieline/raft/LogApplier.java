@@ -284,7 +284,7 @@ final class LogApplier {
     }
     WireWriter state = buffer.resetWriter(expected.length());
     getStateMachine().writeSnapshot(state);
-    int offset = expected.findMismatch(log, state.toBuffer());
+    int offset = expected.findMismatch(log::getEntry, state.toBuffer());
     if (offset >= 0) {
       getStateMachine().onDivergence(appliedIndex, offset, expected.length());
       restoreCheckpoint(expected, buffer);
@@ -292,7 +292,7 @@ final class LogApplier {
   }
 
   private void restoreCheckpoint(Checkpoint restored, StateBuffer buffer) {
-    WireWriter state = restored.copyState(log, buffer.resetWriter(restored.length()));
+    WireWriter state = restored.copyState(log::getEntry, buffer.resetWriter(restored.length()));
     appliedIndex = restored.index();
     getStateMachine()
         .restoreCheckpoint(appliedIndex, new WireReader(state.getArray(), 0, state.getLength()));

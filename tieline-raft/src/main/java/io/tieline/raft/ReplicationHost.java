@@ -61,7 +61,7 @@ public final class ReplicationHost {
 
   /** Starts the replicas that the disk holds, and accepts connections. Call it once, first. */
   public void start() {
-    for (RecoveredGroup recovered : context.store.recover()) {
+    for (RecoveredGroup recovered : context.store.recover(SnapshotManager::findLoggedSnapshot)) {
       GroupMetadata metadata = GroupMetadata.decode(recovered.metadata());
       RaftGroup group = new RaftGroup(context, recovered.groupId(), metadata, recovered);
       Configuration configuration = group.log.getConfiguration();

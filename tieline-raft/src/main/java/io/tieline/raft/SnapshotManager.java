@@ -1,6 +1,9 @@
 package io.tieline.raft;
 
+import io.tieline.raft.storage.LogEntry;
 import io.tieline.raft.storage.Snapshot;
+import java.util.List;
+import java.util.function.LongFunction;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.function.Consumer;
@@ -42,6 +45,34 @@ final class SnapshotManager {
       recoveredState = resetLog(recovered);
     }
     recordSnapshot(recovered == null ? 0 : recovered.length());
+  }
+
+  /**
+   * The {@code LogCompactor} of recovery. A checkpoint holds only committed state, so it is a valid
+   * snapshot even if its own chunks are not committed.
+   */
+  static @Nullable Snapshot findLoggedSnapshot(@Nullable Snapshot previous, List<LogEntry> entries) {
+    Checkpoint checkpoint = Checkpoint.findCompleted(entries);
+    if (checkpoint == null) {
+      return null;
+    }
+    Configuration configuration =
+        previous == null ? Configuration.NONE : readHeader(new WireReader(previous.data()));
+    for (LogEntry entry : entries) {
+      if (entry.kind() == GroupLog.CONFIGURATION && entry.index() <= checkpoint.index()) {
+        configuration = Configuration.read(entry.openPayload());
+      }
+    }
+    LongFunction<LogEntry> log = index -> entries.get((int) (index - entries.getFirst().index()));
+    WireWriter output = new WireWriter(checkpoint.length() + 1024);
+    configuration.write(output.writeByte(FORMAT_VERSION));
+    checkpoint.copyState(log, output);
+    return new Snapshot(checkpoint.index(), log.apply(checkpoint.index()).term(), output.getArray(), output.getLength());
+  }
+
+  private static Configuration readHeader(WireReader input) {
+    GroupMetadata.requireVersion("group snapshot", input.readByte(), FORMAT_VERSION);
+    return Configuration.read(input);
   }
 
   void restoreRecoveredState() {
@@ -120,7 +151,7 @@ final class SnapshotManager {
     configuration.write(output.writeByte(FORMAT_VERSION));
     Checkpoint restorePoint = applier.findRestorePoint();
     if (restorePoint != null) {
-      restorePoint.copyState(log, output);
+      restorePoint.copyState(log::getEntry, output);
     } else {
       applier.getStateMachine().writeSnapshot(output);
     }
@@ -185,8 +216,7 @@ final class SnapshotManager {
   /** Moves the log to the end of {@code snapshot}, and returns the state machine's part of it. */
   private WireReader resetLog(Snapshot snapshot) {
     WireReader input = new WireReader(snapshot.data(), 0, snapshot.length());
-    GroupMetadata.requireVersion("group snapshot", input.readByte(), FORMAT_VERSION);
-    log.reset(new LogPosition(snapshot.term(), snapshot.index()), Configuration.read(input));
+    log.reset(new LogPosition(snapshot.term(), snapshot.index()), readHeader(input));
     applier.resetTo(snapshot.index(), snapshot.length());
     return input;
   }

@@ -27,19 +27,24 @@ final class LogRecovery implements SegmentReader.RecordHandler {
     final GroupIndex index = new GroupIndex();
     final List<LogEntry> entries = new ArrayList<>();
     @Nullable Snapshot snapshot;
+ long compactedBytes;
 
     /** The newest entry record, if it does not continue the log. */
     @Nullable LogEntry droppedEntry;
+
+ long getSnapshotIndex() { return snapshot == null ? 0 : snapshot.index(); }
   }
 
   private final FileOperations files;
   private final EventLog log;
   private final SegmentPool pool;
+ private final LogCompactor compactor;
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
   private @Nullable SegmentReader lastSegment;
   private long segmentSequence;
 
-  LogRecovery(FileOperations files, EventLog log, SegmentPool pool) {
+  LogRecovery(FileOperations files, EventLog log, SegmentPool pool, LogCompactor compactor) {
+ this.compactor = compactor;
     this.files = files;
     this.log = log;
     this.pool = pool;
@@ -65,7 +70,7 @@ final class LogRecovery implements SegmentReader.RecordHandler {
       reportDroppedEntries(groupId, group);
       indexes.put(groupId, group.index);
       recoveredGroups.add(
-          new RecoveredGroup(groupId, group.index.state.metadata(), group.snapshot, group.entries));
+          new RecoveredGroup(groupId, group.index.state.metadata(), group.snapshot, group.entries, group.compactedBytes));
     });
     return recoveredGroups;
   }
@@ -131,7 +136,7 @@ final class LogRecovery implements SegmentReader.RecordHandler {
   @Override
   public void onEntry(int groupId, long generation, long previousTerm, LogEntry entry) {
     Group group = getGroup(groupId);
-    long snapshotIndex = group.index.getSnapshotIndex();
+    long snapshotIndex = group.getSnapshotIndex();
     // A record below the snapshot truncates nothing: an earlier recovery may have skipped it.
     if (generation < group.index.state.generation() || entry.index() <= snapshotIndex) {
       return;
@@ -146,8 +151,20 @@ final class LogRecovery implements SegmentReader.RecordHandler {
           .clear();
       group.entries.add(entry);
       group.index.addEntry(entry, segmentSequence);
+ compactEntries(group);
     } else if (group.snapshot == null || entry.term() >= group.snapshot.term()) {
       group.droppedEntry = entry;
+    }
+  }
+
+  /** The group's index keeps describing the disk, which has the older snapshot and all entries. */
+  private void compactEntries(Group group) {
+    Snapshot snapshot = compactor.findSnapshot(group.snapshot, group.entries);
+    if (snapshot != null) {
+      List<LogEntry> covered = group.entries.subList(0, (int) (snapshot.index() - group.getSnapshotIndex()));
+      group.compactedBytes += covered.stream().mapToLong(entry -> entry.getPayload().limit()).sum();
+      covered.clear();
+      group.snapshot = snapshot;
     }
   }
 
@@ -172,7 +189,7 @@ final class LogRecovery implements SegmentReader.RecordHandler {
               + ": dropped the entries up to index "
               + group.droppedEntry.index()
               + " because a file is missing or corrupt; the log ends at index "
-              + (group.index.getSnapshotIndex() + group.entries.size())
+              + (group.getSnapshotIndex() + group.entries.size())
               + " and the replica will catch up from its peers");
     }
   }

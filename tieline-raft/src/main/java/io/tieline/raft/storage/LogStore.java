@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface LogStore {
   /** Reads the disk. Called once, before any other method. */
-  List<RecoveredGroup> recover();
+  List<RecoveredGroup> recover(LogCompactor compactor);
 
   /**
    * Appends a copy of {@code entry}, with {@code prefix} before its payload. It replaces any entry

@@ -80,7 +80,7 @@ final class LogWorkload {
         groups.stream()
             .filter(group -> group.groupId() == groupId)
             .findFirst()
-            .orElse(new RecoveredGroup(groupId, new byte[0], null, List.of()));
+            .orElse(new RecoveredGroup(groupId, new byte[0], null, List.of(), 0));
     Snapshot snapshot = recovered.snapshot();
     EntryId position = snapshot == null ? START : new EntryId(snapshot.index(), snapshot.term());
     committedIndex = position.index();

@@ -3,6 +3,7 @@ package io.tieline.testkit.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.raft.storage.LogCompactor;
 import io.tieline.raft.storage.AtomicFile;
 import io.tieline.raft.storage.LogBlock;
 import io.tieline.raft.storage.LogEntry;
@@ -61,7 +62,7 @@ class WriteAheadLogTest {
     List<RecoveredGroup> restart() {
       loop.crash(true);
       startProcess();
-      return log.recover();
+      return log.recover(LogCompactor.NONE);
     }
 
     void commitEntries(int groupId, long firstIndex, long lastIndex) {
@@ -98,7 +99,7 @@ class WriteAheadLogTest {
     List<LogWorkload> groups =
         IntStream.range(0, 3).mapToObj(id -> new LogWorkload(id, random)).toList();
     boolean allowsDamage = seed % 2 == 0;
-    machine.log.recover();
+    machine.log.recover(LogCompactor.NONE);
     for (int round = 0; round < 20; round++) {
       for (int count = random.nextInt(1 << random.nextInt(10));
           count > 0 && machine.loop.isAlive();
@@ -128,7 +129,7 @@ class WriteAheadLogTest {
   @Test
   void diskUseIsBoundedWhileAnotherGroupNeverSnapshots() {
     Machine machine = new Machine(1);
-    machine.log.recover();
+    machine.log.recover(LogCompactor.NONE);
     machine.log.saveMetadata(1, new byte[] {7});
     machine.commitEntries(2, 1, 1);
     machine.commitEntries(1, 1, 3000);
@@ -143,7 +144,7 @@ class WriteAheadLogTest {
   @Test
   void fewOldEntriesKeepTheirPayloadsAndRetainFewBlocks() {
     Machine machine = new Machine(1);
-    machine.log.recover();
+    machine.log.recover(LogCompactor.NONE);
     List<LogEntry> oldEntries = new ArrayList<>();
     Set<LogBlock> blocks = new HashSet<>();
     for (int index = 1; index <= 500; index++) {
@@ -163,7 +164,7 @@ class WriteAheadLogTest {
   @Test
   void everyFlippedBitThatLosesAnEntryBeforeTheLastCommitIsReported() {
     Machine machine = new Machine(1);
-    machine.log.recover();
+    machine.log.recover(LogCompactor.NONE);
     machine.commitEntries(1, 1, 20);
     Map<String, byte[]> image = machine.stopAndCaptureImage();
     for (byte[] content : image.values()) {
@@ -183,7 +184,7 @@ class WriteAheadLogTest {
   @Test
   void newerFormatVersionIsRefusedAndLeftUnchanged() {
     Machine machine = new Machine(1);
-    machine.log.recover();
+    machine.log.recover(LogCompactor.NONE);
     machine.commitEntries(1, 1, 3);
     machine.log.saveSnapshot(1, new Snapshot(2, 1, new byte[10], 10), () -> {});
     machine.world.runFor(SETTLE_NS);
@@ -206,7 +207,7 @@ class WriteAheadLogTest {
   @Test
   void mutatedRecordsYieldConsecutiveEntries() {
     Machine machine = new Machine(1);
-    machine.log.recover();
+    machine.log.recover(LogCompactor.NONE);
     machine.world.runFor(SETTLE_NS);
     machine.log.saveMetadata(1, new byte[3]);
     IntStream.rangeClosed(1, 6)
@@ -247,7 +248,7 @@ class WriteAheadLogTest {
   @Test
   void failedSyncStopsTheNodeWithoutRunningTheCallback() {
     Machine machine = new Machine(1);
-    machine.log.recover();
+    machine.log.recover(LogCompactor.NONE);
     machine.world.runFor(SETTLE_NS);
     machine.disk.setFailsNextSync(true);
     machine.log.saveMetadata(1, new byte[1]);
