@@ -160,10 +160,13 @@ final class Election {
     return leader != null
         && (isSilentFor(leader, PREPARATION_TIMEOUT_NS)
             || (group.latency.isLeaderSlow() && isPreferredSuccessor()))
-        && isWarm(); }
+        && isWarm();
+  }
 
-/** Returns whether this process has had the time to compile the code of a replay. */
-boolean isWarm() { return getUptimeS() >= context.loop.varyConstant(MIN_PREPARATION_UPTIME_S, 0, 1); }
+  /** Returns whether this process has had the time to compile the code of a replay. */
+  boolean isWarm() {
+    return getUptimeS() >= context.loop.varyConstant(MIN_PREPARATION_UPTIME_S, 0, 1);
+  }
 
   /** Returns whether this replica would win an election between the followers with equal logs. */
   boolean isPreferredSuccessor() {

@@ -223,7 +223,9 @@ final class Leader {
   /** Renews the proof and notifies the state machine, after committed entries were applied. */
   void finishCycle(boolean applied) {
     long previousProofNs = proofNs;
-    if (group.applier.getAppliedIndex() >= firstIndex && group.hasJoined() && (serving || context.replays.admitServing(group))) {
+    if (group.applier.getAppliedIndex() >= firstIndex
+        && group.hasJoined()
+        && (serving || context.replays.admitServing(group))) {
       renewProof();
       if (!serving) {
         serving = true;

@@ -20,9 +20,9 @@ final class LogApplier {
   private static final int MAX_STEP_BYTES = 256 << 10;
 
   /** The same for a new leader with compiled code. Its replay competes with the node's load. */
- private static final int MAX_TAKEOVER_STEP_BYTES = 1 << 20;
+  private static final int MAX_TAKEOVER_STEP_BYTES = 1 << 20;
 
- /** The same for a follower whose leader is alive, and waits for its acknowledgements. */
+  /** The same for a follower whose leader is alive, and waits for its acknowledgements. */
   private static final int MAX_FOLLOWER_STEP_BYTES = 64 << 10;
 
   /** A follower applies the commands of such an interval if they are too few for a checkpoint. */
@@ -254,9 +254,7 @@ final class LogApplier {
 
   /** Applies a bounded run of the entries up to {@code lastIndex}. */
   private void applyEntries(long lastIndex) {
-    long remainingBytes =
-        context.loop.varyConstant(
-            getMaxStepBytes(), 100, 2000);
+    long remainingBytes = context.loop.varyConstant(getMaxStepBytes(), 100, 2000);
     while (appliedIndex < lastIndex && remainingBytes > 0) {
       LogEntry entry = log.getEntry(++appliedIndex);
       if (entry.kind() == GroupLog.COMMAND) {

@@ -63,7 +63,7 @@ final class RaftGroup implements Replica {
     snapshots = new SnapshotManager(this, recovered == null ? null : recovered.snapshot());
     if (recovered != null) {
       log.restore(recovered.entries());
- snapshots.addLogBytes(recovered.compactedBytes());
+      snapshots.addLogBytes(recovered.compactedBytes());
     }
     long lastTerm = log.getLastPosition().term();
     if (lastTerm > metadata.term()) {

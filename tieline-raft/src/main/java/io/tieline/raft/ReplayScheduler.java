@@ -34,7 +34,7 @@ final class ReplayScheduler {
   private final Timer timer;
   private final Set<RaftGroup> groups = new LinkedHashSet<>();
   private final Set<RaftGroup> waitingLeaders = new LinkedHashSet<>();
- private int sampleShift;
+  private int sampleShift;
   private long bytesUntilSample;
 
   ReplayScheduler(EventLoop loop) {
@@ -100,10 +100,12 @@ final class ReplayScheduler {
         timer.scheduleBy(loop.getNowNs());
       } else {
         groups.remove(group);
-        group.requestCycle(); } }
-if (!hasReplayingLeader()) {
-waitingLeaders.forEach(RaftGroup::requestCycle);
-waitingLeaders.clear();
-}
-}
+        group.requestCycle();
+      }
+    }
+    if (!hasReplayingLeader()) {
+      waitingLeaders.forEach(RaftGroup::requestCycle);
+      waitingLeaders.clear();
+    }
+  }
 }

@@ -2,11 +2,11 @@ package io.tieline.raft;
 
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.raft.storage.Snapshot;
-import java.util.List;
-import java.util.function.LongFunction;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Saves a replica's snapshots, which free its log on disk, and installs those of its leader. */
@@ -51,7 +51,8 @@ final class SnapshotManager {
    * The {@code LogCompactor} of recovery. A checkpoint holds only committed state, so it is a valid
    * snapshot even if its own chunks are not committed.
    */
-  static @Nullable Snapshot findLoggedSnapshot(@Nullable Snapshot previous, List<LogEntry> entries) {
+  static @Nullable Snapshot findLoggedSnapshot(
+      @Nullable Snapshot previous, List<LogEntry> entries) {
     Checkpoint checkpoint = Checkpoint.findCompleted(entries);
     if (checkpoint == null) {
       return null;
@@ -67,7 +68,11 @@ final class SnapshotManager {
     WireWriter output = new WireWriter(checkpoint.length() + 1024);
     configuration.write(output.writeByte(FORMAT_VERSION));
     checkpoint.copyState(log, output);
-    return new Snapshot(checkpoint.index(), log.apply(checkpoint.index()).term(), output.getArray(), output.getLength());
+    return new Snapshot(
+        checkpoint.index(),
+        log.apply(checkpoint.index()).term(),
+        output.getArray(),
+        output.getLength());
   }
 
   private static Configuration readHeader(WireReader input) {

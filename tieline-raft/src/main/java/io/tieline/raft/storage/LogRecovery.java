@@ -27,24 +27,26 @@ final class LogRecovery implements SegmentReader.RecordHandler {
     final GroupIndex index = new GroupIndex();
     final List<LogEntry> entries = new ArrayList<>();
     @Nullable Snapshot snapshot;
- long compactedBytes;
+    long compactedBytes;
 
     /** The newest entry record, if it does not continue the log. */
     @Nullable LogEntry droppedEntry;
 
- long getSnapshotIndex() { return snapshot == null ? 0 : snapshot.index(); }
+    long getSnapshotIndex() {
+      return snapshot == null ? 0 : snapshot.index();
+    }
   }
 
   private final FileOperations files;
   private final EventLog log;
   private final SegmentPool pool;
- private final LogCompactor compactor;
+  private final LogCompactor compactor;
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
   private @Nullable SegmentReader lastSegment;
   private long segmentSequence;
 
   LogRecovery(FileOperations files, EventLog log, SegmentPool pool, LogCompactor compactor) {
- this.compactor = compactor;
+    this.compactor = compactor;
     this.files = files;
     this.log = log;
     this.pool = pool;
@@ -70,7 +72,12 @@ final class LogRecovery implements SegmentReader.RecordHandler {
       reportDroppedEntries(groupId, group);
       indexes.put(groupId, group.index);
       recoveredGroups.add(
-          new RecoveredGroup(groupId, group.index.state.metadata(), group.snapshot, group.entries, group.compactedBytes));
+          new RecoveredGroup(
+              groupId,
+              group.index.state.metadata(),
+              group.snapshot,
+              group.entries,
+              group.compactedBytes));
     });
     return recoveredGroups;
   }
@@ -151,7 +158,7 @@ final class LogRecovery implements SegmentReader.RecordHandler {
           .clear();
       group.entries.add(entry);
       group.index.addEntry(entry, segmentSequence);
- compactEntries(group);
+      compactEntries(group);
     } else if (group.snapshot == null || entry.term() >= group.snapshot.term()) {
       group.droppedEntry = entry;
     }
@@ -161,7 +168,8 @@ final class LogRecovery implements SegmentReader.RecordHandler {
   private void compactEntries(Group group) {
     Snapshot snapshot = compactor.findSnapshot(group.snapshot, group.entries);
     if (snapshot != null) {
-      List<LogEntry> covered = group.entries.subList(0, (int) (snapshot.index() - group.getSnapshotIndex()));
+      List<LogEntry> covered =
+          group.entries.subList(0, (int) (snapshot.index() - group.getSnapshotIndex()));
       group.compactedBytes += covered.stream().mapToLong(entry -> entry.getPayload().limit()).sum();
       covered.clear();
       group.snapshot = snapshot;

@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param metadata the last value of {@link LogStore#saveMetadata}
  * @param entries consecutive entries that directly follow the snapshot, or start at index 1
- * @param compactedBytes the payloads on disk that a {@link LogCompactor} has made part of {@code snapshot}
+ * @param compactedBytes the payloads on disk that a {@link LogCompactor} has made part of {@code
+ *     snapshot}
  */
 public record RecoveredGroup(
-    int groupId, byte[] metadata, @Nullable Snapshot snapshot, List<LogEntry> entries, long compactedBytes) {}
+    int groupId,
+    byte[] metadata,
+    @Nullable Snapshot snapshot,
+    List<LogEntry> entries,
+    long compactedBytes) {}

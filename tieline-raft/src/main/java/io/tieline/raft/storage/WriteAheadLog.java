@@ -42,7 +42,8 @@ public final class WriteAheadLog implements LogStore {
   @Override
   public List<RecoveredGroup> recover(LogCompactor compactor) {
     List<RecoveredGroup> recoveredGroups =
-        new LogRecovery(disk.getBlockingOperations(), loop.getLog(), pool, compactor).recoverGroups(groups);
+        new LogRecovery(disk.getBlockingOperations(), loop.getLog(), pool, compactor)
+            .recoverGroups(groups);
     writer.start();
     groups.forEach(this::deleteObsoleteSnapshot);
     updateSnapshotBytes();

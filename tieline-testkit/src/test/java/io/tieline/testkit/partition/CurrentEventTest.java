@@ -97,6 +97,33 @@ class CurrentEventTest {
   }
 
   @Test
+  void outageThatAWrongWallClockOverstatedDelaysNoReading() {
+    reportLive(3, timeMs -> timeMs);
+    partition.deposeLeader();
+    cluster.runForMs(20_000);
+    cluster.loop.stepWallClock(230_000);
+    partition.restartReplicas();
+    partition.electLeader();
+    cluster.runForMs(2_000);
+    cluster.loop.stepWallClock(-230_000);
+    reportLive(3, timeMs -> timeMs);
+  }
+
+  @Test
+  void wallClockThatStepsForwardAndBackDoesNotShortenAnOutage() {
+    long timestampMs = reportLive(3, timeMs -> timeMs);
+    partition.deposeLeader();
+    cluster.runForMs(20_000);
+    partition.restartReplicas();
+    partition.electLeader();
+    for (long stepMs : new long[] {0, 230_000, -230_000}) {
+      cluster.loop.stepWallClock(stepMs);
+      cluster.runForMs(2_000);
+    }
+    drainBacklog(timestampMs, 0);
+  }
+
+  @Test
   void gatewayThatFallsBehindGraduallyIsHeld() {
     long timestampMs = reportLive(3, timeMs -> timeMs);
     for (int index = 0; index < 40; index++) {

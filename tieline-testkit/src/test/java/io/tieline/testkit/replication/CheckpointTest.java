@@ -51,7 +51,7 @@ class CheckpointTest {
       cluster.world.runFor(100 * MS);
       cluster.nodes.forEach(TestNode::losePower);
       cluster.nodes.forEach(TestNode::start);
-cluster.waitForReplication(0, VOTERS);
+      cluster.waitForReplication(0, VOTERS);
       assertThat(cluster.nodes)
           .filteredOn(node -> !node.equals(formerLeader))
           .allMatch(node -> node.getMachine(0).appliedCommandCount < 100);
@@ -60,16 +60,21 @@ cluster.waitForReplication(0, VOTERS);
 
   @Test
   void recoveryKeepsOnlyTheEntriesAfterTheLastCheckpoint() {
-    TestCluster restarted = new TestCluster(1, 3, new ReplicationLimits(40_000, 30_000, 15_000, 400, 400));
+    TestCluster restarted =
+        new TestCluster(1, 3, new ReplicationLimits(40_000, 30_000, 15_000, 400, 400));
     restarted.defersCommands = true;
     restarted.createGroup(0, VOTERS);
     restarted.commitCommands(0, 200);
-restarted.nodes.forEach(TestNode::restart); for (TestNode node : restarted.nodes) { assertThat(node.disk.captureImage().keySet()).doesNotContain("snapshot-0"); assertThat(node.getStatus(0).commitIndex()).isGreaterThan(100);
+    restarted.nodes.forEach(TestNode::restart);
+    for (TestNode node : restarted.nodes) {
+      assertThat(node.disk.captureImage().keySet()).doesNotContain("snapshot-0");
+      assertThat(node.getStatus(0).commitIndex()).isGreaterThan(100);
     }
     restarted.waitForReplication(0, VOTERS);
   }
 
-  @Test void followerAppliesALogThatNoCheckpointBounds() {
+  @Test
+  void followerAppliesALogThatNoCheckpointBounds() {
     leader.writesCheckpoints = false;
     cluster.commitCommands(0, 1_000);
     assertThat(follower.getMachine(0).appliedCommandCount).isBetween(750, 1_000);

@@ -3,9 +3,9 @@ package io.tieline.testkit.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tieline.raft.storage.LogCompactor;
 import io.tieline.raft.storage.AtomicFile;
 import io.tieline.raft.storage.LogBlock;
+import io.tieline.raft.storage.LogCompactor;
 import io.tieline.raft.storage.LogEntry;
 import io.tieline.raft.storage.RecoveredGroup;
 import io.tieline.raft.storage.Snapshot;

@@ -37,6 +37,9 @@ final class SourceClocks {
 
   private static final long MAX_COMMON_LAG_MS = SourceClock.RECOVERED_LAG_MS;
 
+  /** How long after an outage a step back of the wall clock corrects its length. */
+  private static final long MAX_CORRECTION_DELAY_MS = 60_000;
+
   private final SourceClock clock = new SourceClock();
   private final SourceTable sources;
   private long[] records = new long[0];
@@ -49,6 +52,14 @@ final class SourceClocks {
 
   /** The sum of all {@linkplain #shiftBaselines shifts}. */
   long totalShiftMs;
+
+  /** The length of the last outage by the wall clock, less corrections, and its end. */
+  private long outageMs;
+
+  private long outageEndMs;
+
+  /** How far the wall clock has stepped forward since that end. */
+  private long wallClockLeadMs;
 
   private long timeMs;
   private boolean backfill;
@@ -74,6 +85,26 @@ final class SourceClocks {
       for (int handle = 0; handle < sources.getCount(); handle++) {
         shiftBaseline(handle, source, excessMs);
       }
+    }
+  }
+
+  void recordOutage(long wallClockStepMs, long endMs) {
+    outageMs = tracking ? Math.max(0, wallClockStepMs) : 0;
+    outageEndMs = tracking ? endMs : 0;
+    wallClockLeadMs = 0;
+  }
+
+  /**
+   * The wall clock has stepped back by {@code stepMs}, which may be negative. If an outage has just
+   * ended with only two voters, the median was the later of their clocks, and the owner time has
+   * jumped too far.
+   */
+  void correctOutage(SourceCursor source, long stepMs, long nowMs) {
+    long excessMs = Math.min(stepMs - wallClockLeadMs, outageMs);
+    wallClockLeadMs = outageMs == 0 ? 0 : Math.max(0, wallClockLeadMs - stepMs);
+    if (excessMs > 0 && nowMs - outageEndMs <= MAX_CORRECTION_DELAY_MS) {
+      outageMs -= excessMs;
+      shiftBaselines(source, excessMs);
     }
   }
 
@@ -240,6 +271,7 @@ final class SourceClocks {
 
   void writeSnapshot(WireWriter output) {
     output.writeBoolean(tracking).writeVarLong(totalShiftMs);
+    output.writeVarLong(outageMs).writeVarLong(outageEndMs).writeVarLong(wallClockLeadMs);
     for (int handle = 0; records.length > 0 && handle < sources.getCount(); handle++) {
       if (hasRecord(handle)) {
         writeRecord(output, exportRecord(handle), 0);
@@ -250,7 +282,12 @@ final class SourceClocks {
   /** Call this once the sources' rows are restored. */
   void restoreSnapshot(WireReader input, int formatVersion) {
     tracking = formatVersion > 1 && input.readBoolean();
-    totalShiftMs = formatVersion > 1 ? input.readVarLong() : 0;
+    if (formatVersion > 1) {
+      totalShiftMs = input.readVarLong();
+      outageMs = input.readVarLong();
+      outageEndMs = input.readVarLong();
+      wallClockLeadMs = input.readVarLong();
+    }
     for (int handle = 0; handle < sources.getCount(); handle++) {
       if (formatVersion == 1) {
         sources.rows[handle * sources.stride + SourceTable.ACTIVITY] <<= SourceTable.LAG_BITS;

@@ -121,6 +121,11 @@ final class SourceStatuses {
   void onTimeAdvanced(long stepMs, long wallClockStepMs) {
     long excessMs = stepMs - wallClockStepMs;
     long jumpMs = graph.getMinUnknownOutageMs();
+    if (stepMs >= jumpMs) {
+      sources.clocks.recordOutage(Math.min(stepMs, wallClockStepMs), graph.getTimeMs() + stepMs);
+    } else if (Math.abs(excessMs) > SourceClock.RECOVERED_LAG_MS) {
+      sources.clocks.correctOutage(source, excessMs, graph.getTimeMs() + stepMs);
+    }
     if (stepMs >= jumpMs && excessMs > MAX_TIME_ERROR_MS && excessMs <= jumpMs) {
       sources.clocks.shiftBaselines(source, excessMs);
       sources.lastOutageEndMs = graph.getTimeMs() + stepMs;
