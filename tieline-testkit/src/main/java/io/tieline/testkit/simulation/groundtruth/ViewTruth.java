@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Checks every read of one actor against the states that its meters' readings justify. */
 final class ViewTruth {
   private static final long NS_PER_MS = 1_000_000;
-  private static final long MAX_TRANSFER_FEED_AGE_MS = 1_200;
 
   private record Read(
       String reader, ViewSnapshot snapshot, Freshness freshness, List<MeterBounds> bounds) {
@@ -149,13 +148,7 @@ final class ViewTruth {
     if (!lacksFeedProof) {
       checkFeedAge(read, nowNs);
     }
-    // An HTTP feed's age has room for one planned change of owner, as docs/feeds.md states.
-    boolean followsTwoTransfers =
-        freshness.degradedReason() == DegradedReason.FEED_BEHIND
-            && freshness.feedAgeMs() <= MAX_TRANSFER_FEED_AGE_MS
-            && disruptions.haveOwnersChangedTwiceSince(nowNs - freshness.feedAgeMs() * NS_PER_MS);
     if (freshness.status() == ViewStatus.DEGRADED
-        && !followsTwoTransfers
         && !mayBeCutOff(reader, nowNs)
         && read.countMeters(meter -> meter.mayBeUnreachable || meter.mayHaveUnconfirmedFeed) == 0
         && !read.exceedsTenPercent(meter -> meter.mayBeHeld)) {

@@ -40,7 +40,6 @@ public final class Disruptions {
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> sitesWithoutPinnedViews = new HashSet<>();
   private long clockStepSumNs;
-  private long previousOwnerChangeNs;
   private long ownerChangeNs;
   private boolean hasRelocatedSite;
   private long crossSiteExemptionNs;
@@ -67,12 +66,7 @@ public final class Disruptions {
   }
 
   public void recordOwnerChange(long nowNs) {
-    previousOwnerChangeNs = ownerChangeNs;
     ownerChangeNs = nowNs;
-  }
-
-  public boolean haveOwnersChangedTwiceSince(long timeNs) {
-    return previousOwnerChangeNs >= timeNs;
   }
 
   public boolean hasOwnerChangedSince(long timeNs) {
