@@ -252,9 +252,10 @@ final class MeterDevice {
 
   /** A reading without a sequence then has only the timestamp of a late one. */
   private boolean followsUnsavedStepBack() {
-    return wasClockSetBack && truth.getMeasurements().reversed().stream()
-        .takeWhile(earlier -> !earlier.mustShowAt(world.getTimeNs()))
-        .anyMatch(earlier -> earlier.followsClockStep);
+    return wasClockSetBack
+        && truth.getMeasurements().reversed().stream()
+            .takeWhile(earlier -> !earlier.mustShowAt(world.getTimeNs()))
+            .anyMatch(earlier -> earlier.followsClockStep);
   }
 
   private void applyLastingFault(IdentityFault fault) {
