@@ -20,7 +20,7 @@ import org.agrona.collections.IntArrayList;
  * the inputs that other partitions own. An actor is visited once for each path to it.
  */
 public final class GraphWalk {
-  private static final int SLICE_ACTOR_COUNT = 8_192;
+  private static final int SLICE_ACTOR_COUNT = 4_096;
   private static final int MAX_BATCH_ACTOR_COUNT = 4_096;
 
   /** Reads the actors. Events are applied between two slices, also within one view's sources. */
