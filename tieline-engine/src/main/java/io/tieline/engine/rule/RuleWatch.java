@@ -5,6 +5,7 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.rule.Decision.Evidence;
 import io.tieline.engine.rule.RuleStatus.Phase;
 import io.tieline.engine.rule.RuleStatus.Reason;
+import io.tieline.engine.rule.ScanSubtractor.ScanResult;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.Freshness;
@@ -40,6 +41,7 @@ final class RuleWatch {
   final long revision;
   private final RuleContext context;
   private final ClusterSettings settings;
+  private final ScanSubtractor subtractor;
   private final RowTable table;
   private final int slot;
   private final Condition shedCondition;
@@ -82,31 +84,12 @@ final class RuleWatch {
   private boolean scanFailed;
   private long nextScanMs;
   private long nextRecordingRequestMs;
-  private long lastScanMs;
-  private long lastLiveWeight;
 
   /** When a scan that confirmed the hold ended, on the monotonic clock. */
   private long confirmedNs = NEVER;
 
   private FrozenValues confirmingValues = new FrozenValues();
   private long confirmingScanMs;
-
-  /**
-   * The time of the first of some changes of the held sources, the held count before it (-1 if
-   * unknown, or if the topology has changed), and the margin lost with them.
-   */
-  private record HeldChange(long timeMs, long formerHeldCount, long lostWeight) {
-    HeldChange mergeWith(@Nullable HeldChange other) {
-      return other == null
-          ? this
-          : new HeldChange(
-              Math.min(timeMs, other.timeMs),
-              Math.min(formerHeldCount, other.formerHeldCount) < 0
-                  ? -1
-                  : (timeMs < other.timeMs ? this : other).formerHeldCount,
-              FrozenValues.addWeights(lostWeight, other.lostWeight));
-    }
-  }
 
   /** {@code predecessor} evaluated the rule in this process until a topology edit. */
   RuleWatch(RuleContext context, RuleState state, @Nullable RuleWatch predecessor) {
@@ -115,6 +98,7 @@ final class RuleWatch {
     revision = state.revision;
     ActorGraph graph = context.owner().getGraph();
     settings = graph.getSettings();
+    subtractor = new ScanSubtractor(settings);
     table = context.owner().getTable();
     slot = table.acquire(state.rule.view());
     ActorType type = graph.getType(settings.findTypeIndex(state.rule.view().type()));
@@ -241,7 +225,7 @@ final class RuleWatch {
       hold = new Hold(action, nowMs);
       heldChange = null;
       confirmedNs = NEVER;
-      lastLiveWeight = 0;
+      subtractor.startHold();
       scanFailed = false;
     } else if (row[RowLayout.HELD_COUNT] != heldCount || newHeldValue != heldValue) {
       heldChange =
@@ -331,44 +315,10 @@ final class RuleWatch {
 
   private void applyScan(
       Hold current, FrozenValues values, long scanMs, @Nullable HeldChange change) {
-    long nowMs = context.owner().getTimeMs();
-    HeldDeltas.PendingSources pending = null;
-    if (getCondition(current.action).kind() == Condition.Kind.LIVE_EXTREME) {
-      long liveWeight = values.sumLiveWeights();
-      current.setWeightMargins(lastScanMs, Math.max(0, Math.min(liveWeight, lastLiveWeight) - 1));
-      lastLiveWeight = liveWeight;
-      lastScanMs = scanMs;
-    } else {
-      // Ages are measured at some time during the scan, and a fresh version can be delayed too.
-      long maxDelayMs = nowMs - scanMs + settings.staleAfterMs();
-      HeldDeltas deltas = current.action == Action.SHED ? shedDeltas : restoreDeltas;
-      pending = deltas.findPendingSources(values, scanMs, maxDelayMs);
-    }
-    Hold.ReplacedValues replaced = null;
-    if (change != null && values.replacedAgeMs >= 0) {
-      // Without a record, only the view's versions show the weight that the replaced values had.
-      replaced =
-          new Hold.ReplacedValues(
-              scanMs - values.replacedAgeMs, change.timeMs(), change.lostWeight());
-    }
-    RecordedWeights records =
-        new RecordedWeights(
-            getCondition(current.action), settings, values.histories, scanMs, nowMs);
-    long failureMs =
-        current.subtractHeldSources(values, scanMs, pending, change != null, replaced, records);
-    if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
-      failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
-    }
-    if (change != null
-        && change.formerHeldCount() >= 0
-        && values.countHeldLongerThan(
-                nowMs - change.timeMs() + settings.staleAfterMs() + Hold.MAX_PAUSED_MS)
-            > change.formerHeldCount()) {
-      // An owner has lost the events for which the view counted these sources as live, so
-      // their weight is unknown.
-      failureMs = Math.max(failureMs, change.timeMs());
-    }
-    restartAfterFailure(current, Math.max(failureMs, scanMs - values.outageAgeMs));
+    ScanResult scan = new ScanResult(values, scanMs, context.owner().getTimeMs(), change);
+    HeldDeltas deltas = current.action == Action.SHED ? shedDeltas : restoreDeltas;
+    restartAfterFailure(
+        current, subtractor.subtractScan(current, getCondition(current.action), deltas, scan));
     confirmedNs = current.isConfirmed(values, scanMs, holdMs) ? context.loop().getNowNs() : NEVER;
     confirmingValues = values;
     confirmingScanMs = scanMs;

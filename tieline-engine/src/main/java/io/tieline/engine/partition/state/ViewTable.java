@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The views and remote inputs of a partition, by view index.
@@ -71,8 +72,7 @@ public final class ViewTable {
   private final List<ViewNode> nodes = new ArrayList<>();
   private final Map<ActorAddress, Integer> indexes = new HashMap<>();
 
-  /** By parameter index, then by view index. */
-  private long[][] parameters = new long[0][];
+  private final ViewParameters parameters = new ViewParameters();
 
   private long[] copies = new long[0];
 
@@ -140,7 +140,7 @@ public final class ViewTable {
   }
 
   List<Long> listParameters(int view) {
-    return Arrays.stream(parameters).map(column -> column[view]).toList();
+    return parameters.listValues(view);
   }
 
   public long getPublishedVersion(int view) {
@@ -252,7 +252,7 @@ public final class ViewTable {
   }
 
   public long getParameter(int view, int parameter) {
-    return parameter < parameters.length ? parameters[parameter][view] : NULL;
+    return parameters.getValue(view, parameter);
   }
 
   /** Brings what an event touches of each view into the cache; see {@link RowLoader}. */
@@ -260,7 +260,7 @@ public final class ViewTable {
     for (int index = 0; index < count; index++) {
       loader.loadRow(working, loadedViews[index] * stride, stride);
     }
-    for (long[] column : parameters) {
+    for (long[] column : parameters.columns) {
       for (int index = 0; index < count; index++) {
         loader.loadedSum += column[loadedViews[index]];
       }
@@ -334,7 +334,8 @@ public final class ViewTable {
     nodes.add(node);
     ensureCapacity(view + 1);
     initializeRows(view, node);
-    readParameters(view, input);
+    int parameterCount = input.readIndex(MAX_PARAMETER_COUNT + 1);
+    setParameters(view, Stream.generate(input::readSignedVarLong).limit(parameterCount).toList());
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       linkInput(view, input.readIndex(view));
     }
@@ -365,24 +366,8 @@ public final class ViewTable {
   }
 
   void setParameters(int view, List<Long> values) {
-    readParameters(
-        view,
-        new WireReader(
-            new WireWriter().writeList(values, WireWriter::writeSignedVarLong).toByteArray()));
-  }
-
-  private void readParameters(int view, WireReader input) {
     encodedDefinitions = new byte[0];
-    int parameterCount = input.readIndex(MAX_PARAMETER_COUNT + 1);
-    while (parameters.length < parameterCount) {
-      long[] column = new long[topologyVersions.length];
-      Arrays.fill(column, NULL);
-      parameters = Arrays.copyOf(parameters, parameters.length + 1);
-      parameters[parameters.length - 1] = column;
-    }
-    for (int parameter = 0; parameter < parameters.length; parameter++) {
-      parameters[parameter][view] = parameter < parameterCount ? input.readSignedVarLong() : NULL;
-    }
+    parameters.setValues(view, values);
   }
 
   private void linkInput(int view, int input) {
@@ -417,8 +402,6 @@ public final class ViewTable {
 
     topologyVersions = Arrays.copyOf(topologyVersions, capacity);
 
-    for (int parameter = 0; parameter < parameters.length; parameter++) {
-      parameters[parameter] = Arrays.copyOf(parameters[parameter], capacity);
-    }
+    parameters.setCapacity(capacity);
   }
 }

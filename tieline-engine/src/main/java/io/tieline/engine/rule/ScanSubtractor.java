@@ -1,0 +1,65 @@
+package io.tieline.engine.rule;
+
+import io.tieline.protocol.cluster.ClusterSettings;
+import org.jspecify.annotations.Nullable;
+
+/** Removes the frozen values that one rule's scans find from the samples of its hold. */
+final class ScanSubtractor {
+  /** {@code change} has the changes of the held sources since the previous scan, if any. */
+  record ScanResult(FrozenValues values, long startMs, long endMs, @Nullable HeldChange change) {}
+
+  private final ClusterSettings settings;
+  private long lastScanMs;
+  private long lastLiveWeight;
+
+  ScanSubtractor(ClusterSettings settings) {
+    this.settings = settings;
+  }
+
+  void startHold() {
+    lastLiveWeight = 0;
+  }
+
+  /** Returns the last time at which the condition may have rested on a frozen value. */
+  long subtractScan(Hold current, Condition condition, HeldDeltas deltas, ScanResult scan) {
+    FrozenValues values = scan.values();
+    HeldChange change = scan.change();
+    long scanMs = scan.startMs();
+    long nowMs = scan.endMs();
+    HeldDeltas.PendingSources pending = null;
+    if (condition.kind() == Condition.Kind.LIVE_EXTREME) {
+      long liveWeight = values.sumLiveWeights();
+      current.setWeightMargins(lastScanMs, Math.max(0, Math.min(liveWeight, lastLiveWeight) - 1));
+      lastLiveWeight = liveWeight;
+      lastScanMs = scanMs;
+    } else {
+      // Ages are measured at some time during the scan, and a fresh version can be delayed too.
+      long maxDelayMs = nowMs - scanMs + settings.staleAfterMs();
+      pending = deltas.findPendingSources(values, scanMs, maxDelayMs);
+    }
+    Hold.ReplacedValues replaced = null;
+    if (change != null && values.replacedAgeMs >= 0) {
+      // Without a record, only the view's versions show the weight that the replaced values had.
+      replaced =
+          new Hold.ReplacedValues(
+              scanMs - values.replacedAgeMs, change.timeMs(), change.lostWeight());
+    }
+    RecordedWeights records =
+        new RecordedWeights(condition, settings, values.histories, scanMs, nowMs);
+    long failureMs =
+        current.subtractHeldSources(values, scanMs, pending, change != null, replaced, records);
+    if (change != null && nowMs - change.timeMs() > SourceScan.MAX_DELAY_MS) {
+      failureMs = Math.max(failureMs, nowMs - SourceScan.getRetentionMs(settings));
+    }
+    if (change != null
+        && change.formerHeldCount() >= 0
+        && values.countHeldLongerThan(
+                nowMs - change.timeMs() + settings.staleAfterMs() + Hold.MAX_PAUSED_MS)
+            > change.formerHeldCount()) {
+      // An owner has lost the events for which the view counted these sources as live, so
+      // their weight is unknown.
+      failureMs = Math.max(failureMs, change.timeMs());
+    }
+    return Math.max(failureMs, scanMs - values.outageAgeMs);
+  }
+}
