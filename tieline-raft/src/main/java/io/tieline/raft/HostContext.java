@@ -1,4 +1,6 @@
 package io.tieline.raft;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.storage.LogStore;
@@ -29,6 +31,7 @@ final class HostContext {
 
   private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();
+  private final SequencedSet<RaftGroup> backloggedGroups = new LinkedHashSet<>();
   private boolean groupsRunning;
   private int snapshotTransferCount;
 
@@ -55,6 +58,14 @@ final class HostContext {
   void enqueueGroup(RaftGroup group) {
     pendingGroups.add(group);
     scheduleCycle();
+  }
+
+  /**
+   * Lets one group per cycle apply a large backlog. Other leaders wait for this node's
+   * acknowledgements, and would be idle while it applies the backlogs of all its groups.
+   */
+  void enqueueBacklog(RaftGroup group) {
+    backloggedGroups.add(group);
   }
 
   boolean isDiskStalled() {
@@ -85,9 +96,13 @@ final class HostContext {
     for (int count = pendingGroups.size(); count > 0; count--) {
       pendingGroups.remove().runCycle();
     }
+    RaftGroup backlogged = backloggedGroups.isEmpty() ? null : backloggedGroups.removeFirst();
+    if (backlogged != null && !backlogged.isStopped()) {
+      backlogged.processCommittedEntries();
+    }
     groupsRunning = false;
     network.flush();
-    if (!pendingGroups.isEmpty()) {
+    if (!pendingGroups.isEmpty() || !backloggedGroups.isEmpty()) {
       scheduleCycle();
     }
   }

@@ -25,6 +25,9 @@ final class RaftGroup implements Replica {
   /** A replica that never got a configuration is dropped after this long without a message. */
   private static final long ABANDON_TIMEOUT_NS = 10_000_000_000L;
 
+  /** A leader with more to apply takes turns with the others; see {@link HostContext}. */
+  private static final int MAX_IMMEDIATE_APPLY_BYTES = 256 << 10;
+
   final HostContext context;
   final long incarnation;
   final GroupLog log;
@@ -182,6 +185,16 @@ final class RaftGroup implements Replica {
     if (dueIndex > log.getSyncRequestIndex()) {
       log.syncNewEntries(syncListener);
     }
+    if (isLeader()
+        && log.getBytesBetween(applier.getAppliedIndex(), log.getCommitIndex())
+            > context.loop.varyConstant(MAX_IMMEDIATE_APPLY_BYTES, 200, 4000)) {
+      context.enqueueBacklog(this);
+    } else {
+      processCommittedEntries();
+    }
+  }
+
+  void processCommittedEntries() {
     boolean applied = applier.processCommittedEntries();
     if (leader != null) {
       leader.finishCycle(applied);
