@@ -14,7 +14,7 @@ import java.util.Map;
  * so that all groups of a leader choose the same peers and share their frames.
  */
 final class QuorumSelector {
-  private static final int MAX_VOTERS_WITHOUT_DELAY = 2;
+  private static final int MAX_VOTERS_WITHOUT_DELAY = 3;
 
   /** Below the period of rounds, so that the next round finds a late one. */
   private static final long LATE_ROUND_NS = 8_000_000;
