@@ -1,12 +1,12 @@
 package io.tieline.raft;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.storage.LogStore;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -180,7 +180,7 @@ public final class IngestRouter {
    */
   private long computeFlushTimeNs(long lingerNs) {
     long endNs = loop.getNowNs() + lingerNs;
-    long stepNs = EventLoop.ROUND_PERIOD_NS;
+    long stepNs = EventLoop.ROUND_PERIOD_NS / 2;
     return lingerNs < stepNs
         ? endNs
         : (endNs + ROUND_LEAD_NS + stepNs / 2) / stepNs * stepNs - ROUND_LEAD_NS;

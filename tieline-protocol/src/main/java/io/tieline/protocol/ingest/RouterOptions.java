@@ -9,7 +9,7 @@ package io.tieline.protocol.ingest;
  * @param framesPerSecond the frame budget; the linger grows with the number of nodes to keep it
  */
 public record RouterOptions(int maxBufferedEvents, long minLingerNs, int framesPerSecond) {
-  public static final RouterOptions DEFAULT = new RouterOptions(2_000_000, 10_000_000, 600);
+  public static final RouterOptions DEFAULT = new RouterOptions(2_000_000, 5_000_000, 600);
 
   public RouterOptions {
     if (maxBufferedEvents < 16 || minLingerNs <= 0 || framesPerSecond <= 0) {
