@@ -59,7 +59,8 @@ public record JavaProcess(long pid, Path logFile) {
                 Objects.requireNonNull(
                     JavaProcess.class.getResourceAsStream("/io/tieline/server/jvm.options")),
                 StandardCharsets.UTF_8))) {
-      List<String> options = new ArrayList<>(reader.lines().filter(line -> line.startsWith("-")).toList());
+      List<String> options =
+          new ArrayList<>(reader.lines().filter(line -> line.startsWith("-")).toList());
       // As in bin/tieline: other systems do not know this option.
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");

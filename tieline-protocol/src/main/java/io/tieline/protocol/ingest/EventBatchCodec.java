@@ -77,6 +77,10 @@ public final class EventBatchCodec {
     batch[0] |= (byte) INCOMPLETE;
   }
 
+  static boolean isIncomplete(byte[] batch) {
+    return (batch[0] & INCOMPLETE) != 0;
+  }
+
   private static void encodeColumn(long[] values, int start, int end, WireWriter output) {
     int count = end - start;
     long minimum = Long.MAX_VALUE;

@@ -163,7 +163,7 @@ public final class IngestStream {
     if (!lane.queue.route.isStalled()) {
       return Admission.BUSY;
     }
-    lane.recordRefusal(nowNs);
+    lane.recordRefusal(source, nowNs);
     return Admission.REFUSED;
   }
 

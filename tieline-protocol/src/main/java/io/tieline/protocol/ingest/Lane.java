@@ -14,6 +14,7 @@ final class Lane {
   final IngestStream stream;
   final PartitionQueue queue;
   private final Map<Long, Batch> batches = new LinkedHashMap<>();
+  private final RefusedSources refusedSources = new RefusedSources();
   private @Nullable BatchBuilder builder;
   private long oldestNs = Long.MAX_VALUE;
   private long feedNs = Long.MAX_VALUE;
@@ -61,15 +62,19 @@ final class Lane {
     }
   }
 
-  void recordRefusal(long nowNs) {
+  void recordRefusal(int source, long nowNs) {
     refusalNs = nowNs;
-    queue.recordUnsentEvents();
+    if (builder != null) {
+      refusedSources.checkEvents(builder);
+    }
+    refusedSources.addSource(source);
   }
 
   /** Encodes the batch being filled, if there is one, and queues it. */
   void sealBatch() {
     if (builder != null) {
-      builder.buildBatches(this, oldestNs, feedNs).forEach(this::addBatch);
+      boolean incomplete = refusedSources.finishBatch(builder);
+      builder.buildBatches(this, oldestNs, feedNs).forEach(batch -> addBatch(batch, incomplete));
       stream.router.builders.releaseBuilder(builder);
       builder = null;
       feedNs = Long.MAX_VALUE;
@@ -80,10 +85,15 @@ final class Lane {
   /** Queues small batches instead of {@code batch}, which is neither queued nor in flight. */
   void splitBatch(Batch batch) {
     batches.remove(batch.number());
-    batch.split(decodeBatch(batch), queue.window.getSmallBatchEvents()).forEach(this::addBatch);
+    batch
+        .split(decodeBatch(batch), queue.window.getSmallBatchEvents())
+        .forEach(part -> addBatch(part, EventBatchCodec.isIncomplete(batch.bytes())));
   }
 
-  private void addBatch(Batch batch) {
+  private void addBatch(Batch batch, boolean incomplete) {
+    if (incomplete || queue.mayFollowUnsentEvents(batch)) {
+      EventBatchCodec.markIncomplete(batch.bytes());
+    }
     batches.put(batch.number(), batch);
     queue.addBatch(batch);
   }
@@ -220,6 +230,9 @@ final class Lane {
     for (Batch batch : batches.values()) {
       queue.addBufferedEvents(-batch.getCount(), stream.isBackfill());
       Arrays.stream(batch.tags()).forEach(tagConsumer);
+    }
+    if (!batches.isEmpty() || !refusedSources.isEmpty()) {
+      queue.recordUnsentEvents();
     }
     queue.removeLane(this, !batches.isEmpty());
     batches.clear();

@@ -39,7 +39,7 @@ final class PartitionQueue {
    */
   private static final long MAX_CONFIRMATION_RESEND_AGE_NS = 300_000_000L;
 
-  /** After a refusal, this covers the next event of each source whose jitter can hide a gap. */
+  /** After unsent events, this covers the next event of each source whose jitter can hide a gap. */
   private static final long INCOMPLETE_NS = 1_000_000_000L;
 
   private record SentConfirmation(long token, long sendTimeNs) {}
@@ -107,9 +107,13 @@ final class PartitionQueue {
     router.addBufferedEvents(count);
   }
 
-  /** Call this when events return to their writer, who may send them after newer ones. */
+  /** Call this when a stream closes with unsent events, which another may send after newer ones. */
   void recordUnsentEvents() {
     incompleteUntilNs = router.loop.getNowNs() + INCOMPLETE_NS;
+  }
+
+  boolean mayFollowUnsentEvents(Batch batch) {
+    return batch.oldestNs() < incompleteUntilNs;
   }
 
   long createBatchNumber() {
@@ -150,7 +154,6 @@ final class PartitionQueue {
       openLanes.remove(lane);
     }
     if (hasBatches) {
-      recordUnsentEvents();
       waitingBatches.removeIf(batch -> batch.lane() == lane);
       sentBatches.values().removeIf(batch -> batch.lane() == lane);
     }
@@ -267,9 +270,6 @@ final class PartitionQueue {
       if (batch.getCount() > window.getBatchEventLimit(batch.isBackfill())) {
         batch.lane().splitBatch(batch);
         continue;
-      }
-      if (batch.oldestNs() < incompleteUntilNs) {
-        EventBatchCodec.markIncomplete(batch.bytes());
       }
       window.onSent(nowNs);
       sentBatches.put(batch.number(), batch);
