@@ -2,21 +2,18 @@ package io.tieline.csv;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 
 /** The trimmed cells of one record, as ranges of one array, so that a cell needs no string. */
 final class Cells {
-  static final int BYTE_ORDER_MARK_BYTES = 3;
-
   private static final int MAX_CELL_COUNT = 16_384;
   private static final long NO_VALUE = -1;
 
   private final char separator;
   private final CsvReader.CsvReaderBuilder strictParser;
   private final CsvReader.CsvReaderBuilder paddedParser;
-  private byte[] text = {};
+  private char[] text = {};
   private int[] bounds = new int[32];
 
   /** The value of each cell that has only digits, or {@link #NO_VALUE}. */
@@ -36,8 +33,7 @@ final class Cells {
 
   /** Splits {@code record}, and returns false if its quotes are malformed. */
   boolean split(String record) {
-    byte[] line = Words.encodeText(record);
-    return split(line, 0, line.length - Words.SLACK_BYTES)
+    return split(record.toCharArray(), 0, record.length())
         && (record.indexOf('\n') < 0 || parseRecord(record));
   }
 
@@ -46,21 +42,16 @@ final class Cells {
    * read. FastCSV needs a parser for each record and an exception for each error, so it gets only
    * the records that need unescaping.
    */
-  boolean split(byte[] line, int fromIndex, int limit) {
+  boolean split(char[] line, int fromIndex, int limit) {
     count = 0;
     text = line;
     boolean needsParser = false;
     for (int start = fromIndex, end; start <= limit; start = end + 1) {
       // Most cells are only digits, and one pass both delimits and converts those.
       long value = 0;
-      end = start;
-      int digitCount;
-      do {
-        long word = Words.readWord(line, end);
-        digitCount = Math.min(limit - end, Words.countDigits(word));
-        value = Words.appendDigits(value, word, digitCount);
-        end += digitCount;
-      } while (digitCount == Long.BYTES);
+      for (end = start; end < limit && (char) (line[end] - '0') <= 9; end++) {
+        value = value * 10 + (line[end] - '0');
+      }
       if (end > start
           && end - start <= Numbers.MAX_SAFE_DIGIT_COUNT
           && (end == limit || line[end] == separator)) {
@@ -69,10 +60,10 @@ final class Cells {
       }
       start = skipSpaces(start, limit);
       if (start < limit && line[start] == '"') {
-        int quoteIndex = Words.findCharacter(line, '"', start + 1, limit);
+        int quoteIndex = findCharacter('"', start + 1, limit);
         while (quoteIndex + 1 < limit && line[quoteIndex + 1] == '"') {
           needsParser = true;
-          quoteIndex = Words.findCharacter(line, '"', quoteIndex + 2, limit);
+          quoteIndex = findCharacter('"', quoteIndex + 2, limit);
         }
         end = skipSpaces(quoteIndex + 1, limit);
         if (quoteIndex == limit || (end < limit && line[end] != separator)) {
@@ -80,12 +71,19 @@ final class Cells {
         }
         addCell(start + 1, quoteIndex);
       } else {
-        end = Words.findCharacter(line, separator, start, limit);
+        end = findCharacter(separator, start, limit);
         addCell(start, end);
       }
     }
-    return !needsParser
-        || parseRecord(new String(line, fromIndex, limit - fromIndex, StandardCharsets.UTF_8));
+    return !needsParser || parseRecord(new String(line, fromIndex, limit - fromIndex));
+  }
+
+  /** Returns the first index of {@code character} from {@code index} on, or {@code limit}. */
+  private int findCharacter(char character, int index, int limit) {
+    while (index < limit && text[index] != character) {
+      index++;
+    }
+    return index;
   }
 
   private int skipSpaces(int index, int limit) {
@@ -106,29 +104,21 @@ final class Cells {
     } catch (CsvParseException exception) {
       return false;
     }
-    text = Words.encodeText(String.join("", fields));
+    text = String.join("", fields).toCharArray();
     int start = 0;
     for (String field : fields) {
-      int end = start + field.getBytes(StandardCharsets.UTF_8).length;
-      addCell(start, end);
-      start = end;
+      addCell(start, start + field.length());
+      start += field.length();
     }
     return true;
   }
 
   private void addCell(int start, int end) {
-    for (int length; start < end && (length = measurePadding(start, end)) > 0; ) {
-      start += length;
+    while (start < end && isPadding(text[start])) {
+      start++;
     }
-    while (start < end) {
-      int lastIndex = end - 1;
-      while (lastIndex > start && (text[lastIndex] & 0xC0) == 0x80) {
-        lastIndex--;
-      }
-      if (measurePadding(lastIndex, end) != end - lastIndex) {
-        break;
-      }
-      end = lastIndex;
+    while (start < end && isPadding(text[end - 1])) {
+      end--;
     }
     addRange(start, end, NO_VALUE);
   }
@@ -150,26 +140,12 @@ final class Cells {
     bounds[2 * count++ + 1] = end;
   }
 
-  /**
-   * Returns the length of the blank, no-break space or byte order mark at {@code index}; otherwise
-   * 0.
-   */
-  private int measurePadding(int index, int end) {
-    byte first = text[index];
-    if (first >= 0) {
-      return first == ' ' || first == '\t' || first == '\n' ? 1 : 0;
-    }
-    if (first == (byte) 0xC2 && index + 1 < end && text[index + 1] == (byte) 0xA0) {
-      return 2;
-    }
-    return hasByteOrderMark(text, index, end) ? BYTE_ORDER_MARK_BYTES : 0;
-  }
-
-  static boolean hasByteOrderMark(byte[] text, int index, int end) {
-    return index + BYTE_ORDER_MARK_BYTES <= end
-        && text[index] == (byte) 0xEF
-        && text[index + 1] == (byte) 0xBB
-        && text[index + 2] == (byte) 0xBF;
+  private static boolean isPadding(char character) {
+    return character == ' '
+        || character == '\t'
+        || character == '\n'
+        || character == '\u00a0'
+        || character == '\ufeff';
   }
 
   char getSeparator() {
@@ -194,8 +170,7 @@ final class Cells {
   }
 
   String getText(int index) {
-    return new String(
-        text, bounds[2 * index], bounds[2 * index + 1] - bounds[2 * index], StandardCharsets.UTF_8);
+    return new String(text, bounds[2 * index], bounds[2 * index + 1] - bounds[2 * index]);
   }
 
   int copyAscii(int index, byte[] destination) {
@@ -207,17 +182,14 @@ final class Cells {
     int allBits = 0;
     for (int offset = 0; offset < length; offset++) {
       allBits |= text[start + offset];
-      destination[offset] = text[start + offset];
+      destination[offset] = (byte) text[start + offset];
     }
-    return allBits >= 0 ? length : -1;
-  }
-
-  /** Returns the value of a cell that has only digits; otherwise a negative number. */
-  long findPlainInteger(int index) {
-    return values[index];
+    return allBits < 0x80 ? length : -1;
   }
 
   long getInteger(int index, String name) {
-    return Numbers.parseInteger(name, text, bounds[2 * index], bounds[2 * index + 1]);
+    return values[index] != NO_VALUE
+        ? values[index]
+        : Numbers.parseInteger(name, text, bounds[2 * index], bounds[2 * index + 1]);
   }
 }

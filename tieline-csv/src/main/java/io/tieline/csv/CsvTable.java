@@ -2,7 +2,9 @@ package io.tieline.csv;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -63,7 +65,7 @@ public final class CsvTable {
       List<String> optionalNames,
       Consumer<String> ignoredListener)
       throws IOException {
-    lines = new LineReader(input);
+    lines = new LineReader(new InputStreamReader(input, StandardCharsets.UTF_8));
     names = Stream.concat(requiredNames.stream(), optionalNames.stream()).toList();
     header = Header.readHeader(lines, names, requiredNames.size());
     cellIndexes = header.cellIndexes;
@@ -183,16 +185,6 @@ public final class CsvTable {
       throw new CsvException(names.get(columnIndex) + " is empty");
     }
     return cells.getInteger(cellIndexes[columnIndex], names.get(columnIndex));
-  }
-
-  /**
-   * Returns the value of a cell that has only digits, at no cost; for any other cell, a negative
-   * number.
-   */
-  public long findPlainInteger(int columnIndex) {
-    return rowError != null || cellIndexes[columnIndex] < 0
-        ? -1
-        : cells.findPlainInteger(cellIndexes[columnIndex]);
   }
 
   /** Returns the cell as a decimal number; an empty cell is an error. */

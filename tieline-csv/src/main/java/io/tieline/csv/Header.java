@@ -1,7 +1,6 @@
 package io.tieline.csv;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +15,7 @@ final class Header {
   private static final int MAX_TITLE_COUNT = 200;
 
   final char separator;
-  final byte[] text;
+  final char[] text;
   final List<Title> titles;
 
   /** The cell index of each column, or -1. */
@@ -34,7 +33,7 @@ final class Header {
     this.requiredCount = requiredCount;
     this.titles = titles;
     separator = cells.getSeparator();
-    text = record.getBytes(StandardCharsets.UTF_8);
+    text = record.toCharArray();
     cellTexts = IntStream.range(0, cells.getCount()).mapToObj(cells::getText).toList();
     normalizedNames = cellTexts.stream().map(ColumnNames::normalizeName).toList();
     cellIndexes = names.stream().mapToInt(this::findCellIndex).toArray();

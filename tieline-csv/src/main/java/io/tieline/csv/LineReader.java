@@ -1,8 +1,7 @@
 package io.tieline.csv;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,19 +12,17 @@ import org.jspecify.annotations.Nullable;
  * ranges of a buffer, so that a row needs no allocation.
  */
 final class LineReader {
-  private static final int INITIAL_BUFFER_BYTES = 512;
-  private static final int BULK_BUFFER_BYTES = 16 << 10;
   private static final int MAX_RECORD_LINE_COUNT = 1_000;
 
-  private final InputStream input;
+  private final Reader reader;
   private final List<String> lookahead = new ArrayList<>();
-  private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+  private char[] buffer = new char[4096];
   private int position;
   private int limit;
   private boolean afterCarriageReturn;
 
   /** The current line is {@code text[start, end)}, until the next read or peek. */
-  byte[] text = buffer;
+  char[] text = buffer;
 
   int start;
   int end;
@@ -33,31 +30,31 @@ final class LineReader {
   /** The number of lines that were read or skipped. */
   long lineCount;
 
-  LineReader(InputStream input) {
-    this.input = input;
+  LineReader(Reader reader) {
+    this.reader = reader;
   }
 
   /** Moves to the next line, after its byte order mark, and returns false at the end. */
   boolean readLine() throws IOException {
     if (!lookahead.isEmpty()) {
-      text = Words.encodeText(lookahead.removeFirst());
+      text = lookahead.removeFirst().toCharArray();
       start = 0;
-      end = text.length - Words.SLACK_BYTES;
+      end = text.length;
     } else if (!scanLine()) {
       return false;
     }
     lineCount++;
-    if (Cells.hasByteOrderMark(text, start, end)) {
-      start += Cells.BYTE_ORDER_MARK_BYTES;
+    if (start < end && text[start] == '\ufeff') {
+      start++;
     }
     return true;
   }
 
   String copyLine() {
-    return new String(text, start, end - start, StandardCharsets.UTF_8);
+    return new String(text, start, end - start);
   }
 
-  boolean matchesLine(byte[] line) {
+  boolean matchesLine(char[] line) {
     return Arrays.equals(text, start, end, line, 0, line.length);
   }
 
@@ -107,9 +104,9 @@ final class LineReader {
     if (afterCarriageReturn && (position < limit || fillBuffer()) && buffer[position] == '\n') {
       position++;
     }
-    int length = Words.findLineEnd(buffer, position, limit) - position;
+    int length = findLineEnd(position) - position;
     while (position + length == limit && fillBuffer()) {
-      length = Words.findLineEnd(buffer, position + length, limit) - position;
+      length = findLineEnd(position + length) - position;
     }
     text = buffer;
     start = position;
@@ -119,17 +116,26 @@ final class LineReader {
     return start < limit;
   }
 
-  /** Appends input to the unread bytes, and returns false at the end. */
-  private boolean fillBuffer() throws IOException {
-    boolean isFull = limit == buffer.length - Words.SLACK_BYTES;
-    byte[] previous = buffer;
-    if (isFull && (position == 0 || buffer.length < BULK_BUFFER_BYTES)) {
-      buffer = new byte[Math.max(BULK_BUFFER_BYTES, 2 * buffer.length)];
+  private int findLineEnd(int fromIndex) {
+    for (int index = fromIndex; index < limit; index++) {
+      char character = buffer[index];
+      if (character <= '\r' && (character == '\n' || character == '\r')) {
+        return index;
+      }
     }
-    limit -= position;
-    System.arraycopy(previous, position, buffer, 0, limit);
-    position = 0;
-    int count = input.read(buffer, limit, buffer.length - Words.SLACK_BYTES - limit);
+    return limit;
+  }
+
+  /** Appends input to the unread characters, and returns false at the end. */
+  private boolean fillBuffer() throws IOException {
+    if (position > 0) {
+      System.arraycopy(buffer, position, buffer, 0, limit - position);
+      limit -= position;
+      position = 0;
+    } else if (limit == buffer.length) {
+      buffer = Arrays.copyOf(buffer, 2 * limit);
+    }
+    int count = reader.read(buffer, limit, buffer.length - limit);
     limit += Math.max(0, count);
     return count > 0;
   }

@@ -1,7 +1,6 @@
 package io.tieline.csv;
 
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 
 /**
@@ -22,13 +21,13 @@ public final class Numbers {
    * Parses the integer in {@code text[start, end)}; {@code 1921.0} is 1921. {@code name} is for
    * messages.
    */
-  static long parseInteger(String name, byte[] text, int start, int end) {
+  static long parseInteger(String name, char[] text, int start, int end) {
     boolean negative = start < end && text[start] == '-';
     int firstDigitIndex = negative ? start + 1 : start;
     int index = firstDigitIndex;
     if (index < end && end - index <= MAX_SAFE_DIGIT_COUNT) {
       long value = 0;
-      for (byte digit; index < end && (digit = text[index]) >= '0' && digit <= '9'; index++) {
+      for (char digit; index < end && (digit = text[index]) >= '0' && digit <= '9'; index++) {
         value = value * 10 + (digit - '0');
       }
       // pandas writes every integer of a column with empty cells in the second form.
@@ -40,7 +39,7 @@ public final class Numbers {
         return negative ? -value : value;
       }
     }
-    return parseOtherInteger(name, new String(text, start, end - start, StandardCharsets.UTF_8));
+    return parseOtherInteger(name, new String(text, start, end - start));
   }
 
   private static long parseOtherInteger(String name, String cell) {

@@ -2,9 +2,8 @@ package io.tieline.csv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -23,9 +22,9 @@ class LineReaderTest {
       int maxChunkLength = random.nextBoolean() ? 3 : 10_000;
       LineReader reader =
           new LineReader(
-              new ByteArrayInputStream(text.toString().getBytes(StandardCharsets.UTF_8)) {
+              new StringReader(text.toString()) {
                 @Override
-                public int read(byte[] buffer, int offset, int length) {
+                public int read(char[] buffer, int offset, int length) throws IOException {
                   return super.read(
                       buffer, offset, Math.min(length, 1 + random.nextInt(maxChunkLength)));
                 }

@@ -51,10 +51,7 @@ final class CsvEventReader extends EventReader {
         setId(table.getText(ID_COLUMN));
       }
       for (int index = 0; index < columnIndexes.length; index++) {
-        long value = table.findPlainInteger(columnIndexes[index]);
-        if (value >= 0) {
-          setValue(index, value);
-        } else if (!table.isEmpty(columnIndexes[index])) {
+        if (!table.isEmpty(columnIndexes[index])) {
           setValue(index, table.getInteger(columnIndexes[index]));
         }
       }

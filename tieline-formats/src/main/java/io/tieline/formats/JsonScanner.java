@@ -1,7 +1,6 @@
 package io.tieline.formats;
 
 import io.tieline.csv.CsvException;
-import io.tieline.csv.Words;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

@@ -1,4 +1,4 @@
-package io.tieline.csv;
+package io.tieline.formats;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -7,8 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Scans UTF-8 text eight bytes at a time. An array has {@link #SLACK_BYTES} after its text. */
-public final class Words {
-  public static final int SLACK_BYTES = Long.BYTES;
+final class Words {
+  static final int SLACK_BYTES = Long.BYTES;
 
   private static final long[] POWERS_OF_TEN = {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
@@ -20,18 +20,13 @@ public final class Words {
 
   private Words() {}
 
-  /** Returns {@code text} in UTF-8, followed by {@link #SLACK_BYTES}. */
-  static byte[] encodeText(String text) {
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    return Arrays.copyOf(bytes, bytes.length + SLACK_BYTES);
-  }
 
-  public static long readWord(byte[] text, int index) {
+  static long readWord(byte[] text, int index) {
     return (long) LONG.get(text, index);
   }
 
   /** Returns the index of the first CR or LF from {@code fromIndex} on, or {@code limit}. */
-  public static int findLineEnd(byte[] text, int fromIndex, int limit) {
+  static int findLineEnd(byte[] text, int fromIndex, int limit) {
     for (int index = fromIndex; index < limit; index += Long.BYTES) {
       long word = readWord(text, index);
       long matches = matchByte(word, '\n') | matchByte(word, '\r');
@@ -42,29 +37,16 @@ public final class Words {
     return limit;
   }
 
-  /**
-   * Returns the first index of the ASCII {@code character} from {@code fromIndex} on, or {@code
-   * limit}.
-   */
-  static int findCharacter(byte[] text, char character, int fromIndex, int limit) {
-    for (int index = fromIndex; index < limit; index += Long.BYTES) {
-      long matches = matchByte(readWord(text, index), character);
-      if (matches != 0) {
-        return Math.min(limit, index + countBytesBefore(matches));
-      }
-    }
-    return limit;
-  }
 
   /** Returns the number of digits with which {@code word} starts. */
-  public static int countDigits(long word) {
+  static int countDigits(long word) {
     return countBytesBefore(((word + (0x7F - '9') * ONES) | (word - '0' * ONES)) & HIGH_BITS);
   }
 
   /**
    * Returns the index of the first quote, backslash or control character. The text must have one.
    */
-  public static int findJsonStringStop(byte[] text, int fromIndex) {
+  static int findJsonStringStop(byte[] text, int fromIndex) {
     for (int index = fromIndex; ; index += Long.BYTES) {
       long word = readWord(text, index);
       long matches =
@@ -79,7 +61,7 @@ public final class Words {
    * Appends the first {@code count} bytes of {@code word}, which are 0 to 8 digits, to {@code
    * value}.
    */
-  public static long appendDigits(long value, long word, int count) {
+  static long appendDigits(long value, long word, int count) {
     // Two shifts, because one of 64 bits would have no effect.
     int halfShift = (Long.SIZE - Byte.SIZE * count) / 2;
     long digits = (word & 0x0F * ONES) << halfShift << halfShift;
