@@ -36,7 +36,7 @@ having the meter, which releases the feed there.
 |---|---|
 | A follower answers for 200 ms after a heartbeat | The heartbeat may itself be old, and a move can be faster |
 | Only an owner answers, with a proof younger than an election timeout (90e780cc) | Covers both errors in the least code, but five look-up tests failed. Overloaded nodes lose their proofs, so 60 gateways that started together never located 180,000 ids |
-| Any replica may name a partition, but the route holds back the feed until an owner confirms it. Only owners may deny (chosen) | Owners are asked only after 100 ms or an incomplete round, and only for a feed's waiting events |
+| Any replica may name a partition, but the route holds back the feed until an owner confirms it. Only owners may deny (chosen) | Owners are asked only after 100 ms of a site's silence or an incomplete round, and only for a feed's waiting events |
 
 ## Seven seeds with a low feed age
 

@@ -3,8 +3,6 @@ package io.tieline.formats;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** Scans UTF-8 text eight bytes at a time. An array has {@link #SLACK_BYTES} after its text. */
 final class Words {
@@ -19,7 +17,6 @@ final class Words {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Words() {}
-
 
   static long readWord(byte[] text, int index) {
     return (long) LONG.get(text, index);
@@ -36,7 +33,6 @@ final class Words {
     }
     return limit;
   }
-
 
   /** Returns the number of digits with which {@code word} starts. */
   static int countDigits(long word) {

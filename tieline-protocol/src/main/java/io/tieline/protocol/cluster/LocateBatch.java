@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * that no site has go to a second round, in which each site must confirm their absence from state
  * that is current. Only then is an id {@link Directory#UNKNOWN}.
  *
- * <p>If a round is slow or incomplete, the owners of the sites that did answer are asked too, so
- * that a feed can be confirmed there. A follower's denial would not do: it may have missed the
- * source's arrival.
+ * <p>If a site is silent or a round incomplete, the owners of the sites that did answer are asked
+ * too, so that a feed can be confirmed there. A follower's denial would not do: it may have missed
+ * the source's arrival.
  */
 final class LocateBatch {
   /** Batches up to this size pass a bulk look-up in the queue. */
@@ -36,6 +36,7 @@ final class LocateBatch {
     }
   }
 
+  private final EventLoop loop;
   private final int typeIndex;
 
   /** The ids, encoded once for all sites and rounds. */
@@ -55,8 +56,9 @@ final class LocateBatch {
   private boolean incomplete;
 
   LocateBatch(EventLoop loop, int typeIndex) {
-    ownerCheckTimer = loop.createTimer(this::startOwnerChecks);
+    ownerCheckTimer = loop.createTimer(this::checkSilence);
     ownerCheckNs = loop.getNowNs() + OWNER_CHECK_DELAY_NS;
+    this.loop = loop;
     this.typeIndex = typeIndex;
   }
 
@@ -99,6 +101,16 @@ final class LocateBatch {
   private void sendRequest(int siteIndex, LookupScope scope) {
     openRequestCount++;
     sites.get(siteIndex).send(new SiteRequest(siteIndex, scope), idCount <= MAX_URGENT_ID_COUNT);
+  }
+
+  /** Sites that are merely busy with look-ups must not get further requests. */
+  private void checkSilence() {
+    if (sites.stream()
+        .anyMatch(site -> site.isSilentSince(loop.getNowNs() - OWNER_CHECK_DELAY_NS))) {
+      startOwnerChecks();
+    } else if (!openPositions.isEmpty()) {
+      ownerCheckTimer.scheduleBy(loop.getNowNs() + OWNER_CHECK_DELAY_NS);
+    }
   }
 
   private void startOwnerChecks() {

@@ -108,6 +108,11 @@ final class SiteChannel {
     timer = loop.createTimer(this::processCalls);
   }
 
+  /** Returns whether requests are open, and the site has not answered any since {@code timeNs}. */
+  boolean isSilentSince(long timeNs) {
+    return !openCalls.isEmpty() && lastReplyNs <= timeNs;
+  }
+
   NodeInfo getContact() {
     return site.get().nodes().get(Math.floorMod(contactIndex, site.get().nodes().size()));
   }
