@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * later leader adds to the state that has been copied.
  */
 final class EpochGate {
-  private final EventLoop loop;
+  /** Covers the topology changes that a lost site had begun, and that no other site's map shows. */
+private static final long TOPOLOGY_VERSION_MARGIN = 16;
+
+private final EventLoop loop;
   private final Replica replica;
   private final PartitionState state;
   private final PartitionHost host;
@@ -90,8 +93,8 @@ final class EpochGate {
         adopting && logged.pendingSeedId() != epoch.seedId()
             ? Discontinuity.create(loop.getRandom(), replica)
             : null;
-    if (proposer.test(
-        ChangeCommands.encodeEpoch(next, loss, host.topologyVersionSupplier.getAsLong()))) {
+    long topologyVersion = host.topologyVersionSupplier.getAsLong() + TOPOLOGY_VERSION_MARGIN;
+if (proposer.test(ChangeCommands.encodeEpoch(next, loss, topologyVersion))) {
       proposed = next;
     }
     return false;

@@ -55,8 +55,7 @@ final class WriteFence {
     obsolete =
         status.hasLostTransfer(versions, getPublishedVersions())
             || (versions.editVersion() < published.editVersion()
-                && (obsolete
-                    || siteFinished
+                && (obsolete || change.isReconciling() || siteFinished
                     || !status.isInProgress()
                     || status.version() != published.editVersion()));
     return obsolete;

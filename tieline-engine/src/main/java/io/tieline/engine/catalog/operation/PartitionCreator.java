@@ -1,5 +1,6 @@
 package io.tieline.engine.catalog.operation;
 
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.engine.partition.TopologyCommands;
 import io.tieline.protocol.admin.AdminClient;
@@ -25,7 +26,10 @@ public final class PartitionCreator {
   /** The site's map after the creation, and the ids of the new partitions. */
   public record Result(SiteMap site, List<Integer> partitionIds) {}
 
-  private final AdminClient admin;
+  /** After a step has failed for this long, the creation checks whether its site has moved. */
+private static final long STEP_TIMEOUT_NS = 5_000_000_000L;
+
+private final AdminClient admin;
   private final ClusterMap map;
 
   public PartitionCreator(AdminClient admin, ClusterMap map) {
@@ -50,17 +54,20 @@ public final class PartitionCreator {
                   .toList();
           return admin
               .updateSite(known, site -> reservePartitions(site, readyNodes, count))
-              .thenCompose(site ->
-                  activatePartitions(
-                      site,
-                      listUsableReservations(site, readyNodes).subList(0, count),
+              .thenCompose(site -> completeReservations( site, listUsableReservations(site, readyNodes).subList(0, count),
                       topologyVersion));
         });
   }
 
-  private CompletableFuture<Result> activatePartitions(
+  /** A new epoch of the site drops the reservations, so the creation then starts again. */
+private CompletableFuture<Result> completeReservations(SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
+return admin.retryStep("create partitions in site " + site.name(), attempt -> admin.readSite(site).thenCompose(current ->
+ current.epoch().number() == site.epoch().number() ? activatePartitions(site, partitions, topologyVersion) : createPartitions(current, partitions.size(), topologyVersion)));
+}
+
+private CompletableFuture<Result> activatePartitions(
       SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
-    GroupLoader loader = new GroupLoader(admin, map.withSite(site), site);
+    GroupLoader loader = new GroupLoader(admin.withRetryTimeout(STEP_TIMEOUT_NS), map.withSite(site), site);
     List<byte[]> commands =
         TopologyCommands.encodeDefinition(
             map.getSettings(), topologyVersion, List.of(), input -> 0);
@@ -76,7 +83,10 @@ public final class PartitionCreator {
         .thenCompose(
             ignored -> admin.updateSite(site, current -> listPartitions(current, partitions)))
         .thenApply(
-            listed -> new Result(listed, partitions.stream().map(PartitionInfo::id).toList()));
+            listed -> {
+List<Integer> ids = partitions.stream().map(PartitionInfo::id).toList();
+if (!listed.partitions().stream().map(PartitionInfo::id).toList().containsAll(ids)) { throw new AdminException("site " + site.name() + " has dropped the reservations " + ids); }
+return new Result(listed, ids); });
   }
 
   private static SiteMap listPartitions(SiteMap site, List<PartitionInfo> created) {

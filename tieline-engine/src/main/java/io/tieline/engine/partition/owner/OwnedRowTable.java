@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.Combiner;
@@ -61,6 +62,8 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   /** Whether a partial may lack members of its version, or a view its new proof group. */
   private boolean partlyPublished;
+
+private boolean topologyObsolete;
 
   OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds) {
     this.feeds = feeds;
@@ -152,8 +155,14 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     if (partial != null) {
       return partial.updateState(withheldViews, log);
     }
-    return getSlot(number).source ? State.PRESENT : State.GONE;
-  }
+    Slot slot = getSlot(number);
+if (!slot.source) { return State.GONE; }
+return topologyObsolete && graph.getSources().isFrozen(slot.handle) ? State.PENDING : State.PRESENT; }
+
+/** While set, frozen sources are withheld: their readers may come from a newer copy. */
+void setTopologyObsolete(boolean obsolete) {
+if (obsolete != topologyObsolete) { topologyObsolete = obsolete; slotsBySource.forEachInt((handle, number) -> notifySlotChanged(number)); }
+}
 
   @Override
   public long getHistoryId() {

@@ -335,7 +335,7 @@ public final class PartitionOwner implements IngestTarget {
    * acknowledged.
    */
   public void setTopologyObsolete(boolean obsolete) {
-    topologyObsolete = obsolete;
+    topologyObsolete = obsolete; table.setTopologyObsolete(obsolete);
   }
 
   private Proof createOwnerProof() {

@@ -102,7 +102,9 @@ public final class ChangeState {
     return getEdit().arrivals().stream().map(Move::peerId).collect(Collectors.toSet());
   }
 
-  public boolean isEditInPlace() {
+  public boolean isReconciling() { return edit != null && edit.recovery() != null; }
+
+public boolean isEditInPlace() {
     return edit != null && edit.inPlace();
   }
 

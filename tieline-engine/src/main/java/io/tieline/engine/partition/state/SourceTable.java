@@ -132,7 +132,9 @@ public final class SourceTable {
     return extractView(getMetadata(handle));
   }
 
-  public boolean isRemoved(int handle) {
+  public boolean isFrozen(int handle) { return (getMetadata(handle) & FROZEN) != 0; }
+
+public boolean isRemoved(int handle) {
     return (getMetadata(handle) & REMOVED) != 0;
   }
 
