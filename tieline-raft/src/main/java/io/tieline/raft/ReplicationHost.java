@@ -93,8 +93,12 @@ public final class ReplicationHost {
     Configuration initial =
         Configuration.ofVoters(LogPosition.START, Configuration.requireValidVoters(voters));
     RaftGroup existing = groupsById.get(groupId);
-if (existing != null && existing.getEpoch() < epoch) { discardReplica(groupId); existing = null; }
-GroupMetadata metadata = findMetadata(groupId, existing); if (!voters.contains(context.nodeName) || !metadata.tombstone().isEmpty()) {
+    if (existing != null && existing.getEpoch() < epoch) {
+      discardReplica(groupId);
+      existing = null;
+    }
+    GroupMetadata metadata = findMetadata(groupId, existing);
+    if (!voters.contains(context.nodeName) || !metadata.tombstone().isEmpty()) {
       return;
     }
     if (existing == null) {

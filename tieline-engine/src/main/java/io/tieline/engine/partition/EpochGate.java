@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class EpochGate {
   /** Covers the topology changes that a lost site had begun, and that no other site's map shows. */
-private static final long TOPOLOGY_VERSION_MARGIN = 16;
+  private static final long TOPOLOGY_VERSION_MARGIN = 16;
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final Replica replica;
   private final PartitionState state;
   private final PartitionHost host;
@@ -94,7 +94,7 @@ private final EventLoop loop;
             ? Discontinuity.create(loop.getRandom(), replica)
             : null;
     long topologyVersion = host.topologyVersionSupplier.getAsLong() + TOPOLOGY_VERSION_MARGIN;
-if (proposer.test(ChangeCommands.encodeEpoch(next, loss, topologyVersion))) {
+    if (proposer.test(ChangeCommands.encodeEpoch(next, loss, topologyVersion))) {
       proposed = next;
     }
     return false;

@@ -55,7 +55,9 @@ final class WriteFence {
     obsolete =
         status.hasLostTransfer(versions, getPublishedVersions())
             || (versions.editVersion() < published.editVersion()
-                && (obsolete || change.isReconciling() || siteFinished
+                && (obsolete
+                    || change.isReconciling()
+                    || siteFinished
                     || !status.isInProgress()
                     || status.version() != published.editVersion()));
     return obsolete;

@@ -1,6 +1,7 @@
 package io.tieline.engine.standby;
 
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.raft.ReplicationHost;
@@ -169,13 +170,17 @@ final class CheckpointStore {
     }
     buffers.put(partitionId, bytes);
     putEntry(name, bytes.getArray(), bytes.getLength(), UNREAD_TIMEOUT_NS);
+    // A sealed edit counts as applied, since a restored partition activates it by itself.
+    ChangeStatus status = state.getChange().getStatus();
     reply.onSuccess(
         new CheckpointInfo(
                 partitionId,
                 Objects.requireNonNull(replication.findStatus(partitionId)).appliedIndex(),
                 bytes.getLength(),
                 CheckpointInfo.computeChecksum(bytes.getArray(), bytes.getLength()),
-                state.getChange().getVersions().editVersion(),
+                status.phase() == ChangeStatus.Phase.SEALED
+                    ? status.version()
+                    : state.getChange().getVersions().editVersion(),
                 partitions.isChanging(partitionId))
             .write(new WireWriter()));
   }

@@ -1,9 +1,9 @@
 package io.tieline.engine.catalog.operation;
 
-import io.tieline.protocol.admin.AdminException;
 import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.engine.partition.TopologyCommands;
 import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -27,9 +27,9 @@ public final class PartitionCreator {
   public record Result(SiteMap site, List<Integer> partitionIds) {}
 
   /** After a step has failed for this long, the creation checks whether its site has moved. */
-private static final long STEP_TIMEOUT_NS = 5_000_000_000L;
+  private static final long STEP_TIMEOUT_NS = 5_000_000_000L;
 
-private final AdminClient admin;
+  private final AdminClient admin;
   private final ClusterMap map;
 
   public PartitionCreator(AdminClient admin, ClusterMap map) {
@@ -54,20 +54,32 @@ private final AdminClient admin;
                   .toList();
           return admin
               .updateSite(known, site -> reservePartitions(site, readyNodes, count))
-              .thenCompose(site -> completeReservations( site, listUsableReservations(site, readyNodes).subList(0, count),
+              .thenCompose(site ->
+                  completeReservations(
+                      site,
+                      listUsableReservations(site, readyNodes).subList(0, count),
                       topologyVersion));
         });
   }
 
   /** A new epoch of the site drops the reservations, so the creation then starts again. */
-private CompletableFuture<Result> completeReservations(SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
-return admin.retryStep("create partitions in site " + site.name(), attempt -> admin.readSite(site).thenCompose(current ->
- current.epoch().number() == site.epoch().number() ? activatePartitions(site, partitions, topologyVersion) : createPartitions(current, partitions.size(), topologyVersion)));
-}
-
-private CompletableFuture<Result> activatePartitions(
+  private CompletableFuture<Result> completeReservations(
       SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
-    GroupLoader loader = new GroupLoader(admin.withRetryTimeout(STEP_TIMEOUT_NS), map.withSite(site), site);
+    return admin.retryStep(
+        "create partitions in site " + site.name(),
+        attempt ->
+            admin
+                .readSite(site)
+                .thenCompose(current ->
+                    current.epoch().number() == site.epoch().number()
+                        ? activatePartitions(site, partitions, topologyVersion)
+                        : createPartitions(current, partitions.size(), topologyVersion)));
+  }
+
+  private CompletableFuture<Result> activatePartitions(
+      SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {
+    GroupLoader loader =
+        new GroupLoader(admin.withRetryTimeout(STEP_TIMEOUT_NS), map.withSite(site), site);
     List<byte[]> commands =
         TopologyCommands.encodeDefinition(
             map.getSettings(), topologyVersion, List.of(), input -> 0);
@@ -82,11 +94,14 @@ private CompletableFuture<Result> activatePartitions(
                 partitions, partition -> loader.loadPartition(partition, commands)))
         .thenCompose(
             ignored -> admin.updateSite(site, current -> listPartitions(current, partitions)))
-        .thenApply(
-            listed -> {
-List<Integer> ids = partitions.stream().map(PartitionInfo::id).toList();
-if (!listed.partitions().stream().map(PartitionInfo::id).toList().containsAll(ids)) { throw new AdminException("site " + site.name() + " has dropped the reservations " + ids); }
-return new Result(listed, ids); });
+        .thenApply(listed -> {
+          List<Integer> ids = partitions.stream().map(PartitionInfo::id).toList();
+          if (!listed.partitions().stream().map(PartitionInfo::id).toList().containsAll(ids)) {
+            throw new AdminException(
+                "site " + site.name() + " has dropped the reservations " + ids);
+          }
+          return new Result(listed, ids);
+        });
   }
 
   private static SiteMap listPartitions(SiteMap site, List<PartitionInfo> created) {

@@ -1,7 +1,7 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.explain.FeedSummary.State;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.Combiner;
 import io.tieline.engine.partition.state.GraphObserver;
@@ -63,7 +63,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   /** Whether a partial may lack members of its version, or a view its new proof group. */
   private boolean partlyPublished;
 
-private boolean topologyObsolete;
+  private boolean topologyObsolete;
 
   OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds) {
     this.feeds = feeds;
@@ -156,13 +156,21 @@ private boolean topologyObsolete;
       return partial.updateState(withheldViews, log);
     }
     Slot slot = getSlot(number);
-if (!slot.source) { return State.GONE; }
-return topologyObsolete && graph.getSources().isFrozen(slot.handle) ? State.PENDING : State.PRESENT; }
+    if (!slot.source) {
+      return State.GONE;
+    }
+    return topologyObsolete && graph.getSources().isFrozen(slot.handle)
+        ? State.PENDING
+        : State.PRESENT;
+  }
 
-/** While set, frozen sources are withheld: their readers may come from a newer copy. */
-void setTopologyObsolete(boolean obsolete) {
-if (obsolete != topologyObsolete) { topologyObsolete = obsolete; slotsBySource.forEachInt((handle, number) -> notifySlotChanged(number)); }
-}
+  /** While set, frozen sources are withheld: their readers may come from a newer copy. */
+  void setTopologyObsolete(boolean obsolete) {
+    if (obsolete != topologyObsolete) {
+      topologyObsolete = obsolete;
+      slotsBySource.forEachInt((handle, number) -> notifySlotChanged(number));
+    }
+  }
 
   @Override
   public long getHistoryId() {

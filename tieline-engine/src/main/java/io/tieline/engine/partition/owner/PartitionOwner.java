@@ -335,7 +335,8 @@ public final class PartitionOwner implements IngestTarget {
    * acknowledged.
    */
   public void setTopologyObsolete(boolean obsolete) {
-    topologyObsolete = obsolete; table.setTopologyObsolete(obsolete);
+    topologyObsolete = obsolete;
+    table.setTopologyObsolete(obsolete);
   }
 
   private Proof createOwnerProof() {

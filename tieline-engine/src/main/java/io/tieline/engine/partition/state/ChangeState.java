@@ -102,9 +102,11 @@ public final class ChangeState {
     return getEdit().arrivals().stream().map(Move::peerId).collect(Collectors.toSet());
   }
 
-  public boolean isReconciling() { return edit != null && edit.recovery() != null; }
+  public boolean isReconciling() {
+    return edit != null && edit.recovery() != null;
+  }
 
-public boolean isEditInPlace() {
+  public boolean isEditInPlace() {
     return edit != null && edit.inPlace();
   }
 

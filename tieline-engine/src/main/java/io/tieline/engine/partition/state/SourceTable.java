@@ -132,9 +132,11 @@ public final class SourceTable {
     return extractView(getMetadata(handle));
   }
 
-  public boolean isFrozen(int handle) { return (getMetadata(handle) & FROZEN) != 0; }
+  public boolean isFrozen(int handle) {
+    return (getMetadata(handle) & FROZEN) != 0;
+  }
 
-public boolean isRemoved(int handle) {
+  public boolean isRemoved(int handle) {
     return (getMetadata(handle) & REMOVED) != 0;
   }
 
