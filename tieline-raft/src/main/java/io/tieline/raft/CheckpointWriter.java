@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * journal/checkpoints.md.
  */
 final class CheckpointWriter {
-  /** A checkpoint is due once per interval, if {@link #MAX_CHECKPOINT_RATIO} allows. */
+  /** A checkpoint is due once per interval, if the commands since the last are as large. */
   private static final int INTERVAL_MS = 3_000;
 
   /** Spreads the groups' intervals evenly, so that a takeover replays half of one on average. */
@@ -24,8 +24,8 @@ final class CheckpointWriter {
   /** The end of an interval does not count if it comes this soon after a checkpoint. */
   private static final double MIN_INTERVAL_FRACTION = 0.5;
 
-  /** Checkpoints take at most this many bytes of log for each byte of commands. */
-  private static final int MAX_CHECKPOINT_RATIO = 2;
+  /** A checkpoint in progress advances by this many bytes for each byte of commands. */
+  private static final int PACE_FACTOR = 2;
 
   /** Lets a commit's acknowledgements and rows leave first. Encoding takes milliseconds. */
   private static final long START_DELAY_NS = 500_000;
@@ -50,7 +50,7 @@ final class CheckpointWriter {
   }
 
   void addCommandBytes(long byteCount) {
-    allowedBytes += MAX_CHECKPOINT_RATIO * byteCount;
+    allowedBytes += PACE_FACTOR * byteCount;
   }
 
   /** Call this after the leader of {@code group} has applied entries. */
@@ -86,7 +86,7 @@ final class CheckpointWriter {
     long commandBytes = applier.getCommandBytesSinceCheckpoint();
     int stateBytes = applier.getStateBytes();
     long minCommandBytes = group.context.limits.getMinCheckpointLogBytes();
-    if (commandBytes < Math.max(minCommandBytes, stateBytes / MAX_CHECKPOINT_RATIO)) {
+    if (commandBytes < Math.max(minCommandBytes, stateBytes)) {
       return false;
     }
     return commandBytes >= group.context.limits.getMaxCheckpointLogBytes(stateBytes)
