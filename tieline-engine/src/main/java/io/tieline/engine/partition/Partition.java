@@ -13,12 +13,8 @@ import io.tieline.raft.Discontinuity;
 import io.tieline.raft.Replica;
 import io.tieline.raft.StateMachine;
 import io.tieline.runtime.EventLoop;
-import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * replica leads an activated partition.
  */
 final class Partition implements StateMachine, ApplicationRunner.Leadership {
-  private static final int MAX_PENDING_COMMAND_COUNT = 32;
-
+  final PendingCommands commands;
   final OwnerTimeEstimator ownerTime;
 
   private final PartitionHost host;
@@ -35,8 +30,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private final Replica replica;
   private final PartitionState state;
   private final ApplicationRunner runner;
-  private final Map<Long, ControlCallback> pendingCommands = new LinkedHashMap<>();
-
+  private final HeldVersionReporter heldVersions;
   private final WriteFence fence;
   private final EpochGate epochGate;
   private boolean leading;
@@ -46,9 +40,6 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   /** The index of the activation that this leader has proposed and not yet applied; otherwise 0. */
   private long activationIndex;
-
-  /** Whether this leader has proposed a held version that is not yet applied. */
-  private boolean heldVersionPending;
 
   private boolean inPlaceEditPending;
 
@@ -65,6 +56,8 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     this.loop = loop;
     this.replica = replica;
     this.state = state;
+    commands = new PendingCommands(replica.getGroupId(), this::proposeSubmittedCommand);
+    heldVersions = new HeldVersionReporter(loop, replica, state);
     ownerTime = new OwnerTimeEstimator(loop, replica);
     fence = new WriteFence(loop, replica.getGroupId(), state.getChange(), host::getMap);
     epochGate = new EpochGate(loop, replica, state, host, command -> proposeCommand(command) >= 0);
@@ -101,35 +94,12 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return owner != null && owner.proposeFirstTick() && !fence.refusesEvents() ? owner : null;
   }
 
-  void submitCommand(byte[] command, ControlCallback callback) {
-    if (!PartitionState.isAdministrativeCommand(command)
-        || command.length > Replica.MAX_COMMAND_BYTES) {
-      callback.onFailure(
-          "command must be a topology or rule command of at most "
-              + Replica.MAX_COMMAND_BYTES
-              + " bytes");
-      return;
-    }
-    if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
-      callback.onFailure(
-          "partition "
-              + replica.getGroupId()
-              + " has "
-              + pendingCommands.size()
-              + " pending commands");
-      return;
-    }
+  private long proposeSubmittedCommand(byte[] command) {
     // Successors take any command of a term as evidence that its owner time was logged.
     boolean timeLogged = owner == null || owner.proposeFirstTick();
-    long index =
-        leading && timeLogged && !runner.isBlocked() && epochGate.isOpen()
-            ? proposeCommand(command)
-            : -1;
-    if (index < 0) {
-      callback.onFailure("this node does not own partition " + replica.getGroupId());
-    } else {
-      pendingCommands.put(index, callback);
-    }
+    return leading && timeLogged && !runner.isBlocked() && epochGate.isOpen()
+        ? proposeCommand(command)
+        : -1;
   }
 
   private long proposeCommand(byte[] command) {
@@ -186,38 +156,15 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return index >= 0;
   }
 
-  /**
-   * Logs a version that a node holds, if it shows a loss or blocks a row. False asks for a retry.
-   */
   boolean reportHeldVersion(HeldVersion held) {
-    ActorGraph graph = state.getGraph();
-    if (!serving || graph == null || heldVersionPending) {
-      return false;
-    }
-    if (!new HistoryEntries(graph, state.getChange()).needsEntry(held)) {
-      return true;
-    }
-    heldVersionPending =
-        replica.propose(HistoryEntries.encodeHeldVersion(createDiscontinuity(), held)) >= 0;
-    if (heldVersionPending) {
-      loop.getLog()
-          .logWarning(
-              "partition "
-                  + replica.getGroupId()
-                  + ": a node holds version "
-                  + held.version()
-                  + ", which is not from this log");
-    }
-    return false;
+    return serving && heldVersions.reportVersion(held);
   }
 
   private Discontinuity createDiscontinuity() {
     return Discontinuity.create(loop.getRandom(), replica);
   }
 
-  /**
-   * A follower keeps only what its node reports current: the actors, losses and the application.
-   */
+  /** A follower promptly applies only what its node reports: actors, losses and the application. */
   @Override
   public boolean deferCommand(WireReader command) {
     EntryType type = EntryType.read(command);
@@ -255,7 +202,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       return;
     }
     if (type == EntryType.HELD_VERSION) {
-      heldVersionPending = false;
+      heldVersions.endReport();
       if (rules != null) {
         rules.onRulesChanged();
       }
@@ -274,20 +221,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       rules.onEntryApplied();
     }
     if (ruleEntry || PartitionState.isAdministrativeCommand(type)) {
-      completeCommand(index, refusal);
+      commands.completeCommand(index, refusal);
       return;
     }
     if (owner != null) {
       owner.onApplied(index);
-    }
-  }
-
-  private void completeCommand(long index, String refusal) {
-    ControlCallback callback = pendingCommands.remove(index);
-    if (callback != null && refusal.isEmpty()) {
-      callback.onSuccess(new WireWriter(0));
-    } else if (callback != null) {
-      callback.onFailure(refusal);
     }
   }
 
@@ -440,13 +378,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     activationIndex = 0;
     resuming = false;
     inPlaceEditPending = false;
-    heldVersionPending = false;
+    heldVersions.endReport();
     closedOwner = null;
     closedRules = null;
     closeOwner();
-    List<ControlCallback> callbacks = List.copyOf(pendingCommands.values());
-    pendingCommands.clear();
-    callbacks.forEach(callback -> callback.onFailure(reason));
+    commands.failCommands(reason);
   }
 
   @Override

@@ -336,7 +336,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     if (partition == null) {
       callback.onFailure("this node has no replica of partition " + partitionId);
     } else {
-      partition.submitCommand(command, callback);
+      partition.commands.submitCommand(command, callback);
     }
   }
 
