@@ -69,6 +69,11 @@ final class SourceLoopTemplate extends SourceLoops {
   }
 
   @Override
+  void addInput(ViewType viewType, SourceCursor source, long[] viewRows, int viewOffset, int sign) {
+    viewType.addInput(source, new ViewAccumulator(viewRows, viewOffset, sign, MASKS));
+  }
+
+  @Override
   int addToExtremes(
       ActorGraph graph,
       SourceType sourceType,

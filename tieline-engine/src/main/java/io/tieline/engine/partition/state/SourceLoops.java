@@ -70,6 +70,9 @@ abstract class SourceLoops {
       int end,
       long version);
 
+  /** Adds or retracts what the application makes of a source with any status. */
+  abstract void addInput(ViewType viewType, SourceCursor source, long[] viewRows, int viewOffset, int sign);
+
   /**
    * Adds the sources from {@code firstHandle} on to the extremes of {@code view}. Returns {@code
    * endHandle}, or the first source that is silent, held or of another type than the first.

@@ -108,14 +108,20 @@ final class ViewEvaluator {
   void retractSource(SourceCursor source, long version) {
     int view = SourceTable.extractView(source.getMetadata());
     markDirty(view, version);
-    views.getWorkingRow(view).addSource(RETRACT, source);
+    accumulateSource(view, RETRACT, source);
   }
 
   /** Adds a source to its view, and derives that view's fields. */
   void addSource(SourceCursor source) {
     int view = SourceTable.extractView(source.getMetadata());
-    views.getWorkingRow(view).addSource(ADD, source);
+    accumulateSource(view, ADD, source);
     deriveFields(view);
+  }
+
+  private void accumulateSource(int view, int sign, SourceCursor source) {
+    int typeIndex = SourceTable.extractTypeIndex(source.getMetadata());
+    SourceLoops loops = graph.types.getLoops(graph, typeIndex, views.getTypeIndex(view));
+    views.getWorkingRow(view).addSource(sign, source, loops);
   }
 
   /** Retracts a partial from its parent before it changes, or adds it afterward. */
@@ -270,7 +276,7 @@ final class ViewEvaluator {
     ViewNode node = views.getNode(view);
     row.addToCount(RowLayout.SOURCE_COUNT, node.sources().size());
     for (int index = 0; index < node.sources().size(); index++) {
-      row.addSource(ADD, scannedSource.moveTo(node.sources().getInt(index)));
+      accumulateSource(view, ADD, scannedSource.moveTo(node.sources().getInt(index)));
     }
     for (Partial partial : graph.getPartials().listPartials(view)) {
       row.addPartial(ADD, partial);

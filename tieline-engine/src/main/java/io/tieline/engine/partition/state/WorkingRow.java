@@ -19,12 +19,12 @@ record WorkingRow(long[] rows, int offset, ViewLayout layout) {
       (1L << RowLayout.FIRST_FIELD) - (1L << RowLayout.SOURCE_COUNT);
 
   /** Leaves out {@link RowLayout#SOURCE_COUNT}, which no event changes. */
-  void addSource(int sign, SourceCursor source) {
+  void addSource(int sign, SourceCursor source, SourceLoops loops) {
     if (source.isHeld()) {
       addToCount(RowLayout.UNREACHABLE_COUNT, source.isUnreachable() ? sign : 0);
       addToCount(RowLayout.HELD_COUNT, source.isKnownZero() ? 0 : sign);
     }
-    layout.type().addInput(source, getAccumulator(sign));
+    loops.addInput(layout.type(), source, rows, offset, sign);
   }
 
   void addView(ViewInput input) {
