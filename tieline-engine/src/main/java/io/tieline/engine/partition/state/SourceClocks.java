@@ -183,6 +183,21 @@ final class SourceClocks {
     return storeRecord(handle);
   }
 
+  /** Loads the records of the handles that are not negative, if the first of them has one. */
+  void loadRecords(long[] handles, int count) {
+    if (handles[0] < 0 || !hasRecord((int) handles[0])) {
+      return;
+    }
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      int offset = (int) handles[index] * RECORD_LENGTH;
+      if (offset >= 0 && offset < records.length) {
+        sum += records[offset] + records[offset + RECORD_LENGTH - 1];
+      }
+    }
+    sources.loader.loadedSum = sum;
+  }
+
   private boolean hasRecord(int handle) {
     return (sources.getMetadata(handle) & HAS_CLOCK_RECORD) != 0;
   }

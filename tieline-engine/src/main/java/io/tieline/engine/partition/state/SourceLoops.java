@@ -71,7 +71,8 @@ abstract class SourceLoops {
       long version);
 
   /** Adds or retracts what the application makes of a source with any status. */
-  abstract void addInput(ViewType viewType, SourceCursor source, long[] viewRows, int viewOffset, int sign);
+  abstract void addInput(
+      ViewType viewType, SourceCursor source, long[] viewRows, int viewOffset, int sign);
 
   /**
    * Adds the sources from {@code firstHandle} on to the extremes of {@code view}. Returns {@code

@@ -136,6 +136,7 @@ final class SourceUpdater {
       sources.loadRows(handles, count);
     }
     sources.sequences.loadSources(handles, count);
+    clocks.loadRecords(handles, count);
   }
 
   /** Lists the runs of events that have one view, and returns their number. */
