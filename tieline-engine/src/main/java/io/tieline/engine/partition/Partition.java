@@ -171,11 +171,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     if (type.hasOwnerTime()) {
       ownerTime.recordEntry(type.skipToOwnerTime(command).readVarLong());
     }
-    // Another version of the application applies every entry, so that its failures show at once.
-    return !runner.isBlocked()
-        && (type.hasOwnerTime()
-            || type == EntryType.CHANGE_STEP
-            || PartitionState.isRuleEntry(type));
+    return false;
   }
 
   @Override
@@ -252,7 +248,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   @Override
   public boolean prepareCheckpoint() {
-    return serving && prepareSnapshot();
+    return false;
   }
 
   @Override
