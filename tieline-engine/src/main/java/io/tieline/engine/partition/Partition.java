@@ -171,7 +171,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     if (type.hasOwnerTime()) {
       ownerTime.recordEntry(type.skipToOwnerTime(command).readVarLong());
     }
-    return false;
+    // Another version of the application applies every entry, so that its failures show at once.
+    return !runner.isBlocked()
+        && (type.hasOwnerTime()
+            || type == EntryType.CHANGE_STEP
+            || PartitionState.isRuleEntry(type));
   }
 
   @Override
@@ -248,7 +252,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
 
   @Override
   public boolean prepareCheckpoint() {
-    return false;
+    return serving && prepareSnapshot();
   }
 
   @Override
