@@ -200,7 +200,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     rowClass.nextSweepNs =
         rowClass.pace.computeNextSweepNs(
             loop.getNowNs(),
-            rowClass.changedSlots.cardinality(),
+            Math.max(rowClass.changedSlots.cardinality(), rowClass.groups.size()),
             cache.overloadDetector.getPressure());
     // The rows come first: a copy that leaves a group must not get that group's next proof.
     copyRows(rowClass.changedSlots);

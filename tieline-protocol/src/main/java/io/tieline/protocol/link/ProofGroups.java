@@ -23,10 +23,9 @@ final class ProofGroups {
     return groupsBySlot[slot];
   }
 
-  /** Returns one more than the highest group number. */
-  int getNumberLimit() {
-    return groups.size();
-  }
+  List<ProofGroup> listGroups() {
+return groups.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
+}
 
   @Nullable ProofGroup findGroup(int number) {
     return groups.get(number);
