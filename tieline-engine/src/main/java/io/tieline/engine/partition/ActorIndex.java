@@ -34,10 +34,13 @@ public final class ActorIndex {
     return graph.findHandle(key);
   }
 
-  /** Returns the lowest {@code limit} ids above {@code afterId}, in order. Reads every id. */
-  public List<String> listIds(int typeIndex, String afterId, int limit) {
+  /**
+   * Returns the lowest {@code limit} ids above {@code afterId}, in order. Those above {@code
+   * lastId} may be omitted, unless it is empty.
+   */
+  public List<String> listIds(int typeIndex, String afterId, String lastId, int limit) {
     if (hasType(typeIndex) && graph.isSourceType(typeIndex)) {
-      return graph.getSources().listIds(typeIndex, afterId, limit);
+      return graph.getSources().listIds(typeIndex, afterId, lastId, limit);
     }
     List<String> ids = new ArrayList<>();
     forEachId(typeIndex, ids::add);

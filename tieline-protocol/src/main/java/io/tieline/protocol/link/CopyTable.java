@@ -52,10 +52,11 @@ final class CopyTable extends ObservableRowTable {
   private boolean maintenanceDue;
   private List<String> path = List.of();
   private List<String> chain = List.of();
-  /** Whether any group may have another proof, and not only {@link #renewedGroups}. */
-private boolean proofsChanged;
 
-private List<ProofGroup> renewedGroups = new ArrayList<>();
+  /** Whether any group may have another proof, and not only {@link #renewedGroups}. */
+  private boolean proofsChanged;
+
+  private List<ProofGroup> renewedGroups = new ArrayList<>();
   private long nextMaintenanceNs;
 
   /** The slot after the last confirmed one. A new connection subscribes from here. */
@@ -246,20 +247,20 @@ private List<ProofGroup> renewedGroups = new ArrayList<>();
   void setProof(ProofSource source, Proof proof) {
     if (!source.proof.equals(proof)) {
       source.proof = proof;
-proofsChanged |= groups.hasRetainedProofs();
-if (source.plainGroup != null) {
-renewedGroups.add(source.plainGroup);
-}
+      proofsChanged |= groups.hasRetainedProofs();
+      if (source.plainGroup != null) {
+        renewedGroups.add(source.plainGroup);
+      }
     }
   }
 
   /** Ends a batch of changes and tells every consumer. */
   void commitChanges() {
     List<ProofGroup> changedGroups = proofsChanged ? groups.listGroups() : renewedGroups;
-proofsChanged = false;
-renewedGroups = new ArrayList<>();
-if (!changedGroups.isEmpty()) {
-changedGroups.forEach(group -> group.refreshProof(!path.isEmpty()));
+    proofsChanged = false;
+    renewedGroups = new ArrayList<>();
+    if (!changedGroups.isEmpty()) {
+      changedGroups.forEach(group -> group.refreshProof(!path.isEmpty()));
       channels.forEach(PublisherChannel::onProofsChanged);
     }
     snapshots.publishChanges(changedGroups);
@@ -269,9 +270,12 @@ changedGroups.forEach(group -> group.refreshProof(!path.isEmpty()));
   /** Adds {@code durationNs}, which the monotonic clock missed, to the age of every copy. */
   void ageProofs(long durationNs) {
     Set<ProofSource> sources = new LinkedHashSet<>();
-    for (ProofGroup group : groups.listGroups()) { sources.add(group.source);
-        if (group.retainedProof != null) {
-          group.retainedProof = group.retainedProof.shiftTime(-durationNs); } }
+    for (ProofGroup group : groups.listGroups()) {
+      sources.add(group.source);
+      if (group.retainedProof != null) {
+        group.retainedProof = group.retainedProof.shiftTime(-durationNs);
+      }
+    }
     sources.forEach(source -> source.proof = source.proof.shiftTime(-durationNs));
     proofsChanged = true;
     commitChanges();

@@ -23,8 +23,6 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** How long a slower class that is due waits for a commit. */
   private static final long COMMIT_WAIT_NS = 12_000_000L;
 
-  
-
   /** A proof group of the owner that copies follow. */
   private static final class OwnerGroup {
     final int number;
@@ -218,16 +216,16 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** Copies the rows of {@code slots}, and clears it. */
   private void copyRows(BitSet slots) {
     slots.and(acquiredSlots);
-    
+
     for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       RowTable.State state = ownedTable.getState(slot);
       if (state == RowTable.State.PRESENT) {
-copyRow(slot);
-} else {
-detachCopy(slot, state);
-}
-}
-slots.clear();
+        copyRow(slot);
+      } else {
+        detachCopy(slot, state);
+      }
+    }
+    slots.clear();
   }
 
   private void detachCopy(int slot, RowTable.State state) {
@@ -241,20 +239,21 @@ slots.clear();
   }
 
   private void copyRow(int slot) {
-      int tableSlot = tableSlots[slot];
-      long version = ownedTable.getVersion(slot);
-      if (uncheckedSlots.get(slot) && !tryAdoptHistory(slot, version)) { return;
-      }
-      if (version > table.rows.getVersion(tableSlot)) {
-        table.rows.setRow(
-            tableSlot, version, row, ownedTable.readRow(slot, row), changedMasks[slot]);
-        changedMasks[slot] = 0;
-        table.markChanged(tableSlot);
-      }
-      int number = ownedTable.getProofGroup(slot);
-      OwnerGroup group = groupsBySlot[slot];
-      if (group == null || group.number != number) {
-        joinGroup(slot, number); }
+    int tableSlot = tableSlots[slot];
+    long version = ownedTable.getVersion(slot);
+    if (uncheckedSlots.get(slot) && !tryAdoptHistory(slot, version)) {
+      return;
+    }
+    if (version > table.rows.getVersion(tableSlot)) {
+      table.rows.setRow(tableSlot, version, row, ownedTable.readRow(slot, row), changedMasks[slot]);
+      changedMasks[slot] = 0;
+      table.markChanged(tableSlot);
+    }
+    int number = ownedTable.getProofGroup(slot);
+    OwnerGroup group = groupsBySlot[slot];
+    if (group == null || group.number != number) {
+      joinGroup(slot, number);
+    }
   }
 
   /** Moves a copy to the owner's history, unless its version would not increase. */

@@ -24,8 +24,8 @@ final class ProofGroups {
   }
 
   List<ProofGroup> listGroups() {
-return groups.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
-}
+    return groups.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
+  }
 
   @Nullable ProofGroup findGroup(int number) {
     return groups.get(number);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class SharedSnapshots {
 
   private final LinkCache cache;
-  
+
   private final List<ActorTracker> changedTrackers = new ArrayList<>();
   private @Nullable ActorTracker[] trackersBySlot = {};
   private int trackerCount;
@@ -28,7 +28,6 @@ final class SharedSnapshots {
 
   SharedSnapshots(LinkCache cache) {
     this.cache = cache;
-    
   }
 
   void addTracker(int slot, ActorTracker tracker) {
@@ -100,11 +99,12 @@ final class SharedSnapshots {
   private void publishProofs(List<ProofGroup> changedGroups, List<ActorTracker> updatedTrackers) {
     Set<ProofGroup> recoveredGroups = new LinkedHashSet<>();
     for (ProofGroup group : changedGroups) {
-        TimedProof previous = group.sharedProof;
-        TimedProof next = createTimedProof(group.proof);
-        group.sharedProof = next;
-        if (previous != null && next.endsStaleness(previous)) {
-          recoveredGroups.add(group); }
+      TimedProof previous = group.sharedProof;
+      TimedProof next = createTimedProof(group.proof);
+      group.sharedProof = next;
+      if (previous != null && next.endsStaleness(previous)) {
+        recoveredGroups.add(group);
+      }
     }
     if (!recoveredGroups.isEmpty()) {
       Set<ActorTracker> listedTrackers = new HashSet<>(updatedTrackers);

@@ -46,7 +46,7 @@ class DefinitionTest {
     assertThat(index.findHandle(0, "T")).isEqualTo(-1);
     assertThat(index.listInputs(ActorAddress.parse("transformer/T"), 1))
         .isEqualTo(new InputList(List.of(new ActorAddress("meter", meterIds[0])), meterIds.length));
-    assertThat(index.listIds(0, "meter-é-10", 3))
+    assertThat(index.listIds(0, "meter-é-10", "", 3))
         .containsExactly("meter-é-100", "meter-é-1000", "meter-é-10000");
   }
 

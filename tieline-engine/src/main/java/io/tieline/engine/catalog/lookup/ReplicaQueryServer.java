@@ -182,9 +182,16 @@ final class ReplicaQueryServer {
     int typeIndex = arguments.readIndex(countTypes());
     String afterId = arguments.readString();
     int limit = arguments.readVarInt();
-    List<String> ids = new ArrayList<>();
-    indexes.values().forEach(index -> ids.addAll(index.listIds(typeIndex, afterId, limit)));
-    result.writeList(LookupCodec.selectFirstIds(ids, limit), WireWriter::writeString);
+    List<String> ids = List.of();
+    for (ActorIndex index : indexes.values()) {
+      String lastId = ids.isEmpty() || ids.size() < limit ? "" : ids.getLast();
+      List<String> candidates = new ArrayList<>(index.listIds(typeIndex, afterId, lastId, limit));
+      if (!candidates.isEmpty()) {
+        candidates.addAll(ids);
+        ids = LookupCodec.selectFirstIds(candidates, limit);
+      }
+    }
+    result.writeList(ids, WireWriter::writeString);
   }
 
   private void listHashes(

@@ -24,8 +24,17 @@ final class SourceIds {
 
   private static final int RUN_LENGTH = 4_096;
 
-  /** The handles of each full range of {@link #RUN_LENGTH}, sorted by id. Built on demand. */
-  private final List<int[]> sortedRuns = new ArrayList<>();
+  /** A full range of {@link #RUN_LENGTH} handles. */
+  private static final class Run {
+    int lowestHandle;
+    int highestHandle;
+
+    /** In the order of their ids; empty until a page has needed them. */
+    int[] sortedHandles = {};
+  }
+
+  /** Built on demand. */
+  private final List<Run> runs = new ArrayList<>();
 
   private byte[] keys = new byte[0];
   private int keysLength;
@@ -108,27 +117,24 @@ final class SourceIds {
 
   /**
    * Returns the lowest {@code limit} ids above {@code afterId} whose handles pass {@code filter},
-   * in the order of {@link String#compareTo}. Each call sorts one more run, and scans the handles
-   * that are in none.
+   * in the order of {@link String#compareTo}. Unless {@code lastId} is empty, none is above it. A
+   * call sorts at most one run, and scans the others that overlap the result.
    */
-  List<String> listIds(int typeIndex, String afterId, int limit, IntPredicate filter) {
+  List<String> listIds(
+      int typeIndex, String afterId, String lastId, int limit, IntPredicate filter) {
     byte[] after = afterId.getBytes(StandardCharsets.UTF_8);
     Comparator<Integer> order = this::compareHandles;
     PriorityQueue<Integer> lowest = new PriorityQueue<>(order.reversed());
-    int start = sortedRuns.size() * RUN_LENGTH;
-    if (start + RUN_LENGTH <= count) {
-      sortedRuns.add(
-          IntStream.range(start, start + RUN_LENGTH)
-              .boxed()
-              .sorted(order)
-              .mapToInt(Integer::intValue)
-              .toArray());
-    }
+    byte[] last = lastId.getBytes(StandardCharsets.UTF_8);
+    IntPredicate aboveResult =
+        handle ->
+            lowest.size() == limit
+                ? limit == 0 || compareHandles(handle, lowest.element()) > 0
+                : last.length > 0 && compareId(handle, last, 0, last.length) > 0;
     // Returns false if the handle is above all of a full result.
     IntPredicate collector =
         handle -> {
-          if (lowest.size() == limit
-              && (limit == 0 || compareHandles(handle, lowest.element()) > 0)) {
+          if (aboveResult.test(handle)) {
             return false;
           }
           if (getTypeIndex(handle) == typeIndex && filter.test(handle)) {
@@ -139,18 +145,55 @@ final class SourceIds {
           }
           return true;
         };
-    for (int[] run : sortedRuns) {
-      int index = findFirstAbove(run, after);
-      while (index < run.length && collector.test(run[index])) {
-        index++;
+    boolean sortedRun = false;
+    for (int start = 0; start < count; start += RUN_LENGTH) {
+      Run run = start + RUN_LENGTH <= count ? getRun(start) : null;
+      if (run != null
+          && (compareId(run.highestHandle, after, 0, after.length) <= 0
+              || aboveResult.test(run.lowestHandle))) {
+        continue;
       }
-    }
-    for (int handle = sortedRuns.size() * RUN_LENGTH; handle < count; handle++) {
-      if (compareId(handle, after, 0, after.length) > 0) {
-        boolean unused = collector.test(handle);
+      if (run != null && run.sortedHandles.length == 0 && !sortedRun) {
+        sortedRun = true;
+        run.sortedHandles =
+            IntStream.range(start, start + RUN_LENGTH)
+                .boxed()
+                .sorted(order)
+                .mapToInt(Integer::intValue)
+                .toArray();
+      }
+      if (run != null && run.sortedHandles.length > 0) {
+        int index = findFirstAbove(run.sortedHandles, after);
+        while (index < RUN_LENGTH && collector.test(run.sortedHandles[index])) {
+          index++;
+        }
+      } else {
+        IntStream.range(start, Math.min(count, start + RUN_LENGTH))
+            .filter(handle -> compareId(handle, after, 0, after.length) > 0)
+            .forEach(handle -> {
+              boolean unused = collector.test(handle);
+            });
       }
     }
     return lowest.stream().sorted(order).map(this::getId).toList();
+  }
+
+  /** Call this in ascending order of {@code firstHandle}. */
+  private Run getRun(int firstHandle) {
+    if (firstHandle == runs.size() * RUN_LENGTH) {
+      Run run = new Run();
+      run.lowestHandle = firstHandle;
+      run.highestHandle = firstHandle;
+      for (int handle = firstHandle; handle < firstHandle + RUN_LENGTH; handle++) {
+        if (compareHandles(handle, run.highestHandle) > 0) {
+          run.highestHandle = handle;
+        } else if (compareHandles(handle, run.lowestHandle) < 0) {
+          run.lowestHandle = handle;
+        }
+      }
+      runs.add(run);
+    }
+    return runs.get(firstHandle / RUN_LENGTH);
   }
 
   private int findFirstAbove(int[] run, byte[] id) {

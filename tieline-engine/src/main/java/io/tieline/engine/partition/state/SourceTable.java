@@ -156,9 +156,9 @@ public final class SourceTable {
   }
 
   /** Returns the lowest {@code limit} ids above {@code afterId}, in order, without removed ones. */
-  public List<String> listIds(int typeIndex, String afterId, int limit) {
+  public List<String> listIds(int typeIndex, String afterId, String lastId, int limit) {
     return ids.listIds(
-        typeIndex, afterId, limit, handle -> tombstoneCount == 0 || !isRemoved(handle));
+        typeIndex, afterId, lastId, limit, handle -> tombstoneCount == 0 || !isRemoved(handle));
   }
 
   public long getVersion(int handle) {

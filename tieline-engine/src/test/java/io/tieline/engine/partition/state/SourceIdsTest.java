@@ -8,19 +8,22 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceIdsTest {
   /** Each UTF-8 length, and both sides of the surrogates, where UTF-8 and UTF-16 orders differ. */
   private static final int[] CODE_POINTS = {'0', 'a', 0xE9, 0xD7FF, 0xE000, 0xFF21, 0x1F50C};
 
-  @Test
-  void listsPagesInStringOrder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsPagesInStringOrder(boolean addsInOrder) {
     SplittableRandom random = new SplittableRandom(1);
     SourceIds ids = new SourceIds();
     NavigableSet<String> expectedIds = new TreeSet<>();
-    for (int index = 0; index < 60_000; index++) {
-      String id = createId(random);
+    Stream<String> addedIds = Stream.generate(() -> createId(random)).limit(60_000);
+    for (String id : (addsInOrder ? addedIds.sorted() : addedIds).toList()) {
       int typeIndex = random.nextInt(2);
       byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
       if (ids.findHandle(new ActorKey(typeIndex, id)) < 0
@@ -36,8 +39,13 @@ class SourceIdsTest {
     }
     for (String cursor : cursors) {
       int limit = random.nextInt(40);
-      assertThat(ids.listIds(1, cursor, limit, SourceIdsTest::isIncluded))
-          .isEqualTo(expectedIds.tailSet(cursor, false).stream().limit(limit).toList());
+      String lastId = random.nextBoolean() ? "" : createId(random);
+      assertThat(ids.listIds(1, cursor, lastId, limit, SourceIdsTest::isIncluded))
+          .isEqualTo(
+              expectedIds.tailSet(cursor, false).stream()
+                  .filter(id -> lastId.isEmpty() || id.compareTo(lastId) <= 0)
+                  .limit(limit)
+                  .toList());
     }
   }
 

@@ -77,8 +77,10 @@ final class SlowSubscriberScenario implements Scenario {
               Math.max(0, Math.max(totalBytes, Math.max(earlyBytes, lateBytes))) / subscriberCount)
           .putNumber("early_bytes_per_slow_subscriber", earlyBytes / subscriberCount)
           .putNumber("late_bytes_per_slow_subscriber", lateBytes / subscriberCount)
-          .putNumber("freed_heap_bytes_per_slow_subscriber", (late.heapBytes() - disconnected.heapBytes()) / subscriberCount)
-.putNumber("resume_ms", resumeMs)
+          .putNumber(
+              "freed_heap_bytes_per_slow_subscriber",
+              (late.heapBytes() - disconnected.heapBytes()) / subscriberCount)
+          .putNumber("resume_ms", resumeMs)
           .putNumber("slow_subscriber_count", subscriberCount)
           .putNumber("links_per_slow_subscriber", linkCount)
           .putNumber("lag_p99_before_ms", before.getLagMs(99))
