@@ -179,7 +179,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   }
 
   @Override
-  public void apply(long index, WireReader command) { if (leading) { host.entryListener.accept(command.createDuplicate(), replica.getGroupId()); }
+  public void apply(long index, WireReader command) {
     EntryType type = command.readEnum(EntryType.VALUES);
     String refusal = runner.versioned.applyEntry(type, index, command);
     if (isStopped()) {

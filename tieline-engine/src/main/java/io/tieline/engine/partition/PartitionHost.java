@@ -1,7 +1,5 @@
 package io.tieline.engine.partition;
 
-import java.util.function.ObjIntConsumer;
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.explain.Explainer;
@@ -54,10 +52,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   Consumer<Throwable> failureListener = failure -> {};
   long divergenceCount;
 
-  /** Receives each entry that a leader applies, and its partition id. */
-public ObjIntConsumer<WireReader> entryListener = (entry, partitionId) -> {};
-
-private final EventLoop loop;
+  private final EventLoop loop;
   private final Application application;
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final List<IntConsumer> ownershipListeners = new ArrayList<>();

@@ -63,7 +63,6 @@ public final class StandbyService {
       }
     }
     directory.addMapListener(this::addAssignedHolders);
-new LogStream(disk, directory, admin, server, partitions);
     server.register(
         StandbyReport.METHOD,
         Role.VIEWER,

@@ -36,7 +36,7 @@ public record ClusterSettings(
   public static final List<String> THRESHOLD_KEYS =
       List.of("stale_after_ms", "silent_after_ms", "replace_after_ms", "standby_interval_ms");
 
-  private static final long DEFAULT_STANDBY_INTERVAL_MS = 300_000;
+  private static final long DEFAULT_STANDBY_INTERVAL_MS = 8_000;
   private static final long MIN_THRESHOLD_MS = 100;
   private static final long MAX_THRESHOLD_MS = 30L * 24 * 3600 * 1000;
 
