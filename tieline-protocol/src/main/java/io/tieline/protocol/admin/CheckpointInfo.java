@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * @param index the log index of its last entry
  * @param length 0 for a group that starts in its initial state
  * @param checksum the CRC-32C of its bytes
- * @param editVersion the last topology change that had edited the partition
+ * @param editVersion the last topology change that had edited or sealed the partition
  * @param changing whether the partition was in a topology change, or lacked one
  */
 public record CheckpointInfo(

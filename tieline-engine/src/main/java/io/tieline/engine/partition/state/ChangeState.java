@@ -6,7 +6,6 @@ import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeSchedule;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
-import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.EpochState;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
@@ -204,20 +203,9 @@ public final class ChangeState {
       new GraphEditor(graph, staged).validateEdit();
     }
     RuleBook.checkRemovals(rules.listRuleActors(), actorLister.apply(staged));
-    EditRecovery recovery = staged.recovery();
-    if (recovery != null) {
-      StagedImports.readArchivedStates(recovery, graph);
-      importArchivedRules(recovery, new RuleBook(), graph);
-    }
+    RecoverySteps.validateArchives(graph, staged);
     edit = staged;
     status = status.withPhase(Phase.PREPARED);
-  }
-
-  private static void importArchivedRules(EditRecovery recovery, RuleBook rules, ActorGraph graph) {
-    recovery
-        .rules()
-        .forEach(
-            bytes -> rules.importRules(new WireReader(bytes), view -> true, graph.getTimeMs()));
   }
 
   /**
@@ -266,12 +254,7 @@ public final class ChangeState {
         requirePhase(Phase.PREPARED, Phase.COMMITTED);
         SourceEditor.freezeSources(
             graph, getEdit().selectActors(getEdit().departures(), true), startsTransit);
-        EditRecovery recovery = getEdit().recovery();
-        if (recovery != null) {
-          SourceEditor.freezeSources(
-              graph, SourceEditor.listObsoleteActors(graph, getEdit()), startsTransit);
-          SourceEditor.holdSources(graph, recovery.heldSources());
-        }
+        RecoverySteps.freezeAndHoldSources(graph, getEdit());
       }
       case DELEGATED -> {
         requirePhase(Phase.FROZEN, Phase.FROZEN);
@@ -328,10 +311,7 @@ public final class ChangeState {
       return graph;
     }
     ActorGraph edited = graph;
-    EditRecovery recovery = getEdit().recovery();
-    if (recovery != null) {
-      importArchivedRules(recovery, rules, graph);
-    }
+    RecoverySteps.importArchivedRules(graph, getEdit(), rules);
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
     if (getEdit().inPlace()) {
@@ -340,18 +320,10 @@ public final class ChangeState {
       edited = new GraphEditor(graph, getEdit()).applyEdit(states, index);
       siteLinks = getEdit().siteLinks();
     }
-    completeRuleMoves(edited, rules, index);
+    RecoverySteps.completeRuleMoves(edited, getEdit(), rules, index);
     versions = getEdit().versions();
     status = status.withPhase(Phase.ACTIVATED);
     return edited;
-  }
-
-  private void completeRuleMoves(ActorGraph graph, RuleBook rules, long index) {
-    EditRecovery recovery = getEdit().recovery();
-    rules.completeMoves(index, view -> graph.findHandle(view) >= 0);
-    if (recovery != null && !recovery.rules().isEmpty()) {
-      rules.forgetActions(index, graph.getHistory().getId(), graph.getWallClockMs());
-    }
   }
 
   /**
