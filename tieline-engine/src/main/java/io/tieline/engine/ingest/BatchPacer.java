@@ -1,9 +1,10 @@
 package io.tieline.engine.ingest;
 
+import java.util.function.LongSupplier;
 /**
  * Chooses how long clients fill a batch for this node. A batch costs as much as dozens of events,
  * so thousands of small gateways that each send every few milliseconds would saturate it. Below
- * {@link #TARGET_BATCHES_PER_SECOND} nothing waits.
+ * {@link #TARGET_BATCHES_PER_SECOND} only {@link SaturationPacer} makes them wait.
  */
 final class BatchPacer {
   static final int TARGET_BATCHES_PER_SECOND = 20_000;
@@ -14,16 +15,18 @@ final class BatchPacer {
   private static final int MIN_INTERVAL_MS = 5;
   private static final long WINDOW_NS = 2L * MAX_INTERVAL_MS * 1_000_000;
 
+  private final SaturationPacer saturationPacer;
   private long windowStartNs;
   private long batchCount;
   private int intervalMs;
 
-  BatchPacer(long nowNs) {
+  BatchPacer(long nowNs, LongSupplier busyClock) {
+    saturationPacer = new SaturationPacer(nowNs, busyClock);
     windowStartNs = nowNs;
   }
 
   /** Counts a batch, and returns the least time between two batches of a stream to a partition. */
-  int recordBatch(long nowNs) {
+  int recordBatch(long nowNs, int eventCount) {
     batchCount++;
     if (nowNs - windowStartNs >= WINDOW_NS) {
       double load = batchCount * 1e9 / (nowNs - windowStartNs) / TARGET_BATCHES_PER_SECOND;
@@ -32,6 +35,6 @@ final class BatchPacer {
       windowStartNs = nowNs;
       batchCount = 0;
     }
-    return intervalMs;
+    return Math.max(intervalMs, saturationPacer.recordBatch(nowNs, eventCount));
   }
 }
