@@ -1,10 +1,9 @@
 package io.tieline.engine.ingest;
 
-import java.util.function.LongSupplier;
 /**
  * Chooses how long clients fill a batch for this node. A batch costs as much as dozens of events,
  * so thousands of small gateways that each send every few milliseconds would saturate it. Below
- * {@link #TARGET_BATCHES_PER_SECOND} only {@link SaturationPacer} makes them wait.
+ * {@link #TARGET_BATCHES_PER_SECOND} nothing waits.
  */
 final class BatchPacer {
   static final int TARGET_BATCHES_PER_SECOND = 20_000;
@@ -15,18 +14,16 @@ final class BatchPacer {
   private static final int MIN_INTERVAL_MS = 5;
   private static final long WINDOW_NS = 2L * MAX_INTERVAL_MS * 1_000_000;
 
-  private final SaturationPacer saturationPacer;
   private long windowStartNs;
   private long batchCount;
   private int intervalMs;
 
-  BatchPacer(long nowNs, LongSupplier busyClock) {
-    saturationPacer = new SaturationPacer(nowNs, busyClock);
+  BatchPacer(long nowNs) {
     windowStartNs = nowNs;
   }
 
   /** Counts a batch, and returns the least time between two batches of a stream to a partition. */
-  int recordBatch(long nowNs, int eventCount) {
+  int recordBatch(long nowNs) {
     batchCount++;
     if (nowNs - windowStartNs >= WINDOW_NS) {
       double load = batchCount * 1e9 / (nowNs - windowStartNs) / TARGET_BATCHES_PER_SECOND;
@@ -35,6 +32,6 @@ final class BatchPacer {
       windowStartNs = nowNs;
       batchCount = 0;
     }
-    return Math.max(intervalMs, saturationPacer.recordBatch(nowNs, eventCount));
+    return intervalMs;
   }
 }

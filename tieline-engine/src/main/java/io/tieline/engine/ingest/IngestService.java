@@ -10,7 +10,7 @@ public final class IngestService {
   private final long[] eventCounts = new long[EventResult.values().length];
 
   public IngestService(EventLoop loop, IngestTargets targets) {
-    BatchPacer pacer = new BatchPacer(loop.getNowNs(), loop::getBusyNs);
+    BatchPacer pacer = new BatchPacer(loop.getNowNs());
     BackfillPacer backfillPacer = new BackfillPacer(loop);
     loop.listen(
         Service.INGEST,

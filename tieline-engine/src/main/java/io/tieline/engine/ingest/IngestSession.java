@@ -100,7 +100,7 @@ final class IngestSession implements ConnectionListener {
     ByteBuffer batch = frame.readBuffer(frame.readVarInt());
     int eventCount = EventBatchCodec.validate(batch);
     BatchReply reply = new BatchReply(partitionId, number, eventCount, target, feed);
-    int intervalMs = pacer.recordBatch(loop.getNowNs(), backfill ? 0 : eventCount);
+    int intervalMs = pacer.recordBatch(loop.getNowNs());
     if (intervalMs != announcedIntervalMs) {
       announcedIntervalMs = intervalMs;
       startReply(IngestMessage.BATCH_INTERVAL, partitionId).writeVarLong(intervalMs);
