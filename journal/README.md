@@ -42,6 +42,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Engine speed](engine-speed.md) | The roofline per reading, and each change's gain |
 | | [Large batches](large-batches.md) | Batches that grow under load, sorting, call-free loops, and why followers still apply |
 | | [Apply loop](apply-loop.md) | The profile at capacity, the fused loop, and why twice Flink's rate is out of reach |
+| | [Owner loops](owner-loops.md) | An order instead of a rewrite, loops per type, early publication, and the memory floor |
 | | [Remote inputs](view-inputs.md) | View inputs in the log or beside it, and fan-in |
 | | [Region inputs](region-inputs.md) | A region that links transformers against one that links substations |
 | | [Global regions](global-regions.md) | A view of each region in every site; the untried partial aggregates |

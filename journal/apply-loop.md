@@ -77,7 +77,7 @@ applied. Flink applies a reading once, and its brokers do not sync. Twice its ra
 ## Untried plans
 
 Shares of all server samples in 5 s of `bench capacity --sites 1` on 28ee8d8f, at 5.5M readings/s and 550 ns per reading with the profiler.
-They overlap, and cover all three replicas. None of the plans was built.
+They overlap, and cover all three replicas. [Owner loops](owner-loops.md) has the results of those for the owner.
 
 | Item | Share | Plan |
 |---|---|---|
