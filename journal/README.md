@@ -18,6 +18,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Replication rounds](round-pacing.md) | Paced rounds and the choice of garbage collector |
 | | [Resource limits](resource-limits.md) | Heap shares, descriptors, oversized ids and refused links |
 | | [Frames](frames.md) | The fixed cost of a round: wake-ups, TLS, huge pages and an AOT cache |
+| | [The log in place](log-in-place.md) | Off-heap blocks, direct I/O, one read per round, and two collapses under overload |
 | | [Catalog](catalog.md) | Map distribution, look-ups, balancing and splits |
 | Writing | [Ingest path](ingest-path.md) | The batch format, routing, and isolation from a cut site |
 | | [Old routes](old-routes.md) | Finding a moved meter whose former owner is cut off |
