@@ -37,6 +37,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Modules](module-layout.md) | The split by layer, and what has not moved |
 | | [Pages](page-isolation.md) | Keeping listings from making regions stale |
 | | [Saved files](saved-files.md) | Column names, titles, line breaks and damaged ids |
+| | [Text ingest](text-ingest.md) | Scanning JSON in place, downloading routes, and pacing small batches |
 | | [HTTP](http-ingest.md) | Malformed rows, the reply deadline, overload, cost per reading, pages and the slowest interfaces |
 | Views | [Engine state](engine-state.md) | The view API, versions, silence and proof groups |
 | | [Fallback rows](fallback-rows.md) | A transformer's last version for a new reader across a cut |

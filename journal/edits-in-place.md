@@ -19,7 +19,15 @@ catching followers up for steps that touch no row gave 0.83 s together; they wer
 
 Moving 100,000 meters still leaves regions stale for 3.5 to 10 s. Transfers between sites take 3 s, as one export and one log entry for
 each pair of partitions, all through the coordinator. The sites then activate seconds apart. Slower retries of frozen sources did not
-help measurably. Not tried: applying a large change as a series of small ones.
+help measurably.
+
+One leader per site made that worse: 6.7 to 11.8 s stale on a busy machine, and about 33 s on 24 two-core machines. Traces showed three
+causes. A node activated all its partitions in one cycle of 240 to 590 ms, and lost elections. Each map change restarted every frozen
+source's look-up in every site. And exports, imports and retries all ran on the one loop that also serves the load. 004caefa paces
+activations and retries without a look-up; its gain was not measured by itself. The third cause remains.
+
+Applying a large change as a series of small ones was rejected. Views would show topologies that the operator never gave, such as a
+transformer with both its old and its new meters, and a rule could shed on that.
 
 **Rollback.** A site that loses a change owns the actors that it gave away again. Views that link both topologies stay stale, but the
 planner assumed one owner for each actor: it never converged for a meter, and built an invalid edit for a transformer. A preliminary
