@@ -66,11 +66,11 @@ Three changes have no measured gain of their own:
 | For a reading in a large batch | Before | After |
 |---|---|---|
 | Rewrites of the batch before it is logged | 1 | 0; the sorted copy is a buffer of the thread |
-| Columns decoded before logging, of 7 | 8 | 3 |
+| Columns decoded before logging | All 7, and the handles again | 3 |
 | Arrays allocated per batch for its order and results | 2 | 0 |
 | Timers | 0 | 0 |
 
-The number of classes rose by eight: `BatchSorter` and `ViewCursor` gave way to ten.
+The number of files rose by nine: `BatchSorter` and `ViewCursor` gave way to eleven.
 
 ## What is left
 
