@@ -24,6 +24,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Old routes](old-routes.md) | Finding a moved meter whose former owner is cut off |
 | | [Exactly-once detection](sequence-tracking.md) | Which gaps in a source's sequence were kept in 0.1.0 |
 | | [Event identity](event-identity.md) | Timestamps as sequences, gaps by age, and contradictions |
+| | [The cost of event identity](sequence-speed.md) | Late events without decoding, fleets that change their rate, and paced backfill |
+| | [JVM options](jvm-options.md) | Huge pages and compiler thresholds for the rebuilt data path |
 | | [Held values](held-values.md) | Telling a delay from a wrong clock, no-data values, and the cost of losing a feed |
 | | [Feeds](feeds.md) | Extending a view's age to the gateway |
 | | [Queries](queries.md) | Listing outages, overloads and missing meters, and dating them |
