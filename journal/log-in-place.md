@@ -37,10 +37,10 @@ which slowed by about a third at the end of the first rotation.
 | eb7d53ea | The parent of the next line | 101, 123, 127 | |
 | 22540028 | A round waits up to 4 MiB instead of 512 KiB | 98, 134, 126 | Within the noise |
 | 86ce2e30 | Blocks on huge pages | 86, 120, 115 | -9% |
-| 16d6afe3 | Checksum during the copy | 90, 108, 133 | Within the noise |
+| 16d6afe3 | Checksum during the copy | 90, 108, 133 | Within the noise, so it was reverted |
 
 The three lines after the first were measured with the fix 3911539d. The two doubtful changes also ran beside their parents, at 4M readings/s. The larger round, with batches of 35,000, gave
-155, 124, 172 against 159, 128, 175. The checksum gave 146, 151, 159 against 146, 161, 159: it saves 5 ns on the disk's thread, and shows no gain in total. It is a candidate for removal.
+155, 124, 172 against 159, 128, 175. The checksum gave 146, 151, 159 against 146, 161, 159: it saves 5 ns on the disk's thread, and shows no gain in total.
 
 The cost is about halved, and the budget is missed. In a profile of the harness before the last three changes, sending was 23%, the write and sync 21%, and receiving and waiting 19%.
 

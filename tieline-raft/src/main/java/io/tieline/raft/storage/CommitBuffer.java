@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** The bytes of one commit: an aligned range of each {@link LogBlock} that it spans, mostly one. */
 final class CommitBuffer {
@@ -28,6 +29,14 @@ final class CommitBuffer {
   /** Overwrites four bytes of the first range. */
   void setInt(int offset, int value) {
     ranges.getFirst().putInt(offset, value);
+  }
+
+  /** Returns the CRC-32C from {@code startOffset}, which is in the first range, to the end. */
+  int computeChecksum(int startOffset) {
+    CRC32C checksum = new CRC32C();
+    ranges.getFirst().position(startOffset);
+    ranges.forEach(checksum::update);
+    return (int) checksum.getValue();
   }
 
   void writeTo(FileOperations files, String fileName, long position) {

@@ -72,11 +72,6 @@ final class Envelope {
     return new WireReader(content, HEADER_BYTES, length);
   }
 
-  /** Returns the format version of an intact envelope. */
-  static int readVersion(byte[] content) {
-    return new WireReader(content, VERSION_OFFSET, Integer.BYTES).readInt();
-  }
-
   static int computeChecksum(byte[] content, int startOffset, int endOffset) {
     CRC32C checksum = new CRC32C();
     checksum.update(content, startOffset, endOffset - startOffset);

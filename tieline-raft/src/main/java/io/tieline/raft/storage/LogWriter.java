@@ -6,11 +6,9 @@ import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.Disk.JobQueue;
 import io.tieline.runtime.disk.FileOperations;
 import io.tieline.runtime.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /**
  * Group commit. Records collect in one batch while the other batch is on its way to the disk, and
@@ -19,7 +17,6 @@ import java.util.zip.CRC32C;
  */
 final class LogWriter {
   private static final int MAX_UNSYNCED_BYTES = 4 << 20;
-  private static final int PART_BYTES = 128 << 10;
 
   /** A reusable commit. The disk's thread owns it from its submission to its callback. */
   private static final class Batch implements Consumer<FileOperations> {
@@ -27,10 +24,12 @@ final class LogWriter {
     final CommitBuffer bytes = new CommitBuffer();
     String fileName = "";
     long position;
+    int headerOffset;
     long firstSyncNs;
 
     @Override
     public void accept(FileOperations files) {
+      SegmentFormat.endBatch(bytes, headerOffset);
       bytes.writeTo(files, fileName, position);
       files.syncFile(fileName);
     }
@@ -50,15 +49,6 @@ final class LogWriter {
   private LogBlock block;
 
   private int rangeOffset;
-
-  /** Has the open batch up to {@link #checksumOffset} of the block. */
-  private final CRC32C checksum = new CRC32C();
-
-  private int checksumOffset;
-
-  /** The length of the segment header that precedes the open batch in its write, or 0. */
-  private int headerOffset;
-
   private Batch openBatch;
   private Batch submittedBatch;
   private boolean committing;
@@ -105,8 +95,8 @@ final class LogWriter {
   }
 
   /**
-   * Adds a record's {@code header}, and returns the block at whose position {@link #putPayload}
-   * puts the {@code payloadBytes} that follow it.
+   * Adds a record's {@code header}, and returns the block at whose position the caller must put the
+   * {@code payloadBytes} that follow it.
    */
   LogBlock startRecord(WireWriter header, int payloadBytes) {
     int length = getOpenLength();
@@ -115,36 +105,13 @@ final class LogWriter {
       rollPosition = disk.getSegmentBytes() - disk.getSegmentBytes() / 16;
       beginSegment(pool.takeSpare());
     } else if (length == 0) {
+      openBatch.headerOffset = 0;
       SegmentFormat.beginBatch(batchPrefix.reset(), salt);
-      putBatchPrefix(0, header.getLength() + payloadBytes);
+      putBytes(batchPrefix, header.getLength() + payloadBytes);
     } else if (length > MAX_UNSYNCED_BYTES) {
       scheduleCommit();
     }
     return putBytes(header, payloadBytes);
-  }
-
-  /** Copies reserved bytes to the block. Each part is checksummed while it is in the cache. */
-  void putPayload(ByteBuffer payload) {
-    for (int offset = 0; offset < payload.limit(); offset += PART_BYTES) {
-      int count = Math.min(PART_BYTES, payload.limit() - offset);
-      int blockOffset = block.bytes.position();
-      block.bytes.put(blockOffset, payload, offset, count).position(blockOffset + count);
-      if (block.bytes.position() - checksumOffset >= PART_BYTES) {
-        updateChecksum();
-      }
-    }
-  }
-
-  private void updateChecksum() {
-    checksum.update(block.bytes.slice(checksumOffset, block.bytes.position() - checksumOffset));
-    checksumOffset = block.bytes.position();
-  }
-
-  private void putBatchPrefix(int batchOffset, int reservedBytes) {
-    putBytes(batchPrefix, reservedBytes);
-    headerOffset = batchOffset;
-    checksum.reset();
-    checksumOffset = rangeOffset + batchOffset + SegmentFormat.SALT_OFFSET;
   }
 
   /** Copies {@code bytes} to a block that has room for {@code reservedBytes} after them. */
@@ -155,7 +122,6 @@ final class LogWriter {
       LogBlock fullBlock = block;
       block = blocks.acquireBlock(neededBytes);
       rangeOffset = 0;
-      checksumOffset = 0;
       fullBlock.removeReference();
     }
     block.bytes.put(bytes.getArray(), 0, bytes.getLength());
@@ -166,7 +132,6 @@ final class LogWriter {
     int endOffset = block.bytes.position();
     if (endOffset > rangeOffset) {
       block.bytes.put(padding, 0, blocks.alignLength(endOffset) - endOffset);
-      updateChecksum();
       openBatch.bytes.addRange(block, rangeOffset);
       rangeOffset = block.bytes.position();
     }
@@ -196,18 +161,15 @@ final class LogWriter {
     sequence = nextSequence;
     fileName = SegmentFormat.getName(sequence);
     position = 0;
-    int offset = batchPrefix.getLength();
+    openBatch.headerOffset = batchPrefix.getLength();
     SegmentFormat.beginBatch(batchPrefix, salt);
     checkpointWriter.accept(batchPrefix);
-    putBatchPrefix(offset, 0);
+    putBytes(batchPrefix, 0);
   }
 
   private Batch closeBatch() {
     closeRange();
     Batch batch = openBatch;
-    if (batch.bytes.getLength() > 0) {
-      SegmentFormat.endBatch(batch.bytes, headerOffset, checksum);
-    }
     openBatch = submittedBatch;
     submittedBatch = batch;
     batch.fileName = fileName;

@@ -1,7 +1,6 @@
 package io.tieline.raft.storage;
 
 import io.tieline.runtime.wire.WireWriter;
-import java.util.zip.CRC32C;
 
 /**
  * The layout of a log segment: an {@link Envelope} with the segment's sequence number and random
@@ -12,7 +11,6 @@ final class SegmentFormat {
   static final int VERSION = 2;
   static final String NAME_PREFIX = "log-";
   static final int BATCH_HEADER_BYTES = 16;
-  static final int SALT_OFFSET = 8;
 
   /** One byte, repeated up to the alignment of a write. Version 1 has none. */
   static final int PADDING = 0;
@@ -40,22 +38,11 @@ final class SegmentFormat {
     output.writeInt(0).writeInt(0).writeLong(salt);
   }
 
-  /**
-   * Fills in the header of the batch that extends to the end of {@code output}. {@code checksum}
-   * has the bytes from the salt on.
-   */
-  static void endBatch(CommitBuffer output, int batchOffset, CRC32C checksum) {
-    int length = output.getLength() - batchOffset - BATCH_HEADER_BYTES;
-    output.setInt(batchOffset, (int) checksum.getValue() ^ length);
-    output.setInt(batchOffset + Integer.BYTES, length);
-  }
-
-  /** Returns the checksum that a batch with {@code length} bytes of records must have. */
-  static int computeBatchChecksum(int version, byte[] content, int batchOffset, int length) {
-    int endOffset = batchOffset + BATCH_HEADER_BYTES + length;
-    return version == 1
-        ? Envelope.computeChecksum(content, batchOffset + Integer.BYTES, endOffset)
-        : Envelope.computeChecksum(content, batchOffset + SALT_OFFSET, endOffset) ^ length;
+  /** Fills in the length and checksum of the batch that extends to the end of {@code output}. */
+  static void endBatch(CommitBuffer output, int batchOffset) {
+    output.setInt(
+        batchOffset + Integer.BYTES, output.getLength() - batchOffset - BATCH_HEADER_BYTES);
+    output.setInt(batchOffset, output.computeChecksum(batchOffset + Integer.BYTES));
   }
 
   static void writeState(WireWriter output, int groupId, GroupState state) {

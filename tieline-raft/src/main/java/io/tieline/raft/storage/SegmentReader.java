@@ -70,8 +70,9 @@ final class SegmentReader {
    * predecessor is durable, so this shows corruption rather than an interrupted write.
    */
   boolean hasLaterBatch() {
-    for (int offset = validLength; offset + SegmentFormat.SALT_OFFSET < content.length; offset++) {
-      if (content[offset + SegmentFormat.SALT_OFFSET] == (byte) salt && findBatch(offset) != null) {
+    int saltOffset = SegmentFormat.BATCH_HEADER_BYTES - Long.BYTES;
+    for (int offset = validLength; offset + saltOffset < content.length; offset++) {
+      if (content[offset + saltOffset] == (byte) salt && findBatch(offset) != null) {
         return true;
       }
     }
@@ -99,9 +100,8 @@ final class SegmentReader {
     if (input.readLong() != salt || length < 0 || length > input.getRemaining()) {
       return null;
     }
-    return SegmentFormat.computeBatchChecksum(
-                Envelope.readVersion(content), content, offset, length)
-            == expectedChecksum
+    int endOffset = input.getPosition() + length;
+    return Envelope.computeChecksum(content, offset + Integer.BYTES, endOffset) == expectedChecksum
         ? new WireReader(content, input.getPosition(), length)
         : null;
   }

@@ -72,9 +72,9 @@ public final class WriteAheadLog implements LogStore {
     LogBlock block = writer.startRecord(record, length);
     int offset = block.bytes.position();
     if (prefix != null) {
-      writer.putPayload(prefix.toBuffer());
+      block.bytes.put(prefix.getArray(), 0, prefix.getLength());
     }
-    writer.putPayload(body);
+    block.bytes.put(block.bytes.position(), body, 0, body.limit()).position(offset + length);
     LogEntry stored =
         new LogEntry(entry.index(), entry.term(), entry.kind(), block.bytes.slice(offset, length));
     block.addEntry(stored);

@@ -232,9 +232,7 @@ class WriteAheadLogTest {
             (byte) random.nextInt(1 << random.nextInt(1, 9)));
       }
       Map<String, byte[]> changedImage = new TreeMap<>(image);
-      changedImage.put(
-          name,
-          isSnapshot ? updateChecksum(content, 4, endOffset) : updateBatchChecksum(content, 48));
+      changedImage.put(name, updateChecksum(content, isSnapshot ? 4 : 48, endOffset));
       machine.disk.restoreImage(changedImage);
       for (RecoveredGroup group : machine.restart()) {
         long index = group.snapshot() == null ? 0 : group.snapshot().index();
@@ -276,13 +274,6 @@ class WriteAheadLogTest {
     }
     assertThat(confirmedValue[0]).isPositive();
     assertThat(machine.warnings).isEmpty();
-  }
-
-  private static byte[] updateBatchChecksum(ByteBuffer content, int batchOffset) {
-    int length = content.getInt(batchOffset + 4);
-    CRC32C checksum = new CRC32C();
-    checksum.update(content.array(), batchOffset + 8, 8 + length);
-    return content.putInt(batchOffset, (int) checksum.getValue() ^ length).array();
   }
 
   private static byte[] updateChecksum(ByteBuffer content, int checksumOffset, int endOffset) {
