@@ -10,7 +10,6 @@ import io.tieline.testkit.simulation.oracle.ReadingHistory;
 import io.tieline.testkit.simulation.oracle.Violation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** What one meter measured, and which states of its actor that justifies. */
 final class MeterTruth implements ReadingHistory {
@@ -20,7 +19,7 @@ final class MeterTruth implements ReadingHistory {
   private static final long SILENCE_TOLERANCE_NS = SECOND_NS;
 
   /** A reading whose delay has risen by more than 6 s is not current. This adds a tolerance. */
-  private static final long MAX_DELAY_RISE_NS = 7 * SECOND_NS;
+  static final long MAX_DELAY_RISE_NS = 7 * SECOND_NS;
 
   /** A reading that is acknowledged within this time of its measurement has no relevant delay. */
   private static final long TIMELY_NS = SECOND_NS;
@@ -32,10 +31,10 @@ final class MeterTruth implements ReadingHistory {
   private static final long SETTLING_NS = 14 * SECOND_NS;
 
   /** The limit of a timestamp that serves as a sequence, in either direction. */
-  private static final long MAX_CLOCK_ERROR_NS = 60 * SECOND_NS;
+  static final long MAX_CLOCK_ERROR_NS = 60 * SECOND_NS;
 
   /** An owner may forget whether it has saved a timestamp that is more steps old than this. */
-  private static final int KEPT_STEP_COUNT = 16;
+  static final int KEPT_STEP_COUNT = 16;
 
   private static final long FIRST_CONFIRMATION_NS = SECOND_NS;
 
@@ -45,6 +44,7 @@ final class MeterTruth implements ReadingHistory {
   private final long silentAfterNs;
   private final Disruptions disruptions;
   private final List<Measurement> measurements = new ArrayList<>();
+  private final AllowedRejections rejections;
   private boolean isClassified;
 
   /** {@code hasRunningClock} is false for a coarse or stopped clock, which shows no delay. */
@@ -59,6 +59,7 @@ final class MeterTruth implements ReadingHistory {
     this.hasRunningClock = hasRunningClock;
     this.silentAfterNs = silentAfterNs;
     this.disruptions = disruptions;
+    rejections = new AllowedRejections(measurements, silentAfterNs);
   }
 
   String getId() {
@@ -101,7 +102,8 @@ final class MeterTruth implements ReadingHistory {
             && reading.sequence == ActorSchema.NULL
             && (reading.attemptCount > 1 || reading.gateway.retriesInternally())
             && !reading.mayConflict
-            && measurements.size() - number > KEPT_STEP_COUNT;
+            && measurements.size() - number > KEPT_STEP_COUNT
+            && !rejections.isInsideForgottenStep(reading);
     if (result.isAcknowledged() || isExpiredRepeat) {
       if (result == EventResult.SAVED && reading.isSaved && !reading.mayBeLost) {
         throw new Violation("SAVED_TWICE", id + " " + reading);
@@ -109,58 +111,12 @@ final class MeterTruth implements ReadingHistory {
       reading.isSaved |= result == EventResult.SAVED;
       reading.acknowledgedNs = Math.min(reading.acknowledgedNs, nowNs);
     } else if (!result.isRetryable()) {
-      if (!mayBeRejected(reading, result, nowNs)) {
+      if (!rejections.mayBeRejected(reading, result, nowNs)) {
         throw new Violation("REJECTED_READING", result + " for " + id + " " + reading);
       }
       reading.rejectedNs = Math.min(reading.rejectedNs, nowNs);
       reading.rejectionCount++;
     }
-  }
-
-  private boolean mayBeRejected(Measurement reading, EventResult result, long nowNs) {
-    return switch (result) {
-      case SEQUENCE_CONFLICT ->
-          reading.mayConflict
-              || reading.resemblesCorrectedClock(nowNs)
-              || isRepeatAfterConflict(reading)
-              || isLostBeforeStepBack(reading)
-              || resemblesCurrentReading(reading, nowNs);
-      case EXPIRED -> reading.mayConflict && (reading.isWithheld || reading.hasResult());
-      case TIMESTAMP_IN_FUTURE ->
-          reading.sequence == ActorSchema.NULL && reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
-      default -> reading.powerW == Measurement.NO_DATA_POWER_W;
-    };
-  }
-
-  /**
-   * After a rollback, the only saved reading above a late one can have a far-future timestamp. If
-   * the late one seems current, it cannot be distinguished from a reset counter.
-   */
-  private boolean resemblesCurrentReading(Measurement reading, long nowNs) {
-    List<Measurement> later = measurements.subList(reading.number, measurements.size());
-    Predicate<Measurement> isFarAhead =
-        other -> other.getClockErrorNs() - reading.getClockErrorNs() > MAX_CLOCK_ERROR_NS;
-    return reading.isSentAsCurrent
-        && nowNs - reading.measuredNs < MAX_DELAY_RISE_NS
-        && measurements.stream().anyMatch(other -> other.mayBeLost)
-        && later.stream().anyMatch(isFarAhead)
-        && later.stream()
-            .filter(other -> other.isDurableBefore(reading.sentNs))
-            .allMatch(isFarAhead);
-  }
-
-  /** Its repeat has a lower sequence and a later timestamp than the readings that the owner has. */
-  private boolean isLostBeforeStepBack(Measurement reading) {
-    return reading.mayBeLost
-        && measurements.subList(reading.number, measurements.size()).stream()
-            .anyMatch(later -> later.timestampMs < reading.timestampMs);
-  }
-
-  /** An attempt that was in flight can follow a later reading's conflict. */
-  private boolean isRepeatAfterConflict(Measurement reading) {
-    return reading.acknowledgedNs != NEVER
-        && measurements.subList(reading.number, measurements.size()).stream()
-            .anyMatch(later -> later.mayConflict && later.sentNs != NEVER);
   }
 
   /**
@@ -364,7 +320,7 @@ final class MeterTruth implements ReadingHistory {
           && !reading.mayConflict
           && !reading.mayBeLost
           && reading.powerW != Measurement.NO_DATA_POWER_W
-          && !mayBeRejected(reading, EventResult.TIMESTAMP_IN_FUTURE, nowNs)) {
+          && !rejections.mayBeRejected(reading, EventResult.TIMESTAMP_IN_FUTURE, nowNs)) {
         number = reading.number;
       }
     }
