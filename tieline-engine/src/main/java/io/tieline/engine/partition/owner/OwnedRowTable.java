@@ -271,7 +271,8 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   @Override
   public void onFeedChanged(int view, int oldFeedId, int feedId) {
-    groups.onFeedChanged(view, oldFeedId, feedId);
+    partlyPublished = true;
+groups.onFeedChanged(view, oldFeedId, feedId);
   }
 
   @Override
