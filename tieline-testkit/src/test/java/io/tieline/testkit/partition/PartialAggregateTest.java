@@ -1,9 +1,9 @@
 package io.tieline.testkit.partition;
-import static java.util.Objects.requireNonNull;
 
 import static io.tieline.testkit.partition.ScriptedCluster.createReading;
 import static io.tieline.testkit.partition.ScriptedCluster.createTransformer;
 import static io.tieline.testkit.partition.ScriptedCluster.createView;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ViewDefinition;
@@ -102,31 +102,37 @@ class PartialAggregateTest {
   }
 
   @Test
-void viewThatIsSweptDuringABacklogHasLeftItsRemovedFeed() {
-ScriptedCluster busy = new ScriptedCluster(List.of(List.of(createLargeTransformer("C", 2_000))));
-busy.save("gateway", List.of(busy.createCurrentReading("C0", 1, 1)));
-busy.confirmFeed(0, "gateway");
-busy.runForMs(10);
-List<Reading> readings = IntStream.range(0, 2_000).mapToObj(index -> busy.createCurrentReading("C" + index, 2, 1)).toList();
-commitBeforeBacklog(busy, 0, readings);
+  void viewThatIsSweptDuringABacklogHasLeftItsRemovedFeed() {
+    ScriptedCluster busy =
+        new ScriptedCluster(List.of(List.of(createLargeTransformer("C", 2_000))));
+    busy.save("gateway", List.of(busy.createCurrentReading("C0", 1, 1)));
+    busy.confirmFeed(0, "gateway");
+    busy.runForMs(10);
+    List<Reading> readings =
+        IntStream.range(0, 2_000)
+            .mapToObj(index -> busy.createCurrentReading("C" + index, 2, 1))
+            .toList();
+    commitBeforeBacklog(busy, 0, readings);
 
-assertThat(requireNonNull(busy.getPartition(0).getHost().findOwnedTable(0)).tryPrepareSweep()).isTrue();
-assertThat(busy.read("transformer/C").status()).isEqualTo(ViewStatus.FRESH);
-}
+    assertThat(requireNonNull(busy.getPartition(0).getHost().findOwnedTable(0)).tryPrepareSweep())
+        .isTrue();
+    assertThat(busy.read("transformer/C").status()).isEqualTo(ViewStatus.FRESH);
+  }
 
-/** Commits {@code readings} while so many copies wait that publishing is deferred. */
-private static void commitBeforeBacklog(ScriptedCluster busy, int partitionId, List<Reading> readings) {
-ScriptedPartition owner = busy.getPartition(partitionId);
-owner.stalled = true;
-busy.submit(partitionId, "", false, readings);
-int proposalCount = owner.getReplica().proposals.size();
-for (int count = 0; count < 200; count++) {
-busy.submit(partitionId, "", false, readings);
-}
-owner.commitProposals(proposalCount);
-}
+  /** Commits {@code readings} while so many copies wait that publishing is deferred. */
+  private static void commitBeforeBacklog(
+      ScriptedCluster busy, int partitionId, List<Reading> readings) {
+    ScriptedPartition owner = busy.getPartition(partitionId);
+    owner.stalled = true;
+    busy.submit(partitionId, "", false, readings);
+    int proposalCount = owner.getReplica().proposals.size();
+    for (int count = 0; count < 200; count++) {
+      busy.submit(partitionId, "", false, readings);
+    }
+    owner.commitProposals(proposalCount);
+  }
 
-private static ViewDefinition createLargeTransformer(String id, int meterCount) {
+  private static ViewDefinition createLargeTransformer(String id, int meterCount) {
     return createTransformer(
         id, 0, IntStream.range(0, meterCount).mapToObj(index -> id + index).toArray(String[]::new));
   }

@@ -6,7 +6,6 @@ import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.FeedStatus;
 import io.tieline.engine.partition.state.FeedTable;
 import io.tieline.engine.partition.state.FeedTable.Feed;
-import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.link.ClockDrift;
 import io.tieline.protocol.link.Freshness;
 import io.tieline.protocol.link.Proof;
@@ -19,13 +18,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The proofs of a partition's feeds.
- *
- * <p>A token is this owner's time plus a random offset, so the token of another owner falls outside
- * this owner's term, and counts only through a {@link TokenRange}.
  *
  * <p>A feed whose proof expires is logged as lost, and from then on the rows' counts decide their
  * status. Until then the feed limits the owners' time, so that a reader which never receives those
@@ -118,18 +113,7 @@ final class FeedMonitor {
   private final Set<String> unpublishedLosses = new HashSet<>();
 
   ImportedProofs importedProofs = new ImportedProofs();
-  private final List<TokenRange> formerRanges = new ArrayList<>();
-  private long tokenOffset;
-  private long firstTokenNs;
-
-  /**
-   * The newest {@link Feed#getReleaseVersion} that this owner has seen, first at {@link
-   * #releaseNs}.
-   */
-  private long releaseVersion;
-
-  private long releaseNs = Long.MIN_VALUE;
-  private long importNumber;
+  final FeedTokens tokens;
   private long revision;
   private long publicationNumber;
 
@@ -147,9 +131,7 @@ final class FeedMonitor {
       long elapsedMs) {
     this.log = log;
     this.feeds = feeds;
-    this.tokenOffset = tokenOffset;
-    importNumber = tokenOffset & FeedToken.IMPORT_MASK;
-    firstTokenNs = log.getStartNs() - 2 * FeedToken.IMPORT_MASK;
+    tokens = new FeedTokens(log, feeds, tokenOffset);
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
     // After a long outage the first tick marks the feeds as lost, since their values are old.
@@ -169,13 +151,8 @@ final class FeedMonitor {
 
   /** Takes over the tokens and proofs of a monitor in the same process and term. */
   void continueFrom(FeedMonitor predecessor) {
-    tokenOffset = predecessor.tokenOffset;
-    firstTokenNs = predecessor.firstTokenNs;
-    importNumber = predecessor.importNumber;
-    releaseVersion = predecessor.releaseVersion;
-    releaseNs = predecessor.releaseNs;
+    tokens.continueFrom(predecessor.tokens);
     importedProofs = predecessor.importedProofs;
-    formerRanges.addAll(predecessor.formerRanges);
     proofs.clear();
     predecessor.proofs.forEach((name, proof) -> {
       FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
@@ -223,58 +200,13 @@ final class FeedMonitor {
     return ages;
   }
 
-  TokenRange getTokenRange() {
-    long lastToken = log.getNowNs() + tokenOffset;
-    return new TokenRange(firstTokenNs + tokenOffset, lastToken, lastToken, log.getNowNs());
-  }
-
-  void addFormerRange(TokenRange range) {
-    formerRanges.add(range);
-  }
-
-  long findIssueTimeNs(long token) {
-    long timeNs = token - tokenOffset;
-    if (timeNs >= firstTokenNs && timeNs <= log.getNowNs()) {
-      return timeNs;
-    }
-    for (TokenRange range : formerRanges) {
-      timeNs = range.findIssueTimeNs(token);
-      if (timeNs != Proof.NO_TIME && !log.isExpired(timeNs)) {
-        return timeNs;
-      }
-    }
-    return Proof.NO_TIME;
-  }
-
-  /**
-   * Returns whether sources of {@code feed} wait for a confirmation from after {@link #releaseNs}.
-   */
-  private boolean checkRelease(@Nullable Feed feed) {
-    long version = feed == null ? 0 : feed.getReleaseVersion();
-    if (version > releaseVersion) {
-      releaseVersion = version;
-      releaseNs = log.getNowNs();
-      importNumber = importNumber % FeedToken.IMPORT_MASK + 1;
-    }
-    return version != 0;
-  }
-
-  /** The import number replaces the lowest bits, and never makes the token later than now. */
-  long createToken(String name) {
-    long token = (log.getNowNs() + tokenOffset - FeedToken.IMPORT_MASK) & ~FeedToken.IMPORT_MASK;
-    return checkRelease(feeds.findTransitFeed(name))
-            || log.getNowNs() < releaseNs + FeedToken.IMPORT_PERIOD_NS
-        ? token | importNumber
-        : token;
-  }
-
   boolean hasSources(String name) {
     return feeds.findFeed(name) != null || feeds.findTransitFeed(name) != null;
   }
 
   /** Records a confirmation, and returns whether {@link #writeStatusChanges} is due. */
   boolean confirmFeed(String name, long token) {
-    long timeNs = findIssueTimeNs(token);
+    long timeNs = tokens.findIssueTimeNs(token);
     Feed feed = feeds.findFeed(name);
     if (timeNs == Proof.NO_TIME || (feed == null && proofs.size() >= 2 * FeedTable.ID_LIMIT)) {
       return false;
@@ -434,8 +366,8 @@ final class FeedMonitor {
   }
 
   private boolean canMerge(Feed feed) {
-    FeedProof writerProof = checkRelease(feed) ? proofs.get(feed.getWriterName()) : null;
-    return writerProof != null && writerProof.confirmedNs > releaseNs;
+    FeedProof writerProof = tokens.checkRelease(feed) ? proofs.get(feed.getWriterName()) : null;
+    return writerProof != null && writerProof.confirmedNs > tokens.getReleaseNs();
   }
 
   private FeedProof getFeedProof(Feed feed) {

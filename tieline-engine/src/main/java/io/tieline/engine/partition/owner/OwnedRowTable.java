@@ -272,7 +272,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   @Override
   public void onFeedChanged(int view, int oldFeedId, int feedId) {
     partlyPublished = true;
-groups.onFeedChanged(view, oldFeedId, feedId);
+    groups.onFeedChanged(view, oldFeedId, feedId);
   }
 
   @Override

@@ -126,12 +126,12 @@ public final class PartitionOwner implements IngestTarget {
 
   /** Returns the feed tokens that this owner has issued until now. */
   public TokenRange getFeedTokenRange() {
-    return feeds.getTokenRange();
+    return feeds.tokens.getTokenRange();
   }
 
   /** Accepts the feed tokens of a former owner. */
   public void addFeedTokenRange(TokenRange range) {
-    feeds.addFormerRange(range);
+    feeds.tokens.addFormerRange(range);
   }
 
   /** Continues from the owner that this leader closed for a topology edit. */
@@ -239,7 +239,7 @@ public final class PartitionOwner implements IngestTarget {
 
   @Override
   public long createFeedToken(String feed) {
-    return feeds.createToken(feed);
+    return feeds.tokens.createToken(feed);
   }
 
   @Override
@@ -278,7 +278,7 @@ public final class PartitionOwner implements IngestTarget {
    */
   public void importTransitAges(int originId, long token, List<TransitAge> ages) {
     feeds.importedProofs.startChange(change.getStatus().changeId(), change.listOriginIds());
-    feeds.importedProofs.addOrigin(originId, feeds.findIssueTimeNs(token), ages);
+    feeds.importedProofs.addOrigin(originId, feeds.tokens.findIssueTimeNs(token), ages);
   }
 
   public List<FeedSummary> listFeeds() {
