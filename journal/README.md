@@ -49,7 +49,8 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Owner loops](owner-loops.md) | An order instead of a rewrite, loops per type, early publication, and the memory floor |
 | | [Remote inputs](view-inputs.md) | View inputs in the log or beside it, and fan-in |
 | | [Region inputs](region-inputs.md) | A region that links transformers against one that links substations |
-| | [Global regions](global-regions.md) | A view of each region in every site; the untried partial aggregates |
+| | [Global regions](global-regions.md) | A view of each region in every site |
+| | [Partial aggregates](partial-aggregates.md) | One row per partition and commit; pacing of bulk rows and fallback pages |
 | | [Links](links.md) | Conflation, resume, proofs, credit and routes |
 | | [Row path](row-path.md) | Pacing at the first hop, rows in columns, deltas passed on as bytes |
 | | [Changed fields](changed-fields.md) | Inherited fields, a 20 ms first hop, fan-in, and why rows still cost as much |

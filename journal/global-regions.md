@@ -34,9 +34,10 @@ This was not foreseen; two tests showed it. A view expects a topology version of
 - A region's first or last meter in a site waits for all sites. A relinked view would keep an outdated `local_views` list.
 - A new region would have waited too. The planner now leaves a cut site's new views for a later change, and reports that site as pending.
 
-## Partial aggregates: designed, not built
+## Partial aggregates
 
-A partition would send a remote parent one row per commit. Nothing below was measured.
+A partition would send a remote parent one row per commit. This was the design; [Partial aggregates](partial-aggregates.md) has what was built and
+measured. With them, `region_global` links the inputs of the `region_local` views.
 
 | Option | Assessment |
 |---|---|
