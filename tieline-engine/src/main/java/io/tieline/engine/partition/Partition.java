@@ -68,7 +68,9 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return runner;
   }
 
-  RuleBook getRules() {
+  void reuseTables(PartitionState other) { state.reuseTables(other); }
+
+RuleBook getRules() {
     return state.getRules();
   }
 

@@ -96,10 +96,13 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     this.servingCheck = servingCheck;
   }
 
-  /** Restores {@code checkpoint} into a temporary state. Throws if this node could not run it. */
-  public void verifyCheckpoint(long index, byte[] checkpoint) {
-    new PartitionState(application).restoreSnapshot(index, new WireReader(checkpoint));
-  }
+  /** Returns an empty state that belongs to no replica. */
+public PartitionState createState() { return new PartitionState(application); }
+
+/** Calls {@link PartitionState#reuseTables} on this node's replica, if there is one. */
+public void reuseTables(int partitionId, PartitionState other) {
+Partition partition = partitions.get(partitionId);
+if (partition != null) { partition.reuseTables(other); } }
 
   /**
    * Records that the former owner of a partition that has just moved here still served at {@code

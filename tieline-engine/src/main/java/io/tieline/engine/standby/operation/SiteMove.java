@@ -18,8 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * Moves a running site to the nodes of another site, or back to its own, without a loss.
  *
  * <ol>
- *   <li>A trial copies the running site to the destination, which shows that it fits and how long
- *       it takes.
+ *   <li>Two trials copy the running site to the destination. The first builds its tables there, and the second shows how long a copy takes.
  *   <li>The site's catalog records the move as pending. Each partition logs that and stops serving.
  *   <li>Their final checkpoints are staged on every new replica.
  *   <li>The site's catalog commits the new epoch, unless it has cancelled the move.
@@ -79,9 +78,18 @@ public final class SiteMove {
     }
     usableNodes = survey.listUsableNodes(ClusterSurvey.getSite(map, destinationName));
     checkDestination();
-    long startNs = admin.getLoop().getNowNs();
-    return notifyStandby()
-        .thenCompose(ignored -> copySite(placeSite(getSite(), seeder.createSeedId()), 0))
+return notifyStandby().thenCompose(ignored -> buildTables()).thenCompose(ignored -> measureTrial()); }
+
+/** The first restore blocks a destination's loop, so each set of replicas does one at a time. */
+private CompletableFuture<Boolean> buildTables() {
+SiteMap placed = placeSite(getSite(), seeder.createSeedId());
+return client.captureSite(placed.getIndex(), 0, 1).thenCompose(located -> seeder.stageSeeds(placed, located.copy(), true, createSource(located), Math.max(1, usableNodes.size() / ReplicaPolicy.MIN_REPLICA_COUNT))); }
+
+private static SiteSeeder.CheckpointSource createSource(CheckpointClient.LocatedCopy located) {
+return (checkpoint, firstVoter) -> CompletableFuture.completedFuture(located.getEndpoint(checkpoint)); }
+
+private CompletableFuture<Optional<SiteEpoch.Move>> measureTrial() {
+long startNs = admin.getLoop().getNowNs(); return copySite(placeSite(getSite(), seeder.createSeedId()), 0)
         .thenApply(ignored ->
             Optional.of(
                 new SiteEpoch.Move(
@@ -155,9 +163,7 @@ public final class SiteMove {
             seeder.stageSeeds(
                 placed,
                 located.copy(),
-                pendingSeedId == 0,
-                (checkpoint, firstVoter) ->
-                    CompletableFuture.completedFuture(located.getEndpoint(checkpoint))));
+                pendingSeedId == 0, createSource(located)));
   }
 
   /** A takeover must learn of the pending move, or it could start a second successor. */

@@ -70,12 +70,15 @@ final class SiteSeeder {
    */
   CompletableFuture<Boolean> stageSeeds(
       SiteMap placed, SiteCopy copy, boolean trial, CheckpointSource source) {
+return stageSeeds(placed, copy, trial, source, GROUPS_PER_NODE * placed.nodes().size()); }
+
+/** The same for at most {@code laneCount} groups at once. */
+CompletableFuture<Boolean> stageSeeds(SiteMap placed, SiteCopy copy, boolean trial, CheckpointSource source, int laneCount) {
     Map<Integer, CheckpointInfo> checkpoints =
         copy.checkpoints().stream()
             .collect(Collectors.toMap(CheckpointInfo::groupId, checkpoint -> checkpoint));
     return AdminClient.runInLanes(
-        placed.listGroups().iterator(),
-        GROUPS_PER_NODE * placed.nodes().size(),
+        placed.listGroups().iterator(), laneCount,
         group -> {
           CheckpointInfo checkpoint =
               checkpoints.getOrDefault(
