@@ -332,7 +332,7 @@ RuleBook getRules() {
         host.tokenExchange.fetchFormerRanges(replica, owner);
       }
     }
-    owner.setTopologyObsolete(fence.hasObsoleteTopology());
+    owner.setTopologyObsolete(fence.hasObsoleteTopology(), fence.refusesEvents());
     owner.onProgress();
     if (!serving && owner.isReady()) {
       serving = true;

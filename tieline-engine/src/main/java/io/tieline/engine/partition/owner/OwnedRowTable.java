@@ -63,7 +63,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   /** Whether a partial may lack members of its version, or a view its new proof group. */
   private boolean partlyPublished;
 
-  private boolean topologyObsolete;
+  private boolean topologyObsolete; private boolean fenced;
 
   OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds) {
     this.feeds = feeds;
@@ -159,14 +159,13 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     if (!slot.source) {
       return State.GONE;
     }
-    return topologyObsolete && graph.getSources().isFrozen(slot.handle)
+    return fenced || (topologyObsolete && graph.getSources().isFrozen(slot.handle))
         ? State.PENDING
         : State.PRESENT;
   }
 
-  /** While set, frozen sources are withheld: their readers may come from a newer copy. */
-  void setTopologyObsolete(boolean obsolete) {
-    if (obsolete != topologyObsolete) {
+  /** Withholds the frozen sources while {@code obsolete}, and all while {@code refusesEvents}, since their readers may come from a newer copy. */
+  void setTopologyObsolete(boolean obsolete, boolean refusesEvents) { if (obsolete != topologyObsolete || refusesEvents != fenced) { fenced = refusesEvents;
       topologyObsolete = obsolete;
       slotsBySource.forEachInt((handle, number) -> notifySlotChanged(number));
     }

@@ -334,9 +334,9 @@ public final class PartitionOwner implements IngestTarget {
    * While set, no row gets a proof, because it may lack events that another partition has
    * acknowledged.
    */
-  public void setTopologyObsolete(boolean obsolete) {
+  public void setTopologyObsolete(boolean obsolete, boolean refusesEvents) {
     topologyObsolete = obsolete;
-    table.setTopologyObsolete(obsolete);
+    table.setTopologyObsolete(obsolete, refusesEvents);
   }
 
   private Proof createOwnerProof() {

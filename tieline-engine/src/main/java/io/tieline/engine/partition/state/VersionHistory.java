@@ -14,7 +14,7 @@ import java.util.SequencedMap;
  */
 public final class VersionHistory {
   /** The least jump without a usable clock. It covers the loss of this many entries. */
-  private static final long MIN_JUMP = 1L << 20;
+  static final long MIN_JUMP = 1L << 20;
 
   /** These bits of the id are added to a jump, so that two jumps from one state differ. */
   private static final long RANDOM_JUMP_MASK = (1L << 18) - 1;
