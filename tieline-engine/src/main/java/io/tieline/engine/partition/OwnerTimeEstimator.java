@@ -85,7 +85,8 @@ final class OwnerTimeEstimator {
     long fallbackMs = Math.max(graph.getMinUnknownOutageMs(), wallClockElapsedMs);
     long contactNs = wasOwner ? lastApplyNs : replica.getPreviousLeaderContactNs();
     // The command that adopts an epoch is no evidence that its leader logged an owner time.
-if (contactNs == Replica.NO_TIME || (replica.getEpoch() > 0 && lastApplyNs == Replica.NO_TIME)) {
+    if (contactNs == Replica.NO_TIME
+        || (replica.getEpoch() > 0 && lastApplyNs == Replica.NO_TIME)) {
       return handoverNs == Replica.NO_TIME
           ? fallbackMs
           : Math.min(fallbackMs, (loop.getNowNs() - handoverNs) / NS_PER_MS);

@@ -68,9 +68,11 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return runner;
   }
 
-  void reuseTables(PartitionState other) { state.reuseTables(other); }
+  void reuseTables(PartitionState other) {
+    state.reuseTables(other);
+  }
 
-RuleBook getRules() {
+  RuleBook getRules() {
     return state.getRules();
   }
 

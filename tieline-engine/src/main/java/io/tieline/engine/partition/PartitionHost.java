@@ -26,7 +26,6 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlServer;
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,12 +96,17 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   }
 
   /** Returns an empty state that belongs to no replica. */
-public PartitionState createState() { return new PartitionState(application); }
+  public PartitionState createState() {
+    return new PartitionState(application);
+  }
 
-/** Calls {@link PartitionState#reuseTables} on this node's replica, if there is one. */
-public void reuseTables(int partitionId, PartitionState other) {
-Partition partition = partitions.get(partitionId);
-if (partition != null) { partition.reuseTables(other); } }
+  /** Calls {@link PartitionState#reuseTables} on this node's replica, if there is one. */
+  public void reuseTables(int partitionId, PartitionState other) {
+    Partition partition = partitions.get(partitionId);
+    if (partition != null) {
+      partition.reuseTables(other);
+    }
+  }
 
   /**
    * Records that the former owner of a partition that has just moved here still served at {@code

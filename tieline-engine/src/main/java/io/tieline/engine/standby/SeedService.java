@@ -1,8 +1,8 @@
 package io.tieline.engine.standby;
 
-import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -48,9 +48,9 @@ final class SeedService {
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   /** After this long, the state of a trial that no move has followed is freed. */
-private static final long TRIAL_TIMEOUT_NS = 120_000_000_000L;
+  private static final long TRIAL_TIMEOUT_NS = 120_000_000_000L;
 
-private record Trial(long epoch, long timeNs, PartitionState state) {}
+  private record Trial(long epoch, long timeNs, PartitionState state) {}
 
   private final EventLoop loop;
   private final NodeDirectory directory;
@@ -60,7 +60,8 @@ private record Trial(long epoch, long timeNs, PartitionState state) {}
   private final ReplicationHost replication;
   private final PartitionHost partitions;
   private final AtomicFile file;
-  private final Timer timer; private final Timer trialTimer;
+  private final Timer timer;
+  private final Timer trialTimer;
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Seed, CompletableFuture<Boolean>> stagingSeeds = new HashMap<>();
   private final Set<Seed> startingSeeds = new HashSet<>();
@@ -89,7 +90,8 @@ private record Trial(long epoch, long timeNs, PartitionState state) {}
     store.addRetainer(id ->
         Stream.concat(seeds.stream(), stagingSeeds.keySet().stream())
             .anyMatch(seed -> seed.id() == id));
-    timer = loop.createTimer(this::followMap); trialTimer = loop.createTimer(this::removeExpiredTrials);
+    timer = loop.createTimer(this::followMap);
+    trialTimer = loop.createTimer(this::removeExpiredTrials);
     directory.addMapListener(() -> timer.scheduleBy(loop.getNowNs()));
     server.register(Seed.STAGE_METHOD, Role.ADMIN, this::handleStage);
   }
@@ -148,21 +150,27 @@ private record Trial(long epoch, long timeNs, PartitionState state) {}
         });
   }
 
-  /** Builds the tables and gets that code compiled while the site still serves. Throws if this node could not run the checkpoint. */
+  /**
+   * Builds the tables and gets that code compiled while the site still serves. Throws if this node
+   * could not run the checkpoint.
+   */
   private byte[] runTrial(Seed seed, byte[] bytes) {
     Trial former = trialsByGroup.remove(seed.checkpoint().groupId());
-PartitionState state = former == null ? partitions.createState() : former.state();
-state.restoreSnapshot(seed.checkpoint().index(), new WireReader(bytes));
-trialsByGroup.put(seed.checkpoint().groupId(), new Trial(seed.epoch(), loop.getNowNs(), state));
-trialTimer.scheduleBy(loop.getNowNs() + TRIAL_TIMEOUT_NS);
+    PartitionState state = former == null ? partitions.createState() : former.state();
+    state.restoreSnapshot(seed.checkpoint().index(), new WireReader(bytes));
+    trialsByGroup.put(seed.checkpoint().groupId(), new Trial(seed.epoch(), loop.getNowNs(), state));
+    trialTimer.scheduleBy(loop.getNowNs() + TRIAL_TIMEOUT_NS);
     return bytes;
   }
 
   private void removeExpiredTrials() {
-trialsByGroup.values().removeIf(trial -> trial.timeNs() + TRIAL_TIMEOUT_NS <= loop.getNowNs());
-trialsByGroup.values().forEach(trial -> trialTimer.scheduleBy(trial.timeNs() + TRIAL_TIMEOUT_NS)); }
+    trialsByGroup.values().removeIf(trial -> trial.timeNs() + TRIAL_TIMEOUT_NS <= loop.getNowNs());
+    trialsByGroup
+        .values()
+        .forEach(trial -> trialTimer.scheduleBy(trial.timeNs() + TRIAL_TIMEOUT_NS));
+  }
 
-private void finishSeeding(Seed seed) {
+  private void finishSeeding(Seed seed) {
     Trial trial = trialsByGroup.remove(seed.checkpoint().groupId());
     if (trial != null && trial.epoch() == seed.epoch()) {
       partitions.recordHandover(seed.checkpoint().groupId(), trial.timeNs());
@@ -238,8 +246,10 @@ private void finishSeeding(Seed seed) {
                             checkpoint.index() + 1,
                             bytes,
                             () -> finishSeeding(seed));
-Trial trial = trialsByGroup.get(checkpoint.groupId());
-if (trial != null) { partitions.reuseTables(checkpoint.groupId(), trial.state()); }
+                        Trial trial = trialsByGroup.get(checkpoint.groupId());
+                        if (trial != null) {
+                          partitions.reuseTables(checkpoint.groupId(), trial.state());
+                        }
                       } else {
                         loop.getLog()
                             .logWarning(

@@ -73,7 +73,9 @@ public record ChangeStatus(
   /** Returns whether such a partition may own actors that another site owns too. */
   public boolean hasLostTransfer(EditVersions versions, EditVersions published) {
     // No site publishes a change before every partition has frozen its sources.
-return phase == Phase.COMMITTED ? versions.transferVersion() < published.transferVersion() : hasLost(versions.transferVersion(), published.transferVersion());
+    return phase == Phase.COMMITTED
+        ? versions.transferVersion() < published.transferVersion()
+        : hasLost(versions.transferVersion(), published.transferVersion());
   }
 
   /** A site publishes a change before its partitions activate it. */

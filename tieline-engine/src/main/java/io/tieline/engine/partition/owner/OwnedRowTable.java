@@ -63,7 +63,8 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   /** Whether a partial may lack members of its version, or a view its new proof group. */
   private boolean partlyPublished;
 
-  private boolean topologyObsolete; private boolean fenced;
+  private boolean topologyObsolete;
+  private boolean fenced;
 
   OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds) {
     this.feeds = feeds;
@@ -164,8 +165,13 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
         : State.PRESENT;
   }
 
-  /** Withholds the frozen sources while {@code obsolete}, and all while {@code refusesEvents}, since their readers may come from a newer copy. */
-  void setTopologyObsolete(boolean obsolete, boolean refusesEvents) { if (obsolete != topologyObsolete || refusesEvents != fenced) { fenced = refusesEvents;
+  /**
+   * Withholds the frozen sources while {@code obsolete}, and all while {@code refusesEvents}, since
+   * their readers may come from a newer copy.
+   */
+  void setTopologyObsolete(boolean obsolete, boolean refusesEvents) {
+    if (obsolete != topologyObsolete || refusesEvents != fenced) {
+      fenced = refusesEvents;
       topologyObsolete = obsolete;
       slotsBySource.forEachInt((handle, number) -> notifySlotChanged(number));
     }

@@ -48,7 +48,7 @@ public final class PartitionState {
   private int checksum;
 
   private @Nullable ActorGraph graph;
-private @Nullable ActorGraph spareGraph;
+  private @Nullable ActorGraph spareGraph;
 
   public PartitionState(Application application) {
     this.application = application;
@@ -240,9 +240,14 @@ private @Nullable ActorGraph spareGraph;
     change.restoreSnapshot(input, formatVersion);
     graph =
         input.readBoolean()
-            ? ActorGraph.restoreSnapshot(application, index, input, formatVersion, graph == null ? spareGraph : graph) : null; spareGraph = null;
+            ? ActorGraph.restoreSnapshot(
+                application, index, input, formatVersion, graph == null ? spareGraph : graph)
+            : null;
+    spareGraph = null;
   }
 
-/** Lets the next restore reuse the tables of {@code other}, which must not be used again. */
-public void reuseTables(PartitionState other) { spareGraph = other.graph; }
+  /** Lets the next restore reuse the tables of {@code other}, which must not be used again. */
+  public void reuseTables(PartitionState other) {
+    spareGraph = other.graph;
+  }
 }

@@ -64,7 +64,11 @@ final class StagedImports {
 
   private void addImport(ActorState state) {
     // An origin that has lost its freeze accepts events again, and exports them from a new history.
-imports.merge(state.address, state, (staged, repeated) -> repeated.version - staged.version >= VersionHistory.MIN_JUMP ? repeated : staged);
+    imports.merge(
+        state.address,
+        state,
+        (staged, repeated) ->
+            repeated.version - staged.version >= VersionHistory.MIN_JUMP ? repeated : staged);
     importedFeeds.add(state.feedName);
   }
 

@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
  * Moves a running site to the nodes of another site, or back to its own, without a loss.
  *
  * <ol>
- *   <li>Two trials copy the running site to the destination. The first builds its tables there, and the second shows how long a copy takes.
+ *   <li>Trials copy the running site to the destination. The first builds its tables there, and the
+ *       last shows how long a copy takes.
  *   <li>The site's catalog records the move as pending. Each partition logs that and stops serving.
  *   <li>Their final checkpoints are staged on every new replica.
  *   <li>The site's catalog commits the new epoch, unless it has cancelled the move.
@@ -29,6 +30,9 @@ import java.util.concurrent.CompletableFuture;
 public final class SiteMove {
   private static final long MIN_TIMEOUT_MS = 5_000;
   private static final int TIMEOUT_PER_TRIAL_DURATION = 3;
+
+  /** The trials that only get the code of a copy compiled. */
+  private static final int WARM_UP_TRIAL_COUNT = 2;
 
   /** Outlasts a failover. */
   private static final long STEP_TIMEOUT_NS = 3_000_000_000L;
@@ -78,18 +82,35 @@ public final class SiteMove {
     }
     usableNodes = survey.listUsableNodes(ClusterSurvey.getSite(map, destinationName));
     checkDestination();
-return notifyStandby().thenCompose(ignored -> buildTables()).thenCompose(ignored -> measureTrial()); }
+    CompletableFuture<?> result = notifyStandby().thenCompose(ignored -> buildTables());
+    for (int count = 0; count < WARM_UP_TRIAL_COUNT; count++) {
+      result = result.thenCompose(ignored -> measureTrial());
+    }
+    return result.thenCompose(ignored -> measureTrial());
+  }
 
-/** The first restore blocks a destination's loop, so each set of replicas does one at a time. */
-private CompletableFuture<Boolean> buildTables() {
-SiteMap placed = placeSite(getSite(), seeder.createSeedId());
-return client.captureSite(placed.getIndex(), 0, 1).thenCompose(located -> seeder.stageSeeds(placed, located.copy(), true, createSource(located), Math.max(1, usableNodes.size() / ReplicaPolicy.MIN_REPLICA_COUNT))); }
+  /** The first restore blocks a destination's loop, so each set of replicas does one at a time. */
+  private CompletableFuture<Boolean> buildTables() {
+    SiteMap placed = placeSite(getSite(), seeder.createSeedId());
+    return client
+        .captureSite(placed.getIndex(), 0, 1)
+        .thenCompose(located ->
+            seeder.stageSeeds(
+                placed,
+                located.copy(),
+                true,
+                createSource(located),
+                Math.max(1, usableNodes.size() / ReplicaPolicy.MIN_REPLICA_COUNT)));
+  }
 
-private static SiteSeeder.CheckpointSource createSource(CheckpointClient.LocatedCopy located) {
-return (checkpoint, firstVoter) -> CompletableFuture.completedFuture(located.getEndpoint(checkpoint)); }
+  private static SiteSeeder.CheckpointSource createSource(CheckpointClient.LocatedCopy located) {
+    return (checkpoint, firstVoter) ->
+        CompletableFuture.completedFuture(located.getEndpoint(checkpoint));
+  }
 
-private CompletableFuture<Optional<SiteEpoch.Move>> measureTrial() {
-long startNs = admin.getLoop().getNowNs(); return copySite(placeSite(getSite(), seeder.createSeedId()), 0)
+  private CompletableFuture<Optional<SiteEpoch.Move>> measureTrial() {
+    long startNs = admin.getLoop().getNowNs();
+    return copySite(placeSite(getSite(), seeder.createSeedId()), 0)
         .thenApply(ignored ->
             Optional.of(
                 new SiteEpoch.Move(
@@ -160,10 +181,7 @@ long startNs = admin.getLoop().getNowNs(); return copySite(placeSite(getSite(), 
         .captureSite(
             placed.getIndex(), pendingSeedId, pendingSeedId == 0 ? 1 : placed.partitions().size())
         .thenCompose(located ->
-            seeder.stageSeeds(
-                placed,
-                located.copy(),
-                pendingSeedId == 0, createSource(located)));
+            seeder.stageSeeds(placed, located.copy(), pendingSeedId == 0, createSource(located)));
   }
 
   /** A takeover must learn of the pending move, or it could start a second successor. */

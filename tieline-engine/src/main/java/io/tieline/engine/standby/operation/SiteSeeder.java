@@ -54,11 +54,8 @@ final class SiteSeeder {
     List<PartitionInfo> groups = site.listGroups();
     for (int index = 0; index < groups.size(); index++) {
       List<String> replicas = new ArrayList<>(sets.get(index % sets.size()));
-      // Starting an owner blocks a loop, so the nodes share that. The first of a set leads the
-      // host's own groups.
-      int skippedCount = placed.isHosted() && replicas.size() > 1 ? 1 : 0;
-      Collections.rotate(
-          replicas, -(skippedCount + index / sets.size() % (replicas.size() - skippedCount)));
+      // Starting an owner blocks a loop, so the nodes share that.
+      Collections.rotate(replicas, -index / sets.size());
       placed = placed.withGroup(new PartitionInfo(groups.get(index).id(), List.copyOf(replicas)));
     }
     return placed;
@@ -70,15 +67,18 @@ final class SiteSeeder {
    */
   CompletableFuture<Boolean> stageSeeds(
       SiteMap placed, SiteCopy copy, boolean trial, CheckpointSource source) {
-return stageSeeds(placed, copy, trial, source, GROUPS_PER_NODE * placed.nodes().size()); }
+    return stageSeeds(placed, copy, trial, source, GROUPS_PER_NODE * placed.nodes().size());
+  }
 
-/** The same for at most {@code laneCount} groups at once. */
-CompletableFuture<Boolean> stageSeeds(SiteMap placed, SiteCopy copy, boolean trial, CheckpointSource source, int laneCount) {
+  /** The same for at most {@code laneCount} groups at once. */
+  CompletableFuture<Boolean> stageSeeds(
+      SiteMap placed, SiteCopy copy, boolean trial, CheckpointSource source, int laneCount) {
     Map<Integer, CheckpointInfo> checkpoints =
         copy.checkpoints().stream()
             .collect(Collectors.toMap(CheckpointInfo::groupId, checkpoint -> checkpoint));
     return AdminClient.runInLanes(
-        placed.listGroups().iterator(), laneCount,
+        placed.listGroups().iterator(),
+        laneCount,
         group -> {
           CheckpointInfo checkpoint =
               checkpoints.getOrDefault(
