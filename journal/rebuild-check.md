@@ -35,6 +35,7 @@ A temporary variant with ten times the rules found that a lossy follower set the
 | A rolled-back reading conflicted after its clock was set back | Allowed; it is the documented sign of a reset | Only for a reading that was rolled back |
 | An unnumbered reading was not shown | Allowed. Its clock had stepped back during rejected readings, so it has a late event's timestamp | Only if no saved reading shows the step |
 | A first attempt got `expired`, 18 readings late | Allowed. An unscheduled reading 145 ms before it left a step of the usual length, which is no gap | Only inside such a step |
+| A meter with a wrong clock was held after a rollback | Allowed. Its whole state was erased, and its first readings were a replay, whose falling offset is not current | It is live 14 s after the replay |
 | A region was `topology_changing` | The model was wrong: a file of changes moves no region, and the next whole file does | The same |
 | A command preceded its readings | First taken for the oracle's error and excused. A second seed showed the median clock's defect, and the exemption was dropped | The same |
 | A feed age above 1 s across two planned transfers | An exemption up to 1.2 s did not cover its own seed, and was reverted | The same |

@@ -120,6 +120,9 @@ final class Gateway {
       reading.isSentAsBackfill |= backfill;
       reading.isSentAsCurrent |= !backfill;
     }
+    if (reading.mayBeLost && reading.hasResult() && !backfill) {
+      reading.replayedNs = world.getTimeNs();
+    }
     writer.addReading(new Reading(meter, reading.number, backfill));
   }
 

@@ -47,6 +47,9 @@ final class Measurement {
   long acknowledgedNs = NEVER;
   long rejectedNs = NEVER;
 
+  /** When the gateway last sent it again after a rollback, not as backfill. */
+  long replayedNs = NEVER;
+
   /** When the first current reading through this gateway was acknowledged. */
   long joinedNs = NEVER;
 

@@ -381,6 +381,7 @@ final class MeterTruth implements ReadingHistory {
                   || Math.min(previous.acknowledgedNs, reading.measuredNs + TIMELY_NS)
                           - previous.measuredNs
                       <= TIMELY_NS);
+      reading.hasSteadyOffset &= !followsInitialReplay(reading);
       boolean interruptsSettling =
           reading.measuredNs <= settledNs && (delayNs > TIMELY_NS || reading.mayBeLost);
       if ((interruptsSettling || (hidesDelay && delayNs > LONG_DELAY_NS))
@@ -389,6 +390,15 @@ final class MeterTruth implements ReadingHistory {
       }
       previous = reading;
     }
+  }
+
+  /**
+   * If a rollback has erased all readings, an owner first sees a replay. A wrong clock then does
+   * not show where that replay ends.
+   */
+  private boolean followsInitialReplay(Measurement reading) {
+    return measurements.getFirst().mayBeLost && Math.abs(reading.getClockErrorNs()) > 2 * SECOND_NS
+        && measurements.stream().anyMatch(lost -> lost.replayedNs <= reading.measuredNs && reading.measuredNs <= lost.replayedNs + SETTLING_NS);
   }
 
   /** A constant delay cannot be distinguished from a clock that was set back. */
