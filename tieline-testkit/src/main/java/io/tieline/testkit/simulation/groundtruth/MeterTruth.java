@@ -397,8 +397,12 @@ final class MeterTruth implements ReadingHistory {
    * not show where that replay ends.
    */
   private boolean followsInitialReplay(Measurement reading) {
-    return measurements.getFirst().mayBeLost && Math.abs(reading.getClockErrorNs()) > 2 * SECOND_NS
-        && measurements.stream().anyMatch(lost -> lost.replayedNs <= reading.measuredNs && reading.measuredNs <= lost.replayedNs + SETTLING_NS);
+    return measurements.getFirst().mayBeLost
+        && Math.abs(reading.getClockErrorNs()) > 2 * SECOND_NS
+        && measurements.stream()
+            .anyMatch(lost ->
+                lost.replayedNs <= reading.measuredNs
+                    && reading.measuredNs <= lost.replayedNs + SETTLING_NS);
   }
 
   /** A constant delay cannot be distinguished from a clock that was set back. */
