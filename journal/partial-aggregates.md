@@ -48,7 +48,7 @@ No gain was measured for these, alone or at all:
 |---|---|
 | Four sweeps of inputs in flight; unused frame budget is kept for 10 ms | Reasoned only |
 | Definitions of views are encoded once | A profile had 37% of checkpoints in the view table |
-| Only changed proof groups are renewed | 2,000 feeds in one site, one run each: p99 411 ms with it and 303 ms without, while the generator took half of the machine. Its own case, many feeds with subscribers on every transformer, was not run |
+| Only changed proof groups are renewed (de7d6f37, reverted) | 2,000 feeds in one site, one run each: p99 411 ms with it and 303 ms without, while the generator took half of the machine. Its own case, many feeds with subscribers on every transformer, was not run |
 
 ## Traffic and heals
 

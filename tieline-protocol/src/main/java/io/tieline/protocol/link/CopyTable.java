@@ -52,11 +52,7 @@ final class CopyTable extends ObservableRowTable {
   private boolean maintenanceDue;
   private List<String> path = List.of();
   private List<String> chain = List.of();
-
-  /** Whether any group may have another proof, and not only {@link #renewedGroups}. */
   private boolean proofsChanged;
-
-  private List<ProofGroup> renewedGroups = new ArrayList<>();
   private long nextMaintenanceNs;
 
   /** The slot after the last confirmed one. A new connection subscribes from here. */
@@ -65,7 +61,7 @@ final class CopyTable extends ObservableRowTable {
   CopyTable(LinkCache cache, int partitionId) {
     this.partitionId = partitionId;
     loop = cache.loop;
-    snapshots = new SharedSnapshots(cache);
+    snapshots = new SharedSnapshots(cache, groups);
     routeSelector = new RouteSelector(cache, this);
   }
 
@@ -247,33 +243,37 @@ final class CopyTable extends ObservableRowTable {
   void setProof(ProofSource source, Proof proof) {
     if (!source.proof.equals(proof)) {
       source.proof = proof;
-      proofsChanged |= groups.hasRetainedProofs();
-      if (source.plainGroup != null) {
-        renewedGroups.add(source.plainGroup);
-      }
+      proofsChanged = true;
     }
   }
 
   /** Ends a batch of changes and tells every consumer. */
   void commitChanges() {
-    List<ProofGroup> changedGroups = proofsChanged ? groups.listGroups() : renewedGroups;
+    boolean notifyOfProofs = proofsChanged;
     proofsChanged = false;
-    renewedGroups = new ArrayList<>();
-    if (!changedGroups.isEmpty()) {
-      changedGroups.forEach(group -> group.refreshProof(!path.isEmpty()));
+    if (notifyOfProofs) {
+      for (int number = 0; number < groups.getNumberLimit(); number++) {
+        ProofGroup group = groups.findGroup(number);
+        if (group != null) {
+          group.refreshProof(!path.isEmpty());
+        }
+      }
       channels.forEach(PublisherChannel::onProofsChanged);
     }
-    snapshots.publishChanges(changedGroups);
+    snapshots.publishChanges(notifyOfProofs);
     notifyUpdate();
   }
 
   /** Adds {@code durationNs}, which the monotonic clock missed, to the age of every copy. */
   void ageProofs(long durationNs) {
     Set<ProofSource> sources = new LinkedHashSet<>();
-    for (ProofGroup group : groups.listGroups()) {
-      sources.add(group.source);
-      if (group.retainedProof != null) {
-        group.retainedProof = group.retainedProof.shiftTime(-durationNs);
+    for (int number = 0; number < groups.getNumberLimit(); number++) {
+      ProofGroup group = groups.findGroup(number);
+      if (group != null) {
+        sources.add(group.source);
+        if (group.retainedProof != null) {
+          group.retainedProof = group.retainedProof.shiftTime(-durationNs);
+        }
       }
     }
     sources.forEach(source -> source.proof = source.proof.shiftTime(-durationNs));

@@ -23,8 +23,9 @@ final class ProofGroups {
     return groupsBySlot[slot];
   }
 
-  List<ProofGroup> listGroups() {
-    return groups.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
+  /** Returns one more than the highest group number. */
+  int getNumberLimit() {
+    return groups.size();
   }
 
   @Nullable ProofGroup findGroup(int number) {

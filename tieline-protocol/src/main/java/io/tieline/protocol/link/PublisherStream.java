@@ -38,13 +38,6 @@ final class PublisherStream {
 
   private static final int MAX_PROOFS_PER_ROW = 4;
 
-  /**
-   * A capture reads every group, so a stream with many looks for proofs without rows less often.
-   */
-  private static final long CAPTURE_INTERVAL_PER_GROUP_NS = 100_000;
-
-  private static final long MAX_CAPTURE_INTERVAL_NS = 100_000_000;
-
   final StreamKind kind;
 
   /** Whether the publisher has the stream in its queue. */
@@ -170,11 +163,7 @@ final class PublisherStream {
     // Proofs travel with every sweep of rows, unless they would far outnumber them.
     if (isCaptureDue() || (proofsChanged && groups.size() <= MAX_PROOFS_PER_ROW * sweepLinkCount)) {
       proofsChanged = false;
-      nextCaptureNs =
-          publisher.loop.getNowNs()
-              + Math.max(
-                  publisher.limits.proofIntervalNs(),
-                  Math.min(MAX_CAPTURE_INTERVAL_NS, groups.size() * CAPTURE_INTERVAL_PER_GROUP_NS));
+      nextCaptureNs = publisher.loop.getNowNs() + publisher.limits.proofIntervalNs();
       for (SentGroup group : groups.values()) {
         ProofGroup source = channel.table.groups.findGroup(Math.max(group.number, ~group.number));
         if (source != null && !source.proof.equals(group.sentProof)) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class SharedSnapshots {
 
   private final LinkCache cache;
-
+  private final ProofGroups groups;
   private final List<ActorTracker> changedTrackers = new ArrayList<>();
   private @Nullable ActorTracker[] trackersBySlot = {};
   private int trackerCount;
@@ -26,8 +26,9 @@ final class SharedSnapshots {
   /** Shared by the consecutive rows of one publication that have the same proof. */
   private @Nullable TimedProof lastTimedProof;
 
-  SharedSnapshots(LinkCache cache) {
+  SharedSnapshots(LinkCache cache, ProofGroups groups) {
     this.cache = cache;
+    this.groups = groups;
   }
 
   void addTracker(int slot, ActorTracker tracker) {
@@ -79,8 +80,8 @@ final class SharedSnapshots {
         cache.getSleptNs());
   }
 
-  void publishChanges(List<ProofGroup> changedGroups) {
-    if (changedTrackers.isEmpty() && (changedGroups.isEmpty() || trackerCount == 0)) {
+  void publishChanges(boolean proofsChanged) {
+    if (changedTrackers.isEmpty() && (!proofsChanged || trackerCount == 0)) {
       return;
     }
 
@@ -92,18 +93,23 @@ final class SharedSnapshots {
       }
     }
     changedTrackers.clear();
-    publishProofs(changedGroups, updatedTrackers);
+    if (proofsChanged) {
+      publishProofs(updatedTrackers);
+    }
     updatedTrackers.forEach(ActorTracker::notifyReaders);
   }
 
-  private void publishProofs(List<ProofGroup> changedGroups, List<ActorTracker> updatedTrackers) {
+  private void publishProofs(List<ActorTracker> updatedTrackers) {
     Set<ProofGroup> recoveredGroups = new LinkedHashSet<>();
-    for (ProofGroup group : changedGroups) {
-      TimedProof previous = group.sharedProof;
-      TimedProof next = createTimedProof(group.proof);
-      group.sharedProof = next;
-      if (previous != null && next.endsStaleness(previous)) {
-        recoveredGroups.add(group);
+    for (int number = 0; number < groups.getNumberLimit(); number++) {
+      ProofGroup group = groups.findGroup(number);
+      if (group != null) {
+        TimedProof previous = group.sharedProof;
+        TimedProof next = createTimedProof(group.proof);
+        group.sharedProof = next;
+        if (previous != null && next.endsStaleness(previous)) {
+          recoveredGroups.add(group);
+        }
       }
     }
     if (!recoveredGroups.isEmpty()) {
