@@ -64,11 +64,14 @@ final class WriteFence {
   }
 
   boolean refusesEvents() {
-    if (!change.getStatus().hasLostTransfer(change.getVersions(), getPublishedVersions())) {
+    // A source that a lost edit moved within the site may have left the site since.
+    if (!isBehind()
+        || (change.getVersions().editVersion() >= published.editVersion()
+            && change.getVersions().transferVersion() >= published.transferVersion())) {
       return false;
     }
-    if (fencedVersion != published.transferVersion()) {
-      fencedVersion = published.transferVersion();
+    if (fencedVersion != published.editVersion()) {
+      fencedVersion = published.editVersion();
       deadlineNs = loop.getNowNs() + TIMEOUT_NS;
     }
     return loop.getNowNs() < deadlineNs;

@@ -163,6 +163,10 @@ public final class ChangeState {
       // A later change can have locked the partition only after a committed one finished here.
       boolean finished =
           status.version() > change.version() && !change.phase().isBefore(Phase.FROZEN);
+      // The origin would drop a state that this partition has not stored.
+      finished &=
+          operation != ChangeCommands.Operation.IMPORT
+              || versions.abandonedVersion() < change.version();
       if (operation == ChangeCommands.Operation.LOCK) {
         lockPartition(change, ChangeStatus.read(input), 0);
       } else if (operation == ChangeCommands.Operation.ABANDON) {
