@@ -23,9 +23,6 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** How long a slower class that is due waits for a commit. */
   private static final long COMMIT_WAIT_NS = 12_000_000L;
 
-  /** How many rows are read before the first is compared, so that their cache misses overlap. */
-  private static final int BATCH_ROW_COUNT = 32;
-
   /** A proof group of the owner that copies follow. */
   private static final class OwnerGroup {
     final int number;
@@ -73,9 +70,7 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** The slots that do not wait for the sweep of their class. */
   private final BitSet dueSlots = new BitSet();
 
-  private final int[] batchSlots = new int[BATCH_ROW_COUNT];
-  private final int[] batchLengths = new int[BATCH_ROW_COUNT];
-  private final long[][] batchRows = new long[BATCH_ROW_COUNT][PartialLayout.MAX_LENGTH];
+  private final long[] row = new long[PartialLayout.MAX_LENGTH];
 
   // By the owner's slot.
   private final BitSet acquiredSlots = new BitSet();
@@ -221,21 +216,15 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
   /** Copies the rows of {@code slots}, and clears it. */
   private void copyRows(BitSet slots) {
     slots.and(acquiredSlots);
-    int count = 0;
+
     for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       RowTable.State state = ownedTable.getState(slot);
-      if (state != RowTable.State.PRESENT) {
+      if (state == RowTable.State.PRESENT) {
+        copyRow(slot);
+      } else {
         detachCopy(slot, state);
-        continue;
-      }
-      batchSlots[count] = slot;
-      batchLengths[count] = ownedTable.readRow(slot, batchRows[count]);
-      if (++count == BATCH_ROW_COUNT) {
-        applyBatch(count);
-        count = 0;
       }
     }
-    applyBatch(count);
     slots.clear();
   }
 
@@ -249,25 +238,21 @@ final class OwnerUpstream implements Upstream, RowTable.Listener {
     setGroup(slot, null);
   }
 
-  private void applyBatch(int count) {
-    for (int index = 0; index < count; index++) {
-      int slot = batchSlots[index];
-      int tableSlot = tableSlots[slot];
-      long version = ownedTable.getVersion(slot);
-      if (uncheckedSlots.get(slot) && !tryAdoptHistory(slot, version)) {
-        continue;
-      }
-      if (version > table.rows.getVersion(tableSlot)) {
-        table.rows.setRow(
-            tableSlot, version, batchRows[index], batchLengths[index], changedMasks[slot]);
-        changedMasks[slot] = 0;
-        table.markChanged(tableSlot);
-      }
-      int number = ownedTable.getProofGroup(slot);
-      OwnerGroup group = groupsBySlot[slot];
-      if (group == null || group.number != number) {
-        joinGroup(slot, number);
-      }
+  private void copyRow(int slot) {
+    int tableSlot = tableSlots[slot];
+    long version = ownedTable.getVersion(slot);
+    if (uncheckedSlots.get(slot) && !tryAdoptHistory(slot, version)) {
+      return;
+    }
+    if (version > table.rows.getVersion(tableSlot)) {
+      table.rows.setRow(tableSlot, version, row, ownedTable.readRow(slot, row), changedMasks[slot]);
+      changedMasks[slot] = 0;
+      table.markChanged(tableSlot);
+    }
+    int number = ownedTable.getProofGroup(slot);
+    OwnerGroup group = groupsBySlot[slot];
+    if (group == null || group.number != number) {
+      joinGroup(slot, number);
     }
   }
 
