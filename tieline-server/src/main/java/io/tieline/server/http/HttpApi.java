@@ -70,8 +70,8 @@ public final class HttpApi {
     loadJsonClasses();
     vertx = createVertx(limiter);
     Router router = Router.router(vertx);
-    for (Route route :
-        new Routes(configuration.self(), node, bridge, metrics).createRoutes(guard)) {
+    Routes routes = new Routes(configuration.self(), node, bridge, metrics);
+    for (Route route : routes.createRoutes(guard)) {
       router
           .routeWithRegex(route.toRegex())
           .useNormalizedPath(false)
@@ -105,6 +105,7 @@ public final class HttpApi {
               + Objects.requireNonNull(exception.getCause()).getMessage(),
           exception);
     }
+    routes.onListening();
     NodeSecurity security = configuration.security();
     tokenReloadTimerId =
         security == null

@@ -79,15 +79,19 @@ final class IngestHandler {
   private final NodeBridge node;
   private final IngestRouter router;
   private final ServerMetrics metrics;
-  private final long startupEndNs = NettyLoop.readClockNs() + STARTUP_DURATION_NS;
   private final Map<EventSchema, EventLayout> layouts = new HashMap<>();
   private final BodyReader bodies = new BodyReader();
   private final EventBufferPool buffers = new EventBufferPool();
+  private volatile long startupEndNs = Long.MAX_VALUE;
 
   IngestHandler(NodeBridge node, IngestRouter router, ServerMetrics metrics) {
     this.node = node;
     this.router = router;
     this.metrics = metrics;
+  }
+
+  void onListening() {
+    startupEndNs = NettyLoop.readClockNs() + STARTUP_DURATION_NS;
   }
 
   Future<?> postEvents(RoutingContext request) {

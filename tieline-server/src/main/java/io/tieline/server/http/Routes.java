@@ -28,12 +28,19 @@ final class Routes {
   private final Node node;
   private final NodeBridge bridge;
   private final ServerMetrics metrics;
+  private final IngestHandler ingest;
 
   Routes(NodeInfo self, Node node, NodeBridge bridge, ServerMetrics metrics) {
     this.self = self;
     this.node = node;
     this.bridge = bridge;
     this.metrics = metrics;
+    ingest = new IngestHandler(bridge, node.getIngestRouter(), metrics);
+  }
+
+  /** Call this after the warm-up, which can take seconds on a busy machine. */
+  void onListening() {
+    ingest.onListening();
   }
 
   /** Returns the routes; the first whose path matches a request gets it. */
@@ -49,7 +56,6 @@ final class Routes {
             pacer);
     QueryHandler queries =
         new QueryHandler(bridge, node.getQueryService(), node.getPartitionHost().getApplication());
-    IngestHandler ingest = new IngestHandler(bridge, node.getIngestRouter(), metrics);
     LinkUpgrade links =
         new LinkUpgrade(
             guard,
