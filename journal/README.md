@@ -15,6 +15,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Failover](failover.md) | A timeline of the slow failovers, and their three causes |
 | | [Storage](storage.md) | One log per node, and the cost of a commit |
 | | [Follower stalls](follower-stalls.md) | Deferred work that fell due at once, and a plan for followers that only store |
+| | [Checkpoints](checkpoints.md) | Followers that store against followers that apply: CPU, failover time and memory |
 | | [Replication rounds](round-pacing.md) | Paced rounds and the choice of garbage collector |
 | | [Resource limits](resource-limits.md) | Heap shares, descriptors, oversized ids and refused links |
 | | [Frames](frames.md) | The fixed cost of a round: wake-ups, TLS, huge pages and an AOT cache |

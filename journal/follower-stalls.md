@@ -68,7 +68,7 @@ A second `capacity` run of ead3aa27 shared its machine with other work, and reac
 
 ## An untried plan: followers that only store
 
-None of this is on main or measured. In the profile above, runs of deferred entries took 18% of the loop's samples.
+This was the plan; [Checkpoints](checkpoints.md) has what was built. In the profile above, runs of deferred entries took 18% of the loop's samples.
 
 - Raft stays as it is. A follower copies the owner's entries into pooled blocks, and its snapshot is its last checkpoint plus those.
 - The owner logs a marker, encodes its state when it applies the marker, and logs paced chunks and a checksum. A follower then drops

@@ -66,9 +66,19 @@ Every held source waited 10 s for a steady offset, although only an offset over 
 only if no timestamp has decreased. The others now wait 4 s at the same 1/16, and a coarse or counting clock does not wait. A wait
 of 4 s for all was rejected: in a trace of an overloaded cluster, backlogs had plateaus of that length.
 
-That trace also showed why views can stay degraded after a site's restart in `verify cluster`. Its gateways derive timestamps from a
-tick count, and skip the ticks for which they were blocked. Their meters' clocks therefore lose time during an outage: 50 to 85 s in
+That trace also showed why views can stay degraded after a site's restart in `verify cluster`. Its gateways derived timestamps from a
+tick count, and skipped the ticks for which they were blocked. Their meters' clocks therefore lost time during an outage: 50 to 85 s in
 the trace, on a machine at three times its capacity. A loss of over 6 s equals a constant delay, and still takes 10 s.
+Seed 5002's own slow heal was not traced. On a quiet machine, the slowest of six rollbacks then healed in 4.1 s.
+
+Later seeds held timely sources for other reasons:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 72000375 | A source in a staged import missed the shift of the baselines after a restart | The import applies the shifts since its staging |
+| 70004671 | A step back of 6,058 ms passed as current, and jitter then took it over the limit | The part of a step back that no delay explains raises the baseline |
+| 69001829 | A restarted follower knew two wall clocks, and its leader's was 127 s ahead | Followers probe every voter's clock |
+| 70007218 | A median wall clock that was 230 s ahead measured an outage | The baselines move if the median steps back within 60 s |
 
 ## No-data values
 
