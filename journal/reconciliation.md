@@ -20,3 +20,21 @@ release. The fixture's timestamps were sequences, and such a clock is distrusted
 
 **Limits.** Readings that an isolated site acknowledges for a meter which has left it are discarded. A meter whose import was staged in the restored disks is
 held for 10 s, because the jump of the owner time does not shift its baseline. A rollback to before a split leaves the new partitions without any replica.
+
+## Faults that random runs found
+
+`RandomSiteLossTest` found the first three, and the simulator's `site-loss` workload the rest, in about one seed of 1,000 together.
+
+| Fault | Fix |
+|---|---|
+| A client's handle from before the loss named another meter | The reconciling edit reserves the lost handles |
+| A partition that was behind proved views that lacked a moved meter's readings | No proof until the reconciling edit is active, also under a new owner |
+| An operator's file added a lost meter before the reconciliation, without its state | A change reconciles first |
+| An obsolete copy saved readings between the publication and the activation of the edit | The edit freezes it |
+| So did a restored coordinator, and a partition that had lost only a move within its site | Every lost edit makes the partition answer `retry` |
+| A meter that was moving back kept the lost site's older state | An arrival replaces the obsolete copy |
+| A reader got the obsolete row, whose version had jumped | Such rows are withheld |
+| A restored origin saved readings and exported again, and the first export won | An export from a later history replaces it |
+| The old coordinator took an import that an abandoned partition had ignored for stored | That import fails |
+
+Of the last six, only the meter that moves back has a directed test. The others were checked by replaying their seeds.
