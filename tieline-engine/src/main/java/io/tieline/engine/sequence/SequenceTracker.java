@@ -153,9 +153,6 @@ public final class SequenceTracker {
     }
     SequenceOutcome outcome =
         tailEditor.recordNearHead(row, offset, handle, generation, sequence, timestampMs);
-    if (outcome == null && headers.getLength(handle) == 0 && tails.lowerUsualStep(row, offset, handle)) {
-      outcome = tailEditor.recordNearHead(row, offset, handle, generation, sequence, timestampMs);
-    }
     return outcome != null
         ? outcome
         : recordInHistory(row, offset, handle, generation, sequence, timestampMs);

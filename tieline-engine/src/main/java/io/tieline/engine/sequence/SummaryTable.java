@@ -107,12 +107,6 @@ final class SummaryTable {
     values[handle * STRIDE + STATE] = window << ATTRIBUTE_BITS | getAttributes(handle);
   }
 
-  void setUsualStepMs(int handle, long stepMs) {
-    countSource(handle, -1);
-    values[handle * STRIDE + STATE] += (stepMs - getUsualStepMs(handle)) << FLAG_BITS;
-    countSource(handle, 1);
-  }
-
   void setTailStart(int handle, long sequence) {
     values[handle * STRIDE + TAIL_START] = sequence;
   }

@@ -45,13 +45,10 @@ final class TailTable {
   /** A source with a shorter usual step keeps exact steps even then. */
   private static final int MIN_LOSSY_STEP_MS = 25;
 
-  private static final long NO_CONTROL = 0;
-
   private final SummaryTable summaries;
   private final StepRings rings;
   private final int[] ringSteps = new int[STEP_COUNT];
   private final UsualStepEstimator estimator = new UsualStepEstimator(STEP_COUNT);
-  private final History scratchHistory = new History();
   private long wallClockMs;
   private boolean allDelayed;
 
@@ -168,28 +165,9 @@ final class TailTable {
       removeExactRun(tail, ringSteps[0]);
       return createControl(history, ringSteps[0], ringSteps[0]);
     }
-    long control = createInexactControl(history, stepCount, timestampMs);
-    int maxStep = RingControl.getMaxRunStep(control);
-    // The gaps of a common start leave now, rather than in the same cycle for all sources.
-    int keptCount = firstSample ? tail.copyLastSteps(maxStep, ringSteps) : stepCount;
-    if (control == NO_CONTROL || keptCount == 0) {
-      return startSample(handle, history, tail, 0);
-    }
-    fillRing(handle, tail, keptCount);
-    if (keptCount == STEP_COUNT) {
-      tail.dropSteps(RingControl.getMinRunStep(control), maxStep, MAX_JITTER_REPEAT_COUNT);
-    }
-    if (tail.getCount() > 0 && tail.getKind(tail.getCount() - 1) == StepList.UNKNOWN) {
-      tail.removeLastEntry();
-    }
-    return control;
-  }
-
-  /** Judges {@link #ringSteps}, and returns {@link #NO_CONTROL} if they must stay exact. */
-  private long createInexactControl(History history, int stepCount, long timestampMs) {
     boolean fast = History.isFastStep(history.usualStepMs);
     if (fast && keepsFastStepsExact(history)) {
-      return NO_CONTROL;
+      return startSample(handle, history, tail, 0);
     }
     boolean irregular = fast && isIrregular(stepCount, history.usualStepMs);
     int toleranceMs = Math.max(history.usualStepMs / 4, irregular ? MAX_JITTER_MS : 0);
@@ -199,45 +177,25 @@ final class TailTable {
       // The source may be slowing down, and a shorter step than this has no room for a reading.
       maxStep = Math.max(maxStep, 2 * history.usualStepMs - toleranceMs);
     }
+    // The gaps of a common start leave now, rather than in the same cycle for all sources.
+    int keptCount = firstSample ? tail.copyLastSteps(maxStep, ringSteps) : stepCount;
     // Skipped readings and a few irregular ones among constant steps are no jitter.
-    if (history.delayedSample
+    if (keptCount == 0
+        || history.delayedSample
         || countLongerSteps(stepCount, maxStep) > stepCount / 2
         || countChanges(stepCount, irregular ? maxStep : history.usualStepMs / 2) <= stepCount / 4
         || isDelayed(timestampMs, history.clockOffset, history.usualStepMs)
         || isDelayed(history.getHeadTimestampMs(), history.clockOffset, history.usualStepMs)) {
-      return NO_CONTROL;
+      return startSample(handle, history, tail, 0);
+    }
+    fillRing(handle, tail, keptCount);
+    if (keptCount == STEP_COUNT) {
+      tail.dropSteps(minStep, maxStep, MAX_JITTER_REPEAT_COUNT);
+    }
+    if (tail.getCount() > 0 && tail.getKind(tail.getCount() - 1) == StepList.UNKNOWN) {
+      tail.removeLastEntry();
     }
     return createControl(history, minStep, maxStep);
-  }
-
-  /**
-   * Lowers the usual step of an inexact run whose ring has shorter steps, without decoding the tail.
-   * Returns whether it did. The source must have no header record.
-   */
-  boolean lowerUsualStep(long[] row, int offset, int handle) {
-    long control = row[offset + CONTROL];
-    if (control >= 0 || RingControl.hasExactRun(control)) {
-      return false;
-    }
-    int oldestStep = rings.getStep(handle, STEP_COUNT - 1);
-    if (oldestStep == 0 || oldestStep >= RingControl.getMinRunStep(control)) {
-      return false;
-    }
-    for (int index = 0; index < STEP_COUNT; index++) {
-      ringSteps[index] = rings.getStep(handle, index);
-    }
-    long headMs = row[offset + HEAD_TIMESTAMP_MS];
-    scratchHistory.reset(0, headMs, headMs);
-    scratchHistory.usualStepMs = summaries.getUsualStepMs(handle);
-    scratchHistory.clockOffset = RingControl.getClockOffset(control);
-    estimator.updateUsualStep(scratchHistory, ringSteps, STEP_COUNT, wallClockMs);
-    long newControl = createInexactControl(scratchHistory, STEP_COUNT, headMs);
-    if (newControl == NO_CONTROL || scratchHistory.usualStepMs >= summaries.getUsualStepMs(handle)) {
-      return false;
-    }
-    row[offset + CONTROL] = newControl;
-    summaries.setUsualStepMs(handle, scratchHistory.usualStepMs);
-    return true;
   }
 
   private boolean keepsFastStepsExact(History history) {
