@@ -47,14 +47,36 @@ A constant rate hid five ways in which a whole fleet left the common path. Each 
 | An overload delays readings by 5 s | Every source kept every step. Checkpoints and logs grew until the disks were full, after a pass at 7.6M/s | A large fast fleet tolerates 60 s (78b479d8) |
 | The rate falls by a fifth | About 40% of the steps were gaps: 19% of the samples | Its usual steps reach to nearly twice the interval (e2adb74b) |
 | The rate rises | 16 readings later every source was decoded in one cycle, at 0.85 µs each. Five runs stalled at 3.9M/s | A series of short steps ends at a pseudorandom one. Two runs then passed that step |
-| The client refuses readings | Its mark covered a window of time, so most steps stayed exact: 27% of the samples, and full disks after a pass at 8.1M/s | It marks only a refused source's next event (8b37e5b2). No run has had refusals since |
+| The client refuses readings | Its mark covered a window of time, so most steps stayed exact: 27% of the samples, and full disks after a pass at 8.1M/s | It marks only a refused source's next event (8b37e5b2). Later runs still collapsed |
 
 Two attempts at the rising rate failed. A test without branches (e2adb74b) assumed a deoptimization; the stall stayed, and it was replaced. Judging the ring earlier, at an
 index that varies by handle, turned the older steps into gaps: 35% of a phase's events were rare instead of 13%.
 
-**The target is missed.** The last run sustained 4.7M/s at 570 ns per reading, where counters had reached 15.9M/s at 157 ns on the same machine. The best step of any run took 307 ns, at
-8.3M/s. The search changes the fleet's interval every four seconds, which keeps 2 to 9% of the events rare, and it stops at the first rate that fails twice. The cost at a
-constant high rate was not measured on a cluster. Judging a ring without decoding it is the next step.
+**The target is missed, and overload can still be lasting.** On 8-core virtual machines, where counters reached 15.9M/s at 157 ns per reading:
+
+| Build | `bench capacity --sites 1 --sequences timestamp` |
+|---|---|
+| 8b37e5b2 | 4.7M/s at 570 ns |
+| 24bbfffb, profiled | Passed 7.6M/s at 390 ns, failed 9.5M/s, and never recovered |
+| The same with `--rate 4000000`, twice | Failed 8M/s, and then 4M/s. Counters reached 8.4M/s |
+| A usual step that falls without decoding; reverted by the commit after it | 2.2M/s in one run; the other never recovered |
+
+In the two runs that never recovered, the servers ended up idle while the generator used 4 to 8 cores. That was not examined. These are profiles of all servers in the
+second row, 7 s each, scaled to the cost of the step that ended in them:
+
+| ns per reading | Passing, 7.8M/s | After the overload, 8.0M/s |
+|---|---|---|
+| Events that decode a history | 36 | 67 |
+| Events near the head, gaps included | 16 | 28 |
+| The rest of the rare path | 9 | 20 |
+| Rings of common events | 27 | 20 |
+| Writing and restoring sequence state | 18 | 18 |
+| The rest of applying | 123 | 92 |
+| Compiler; collector | 31; 7 | 8; 5 |
+| Log, sockets and all else | 123 | 99 |
+
+Sequences thus cost 106 to 153 ns directly. The rest is also dearer than with counters, presumably because batches are half as large. The search changes the fleet's
+interval every four seconds, which keeps 2 to 9% of the events rare. The cost at a constant high rate was not measured on a cluster.
 
 A source that reports less than once a second and slows down by 25 to 100% still keeps every step for an hour.
 
