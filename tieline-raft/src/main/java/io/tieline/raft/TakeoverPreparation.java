@@ -1,5 +1,8 @@
 package io.tieline.raft;
 
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import io.tieline.raft.Message.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +12,10 @@ final class TakeoverPreparation {
   private static final long DURATION_NS = 1_000_000_000L;
 
   private final RaftGroup group;
+
+  /** Connections between followers are rarely used, so one may have died unnoticed. */
+  private final Set<String> reachableVoters = new HashSet<>();
+
   private long endNs = Long.MIN_VALUE;
   private @Nullable PeerChannel requester;
   private long requesterIncarnation;
@@ -22,14 +29,30 @@ final class TakeoverPreparation {
   }
 
   void onRequest(PeerChannel peer, Header header) {
-    endNs = group.context.clock.getTimeNs() + DURATION_NS;
+    long nowNs = group.context.clock.getTimeNs();
+    if (!isActive()) {
+      reachableVoters.clear();
+    }
+    reachableVoters.addAll(List.of(group.context.nodeName, peer.getName()));
+    for (String name : group.getVoters()) {
+      if (!reachableVoters.contains(name)) {
+        group.send(group.context.network.getChannel(name), new Message.Probe(nowNs, false));
+      }
+    }
+    endNs = nowNs + DURATION_NS;
     requester = peer;
     requesterIncarnation = header.incarnation();
     group.requestCycle();
   }
 
+  void onProbeResponse(PeerChannel peer) {
+    if (isActive() && reachableVoters.add(peer.getName())) {
+      group.requestCycle();
+    }
+  }
+
   void answerIfReady() {
-    if (requester != null && !group.applier.needsReplay()) {
+    if (requester != null && JoinBarrier.isMajority(reachableVoters.size(), group.getVoters().size()) && !group.applier.needsReplay()) {
       group.respond(requester, QuorumRound.NONE, new Message.TakeoverReady(requesterIncarnation));
       requester = null;
     }

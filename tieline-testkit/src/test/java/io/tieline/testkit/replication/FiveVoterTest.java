@@ -54,6 +54,22 @@ class FiveVoterTest {
   }
 
   @Test
+  void transferWaitsUntilItsTargetReachesAMajority() {
+    TestCluster cluster = startCluster(1, VOTERS);
+    long healNs = cluster.world.getTimeNs() + 500 * MS;
+    cluster.world.setConditions((from, to) ->
+        cluster.world.getTimeNs() < healNs && !List.of(from.getHost(), to.getHost()).contains("a")
+            ? new PathConditions(0, 0, 1, 0)
+            : PathConditions.LOCAL);
+
+    cluster.getNode("a").getMachine(GROUP).replica.transferLeadership("b");
+    cluster.world.runFor(490 * MS);
+
+    assertThat(cluster.getNode("a").getMachine(GROUP).proposeCommand()).isPositive();
+    cluster.waitUntil("b to lead", () -> cluster.getNode("b").isLeader(GROUP));
+  }
+
+  @Test
   void delayedVotersTakeOverInTheNextRound() {
     TestCluster cluster = startCluster(1, VOTERS);
     cluster.isolate(cluster.getNode("b"));
