@@ -54,8 +54,11 @@ public final class SiteController {
 
   private static final long MIN_OWNERSHIP_NS = 1_500_000_000L;
 
-  /** The partitions that one node takes per round from owners that are near saturation. */
-  private static final int MAX_SPREAD_TRANSFERS_PER_NODE = 3;
+  /** The partitions that one node takes per round. */
+  private static final int MAX_TRANSFERS_PER_TARGET = 3;
+
+  /** The length of a site's turn, and of the gap before the next site's. */
+  private static final long RETURN_WINDOW_MS = 2_000;
 
   /** An operator waits for a drain, so its transfers are repeated sooner. */
   private static final long MAX_URGENT_INTERVAL_NS = 8_000_000_000L;
@@ -147,7 +150,7 @@ public final class SiteController {
     if (moves.isEmpty()
         && nodes.equals(site.nodes())
         && featureLevel == site.settings().featureLevel()) {
-      reconcileGroups(site, termObserver);
+      reconcileGroups(site, termObserver, isReturnAllowed(site));
       splitPolicy.checkPartitions(site, termObserver, loop.getNowNs());
       return;
     }
@@ -168,7 +171,7 @@ public final class SiteController {
     }
     SiteMap target = changed;
     // The delay lets the new map reach the owners first, and leaves the state machine's callback.
-    Timer reconcileTimer = loop.createTimer(() -> reconcileGroups(target, termObserver));
+    Timer reconcileTimer = loop.createTimer(() -> reconcileGroups(target, termObserver, true));
     catalog.proposeUpdate(
         SiteMapDelta.create(site, target),
         ControlCallback.of(
@@ -176,7 +179,17 @@ public final class SiteController {
             message -> {}));
   }
 
-  private void reconcileGroups(SiteMap site, SiteObserver termObserver) {
+  /**
+   * Sites take turns to return ownership. After a heal they would otherwise do so together, and the
+   * pauses of their proofs would add up in the views that depend on several.
+   */
+  private boolean isReturnAllowed(SiteMap site) {
+    int siteCount = Objects.requireNonNull(directory.getMap()).getSites().size();
+    return siteCount == 1
+        || Math.floorMod(loop.getWallClockMs() / RETURN_WINDOW_MS, 2 * siteCount) == 2 * site.getIndex();
+  }
+
+  private void reconcileGroups(SiteMap site, SiteObserver termObserver, boolean returnAllowed) {
     int maxTransferCount = Math.max(1, site.nodes().size() / 3);
     List<String> targets = new ArrayList<>();
     for (PartitionInfo group : site.listGroups()) {
@@ -186,12 +199,10 @@ public final class SiteController {
         continue;
       }
       String preferred = group.replicas().getFirst();
-      boolean spreading =
-          termObserver.getUtilization(owner.nodeName()).wasNearSaturation()
-              && Collections.frequency(targets, preferred) < MAX_SPREAD_TRANSFERS_PER_NODE;
+      boolean allowed = returnAllowed || termObserver.getUtilization(owner.nodeName()).wasNearSaturation();
       boolean transferring =
-          (spreading || targets.size() < maxTransferCount)
-              && startTransfer(site, group, owner.nodeName(), termObserver);
+          ((allowed && Collections.frequency(targets, preferred) < MAX_TRANSFERS_PER_TARGET) || targets.size() < maxTransferCount)
+              && startTransfer(site, group, owner.nodeName(), termObserver, allowed);
       if (transferring) {
         targets.add(preferred);
       }
@@ -217,7 +228,7 @@ public final class SiteController {
 
   /** Returns whether ownership should move to the preferred owner now, and records the attempt. */
   private boolean startTransfer(
-      SiteMap site, PartitionInfo group, String owner, SiteObserver termObserver) {
+      SiteMap site, PartitionInfo group, String owner, SiteObserver termObserver, boolean allowed) {
     String preferred = group.replicas().getFirst();
     boolean urgent = site.drainingNodes().contains(owner) || !group.replicas().contains(owner);
     if (termObserver.isSlow(preferred) && !urgent) {
@@ -231,7 +242,7 @@ public final class SiteController {
                 && ownsPartition(site, preferred)
                 && !ownsPartition(site, owner));
     boolean due =
-        urgent ? termObserver.isReady(preferred) : useful && termObserver.isStable(preferred);
+        urgent ? termObserver.isReady(preferred) : allowed && useful && termObserver.isStable(preferred);
     // A new owner first needs proofs from its feeds; a second change would make views stale.
     Ownership ownership = ownerships.get(group.id());
     if (owner.equals(preferred)
