@@ -10,7 +10,7 @@ package io.tieline.engine.catalog.placement;
  *     short. Sets are larger only if the site has too few nodes for more of them
  */
 public record PlacementLimits(int minSourceCount, int maxSourceCount, int setSourceCount) {
-  public static final PlacementLimits DEFAULT = new PlacementLimits(2_000, 100_000, 1);
+  public static final PlacementLimits DEFAULT = new PlacementLimits(2_000, 100_000, 640_000);
 
   /** A set that is this many times too large has several leaders even without load. */
   private static final int MAX_SETS_PER_OWNER = 4;
