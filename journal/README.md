@@ -9,6 +9,7 @@ commit at which they were taken; [Performance](../docs/performance.md) has the c
 | | [Consensus](consensus.md) | Raft without a library, the join barrier and failover |
 | | [The round rule](round-rule.md) | Two forks of the join barrier, reproduced and closed |
 | | [Five voters](five-voters.md) | Five against three with immediate replacement, and what five broke |
+| | [Replica sets](replica-sets.md) | One leader per set against spread leadership, and what it costs in a failover |
 | | [Slow nodes](slow-nodes.md) | Why 150 ms became seconds, and telling a slow leader from a busy one |
 | | [Detours](detours.md) | Forwarding connections through a third site |
 | | [Version histories](version-histories.md) | One rule for every discontinuity, and the median clock |

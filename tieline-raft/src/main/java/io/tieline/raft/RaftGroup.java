@@ -135,9 +135,9 @@ final class RaftGroup implements Replica {
       }
       case Message.Probe probe -> latency.onProbe(peer, header, probe);
       case Message.ProbeResponse response -> {
- latency.onProbeResponse(peer, response);
- takeover.onProbeResponse(peer);
-}
+        latency.onProbeResponse(peer, response);
+        takeover.onProbeResponse(peer);
+      }
       case Message.PrepareTakeover _ -> takeover.onRequest(peer, header);
       case Message.TakeoverReady _ when leader != null -> leader.transfer.onTargetReady(peer);
       case Message.Resignation _ -> election.onLeaderFailure(peer);

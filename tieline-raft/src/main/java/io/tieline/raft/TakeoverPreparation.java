@@ -1,9 +1,9 @@
 package io.tieline.raft;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import io.tieline.raft.Message.Header;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The target's part of a {@link LeadershipTransfer}: it replays while the leader still serves. */
@@ -52,7 +52,9 @@ final class TakeoverPreparation {
   }
 
   void answerIfReady() {
-    if (requester != null && JoinBarrier.isMajority(reachableVoters.size(), group.getVoters().size()) && !group.applier.needsReplay()) {
+    if (requester != null
+        && JoinBarrier.isMajority(reachableVoters.size(), group.getVoters().size())
+        && !group.applier.needsReplay()) {
       group.respond(requester, QuorumRound.NONE, new Message.TakeoverReady(requesterIncarnation));
       requester = null;
     }

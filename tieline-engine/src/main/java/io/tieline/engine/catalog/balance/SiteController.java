@@ -186,7 +186,8 @@ public final class SiteController {
   private boolean isReturnAllowed(SiteMap site) {
     int siteCount = Objects.requireNonNull(directory.getMap()).getSites().size();
     return siteCount == 1
-        || Math.floorMod(loop.getWallClockMs() / RETURN_WINDOW_MS, 2 * siteCount) == 2 * site.getIndex();
+        || Math.floorMod(loop.getWallClockMs() / RETURN_WINDOW_MS, 2 * siteCount)
+            == 2 * site.getIndex();
   }
 
   private void reconcileGroups(SiteMap site, SiteObserver termObserver, boolean returnAllowed) {
@@ -199,9 +200,11 @@ public final class SiteController {
         continue;
       }
       String preferred = group.replicas().getFirst();
-      boolean allowed = returnAllowed || termObserver.getUtilization(owner.nodeName()).wasNearSaturation();
+      boolean allowed =
+          returnAllowed || termObserver.getUtilization(owner.nodeName()).wasNearSaturation();
       boolean transferring =
-          ((allowed && Collections.frequency(targets, preferred) < MAX_TRANSFERS_PER_TARGET) || targets.size() < maxTransferCount)
+          ((allowed && Collections.frequency(targets, preferred) < MAX_TRANSFERS_PER_TARGET)
+                  || targets.size() < maxTransferCount)
               && startTransfer(site, group, owner.nodeName(), termObserver, allowed);
       if (transferring) {
         targets.add(preferred);
@@ -242,7 +245,9 @@ public final class SiteController {
                 && ownsPartition(site, preferred)
                 && !ownsPartition(site, owner));
     boolean due =
-        urgent ? termObserver.isReady(preferred) : allowed && useful && termObserver.isStable(preferred);
+        urgent
+            ? termObserver.isReady(preferred)
+            : allowed && useful && termObserver.isStable(preferred);
     // A new owner first needs proofs from its feeds; a second change would make views stale.
     Ownership ownership = ownerships.get(group.id());
     if (owner.equals(preferred)
