@@ -39,3 +39,33 @@ A temporary variant with ten times the rules found that a lossy follower set the
 | A region was `topology_changing` | The model was wrong: a file of changes moves no region, and the next whole file does | The same |
 | A command preceded its readings | First taken for the oracle's error and excused. A second seed showed the median clock's defect, and the exemption was dropped | The same |
 | A feed age above 1 s across two planned transfers | An exemption up to 1.2 s did not cover its own seed, and was reverted | The same |
+
+## Final runs
+
+Each ran once. **The target of no violation is missed.** A seed runs all three workloads, and replays only on its commit.
+
+| Commit | Seeds | Violations: `history` | `ground-truth` | `site-loss` |
+|---|---|---|---|---|
+| 117a1b71 | About 48,000 | 4 | 3, one of them an error of the oracle | 11, and 24 in 64,000 more of its own |
+| c1551ac2 | 80000000 to 80050049 | 4 | 0 | 11 |
+
+The descriptions are read from the traces.
+
+| Seeds of c1551ac2 | Violation |
+|---|---|
+| 80014788 | Two owners and a lost reading. After a planned move, a former replica returned with an old disk, and the former epoch elected an owner |
+| 80003137, 80013298, 80017051, 80032461, 80041816 | After a takeover and a move of meters since the copy: a meter is empty, short of readings, saved twice or not found |
+| 80011852, 80022810, 80041926, 80049661 | A silent meter too few: after an election, or after a takeover |
+| 80006151, 80011927, 80013698 | A stale feed during a topology change and a fault in another site |
+| 80033651 | A moving meter is silent |
+| 80047482 | A planned move does not finish |
+
+Seen only on 117a1b71: a region that went back by one reading during a move (75683242), a lost feed that was flagged after over 2 s (75653206), a return to a node
+that was still slow (75653306), a site without its copy of a substation (75743365), and two takeovers that did not finish (76002736, 76100496).
+
+`verify cluster --tls` ran for 900 s on one machine of 8 cores. No run of the day violated a check of safety, apart from the ages of the proof loop.
+
+| Commit | Sites × nodes | Faults | Operations | Violations |
+|---|---|---|---|---|
+| fccaabce | 4 × 3 | 91 | 20.6M | 4 `SLOW_REPLY` |
+| fccaabce | 3 × 5 | 80 | 13.9M | 986 `SLOW_WRITE`, 263 `FALSE_STALE`, 97 `SLOW_REPLY`, 14 `SLOW_FAILOVER`. The first are in a partition split of 7.6 s |
