@@ -43,3 +43,12 @@ directed tests reproduced each; ground-truth seed 60000139 then showed the first
 | A parent fails over just after such an input's row | | The logged retention |
 
 The cost is a `degraded` view, until the next confirmation, if a failover follows a join within about 0.3 s. 2,400 new seeds passed.
+
+## A move restarted the timeout
+
+Ground-truth seed 75653206: a feed stopped, its owner changed before logging the loss, and three of its meters moved. Without a proof, the
+transit feed counted as new, and got a full second at the freeze and again at the import. It now keeps its feed's deadline, and the export
+carries the elapsed time. Marking it as lost at once was rejected on paper: healthy feeds would be stale after a planned transfer.
+
+Open, from reading the code: the exported times are not logged. If the importer fails over before the commit and has no other source of the
+feed, the timeout still restarts at the import.

@@ -28,6 +28,7 @@ final class MeterGateway {
   private final long timestampStepMs;
   private final long firstTimestampMs;
   private IngestStream stream;
+  private String hostName = "";
   private final LongSupplier activeMeters;
 
   /** By meter: the time of each acknowledgement, and the sequences that have one. */
@@ -77,6 +78,7 @@ final class MeterGateway {
 
   private IngestStream openStream() {
     SimulatedClient client = cluster.addClient(site);
+    hostName = client.getName();
     cluster.waitUntil(
         "the gateway has a map", 5_000 * MS, () -> client.getDirectory().getMap() != null);
     return client.getIngestRouter().openStream(0, feed, false, this::recordResult);
@@ -90,6 +92,10 @@ final class MeterGateway {
       count--;
     }
     return count;
+  }
+
+  String getHostName() {
+    return hostName;
   }
 
   int getSentCount(int meter) {

@@ -14,6 +14,7 @@ import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,31 @@ final class MovedMeterFeedAgeTest {
         () -> clocked.getFreshness("b", METER).status() == ViewStatus.FRESH);
     clocked.world.runFor(1_000 * MS);
     assertThat(clocked.getFreshness("b", METER).status()).isEqualTo(ViewStatus.FRESH);
+  }
+
+  /** The owner fails before it logs the loss, so its successor has no proof of the feed. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 400, 500, 600, 700, 800, 900, 1_100})
+  void aMoveAfterAFailoverDoesNotRestartTheFeedTimeout(int moveStartMs) {
+    int partitionId = fixture.cluster.locatePartition(fixture.getSnapshot("a", METER).getAddress());
+    SimulatedNode owner = Objects.requireNonNull(fixture.cluster.findOwner(partitionId));
+    fixture.draft.transformers[0] = 4;
+    TopologyEditor editor = fixture.createEditor("a");
+    TopologyPlan plan = fixture.planDraft(editor);
+    List<String> gateway = List.of(fixture.getGateway("a").getHostName());
+    List<String> nodes = fixture.cluster.listNodes().stream().map(SimulatedNode::getName).toList();
+    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(gateway, nodes));
+    fixture.world.schedule(800 * MS, owner::losePower);
+    fixture.world.runFor(moveStartMs * MS);
+    var result = editor.applyPlan(plan);
+    fixture.world.runFor((2_000 - moveStartMs) * MS);
+    for (int elapsedMs = 2_000; elapsedMs < 5_000; elapsedMs += 10) {
+      assertThat(fixture.getFreshness("b", METER).status())
+          .as("after %d ms", elapsedMs)
+          .isEqualTo(ViewStatus.STALE);
+      fixture.world.runFor(10 * MS);
+    }
+    fixture.cluster.waitForResult(result);
   }
 
   /** Site a has M0 again, but the gateway keeps its route to site b. */

@@ -31,7 +31,7 @@ import java.util.Set;
  * failover changes no value, but not until the proofs that readers retain have expired.
  *
  * <p>A transit feed (see {@link FeedTable}) keeps the proof that its feed had at the freeze, also
- * across an import.
+ * across an import. Without a proof, it keeps the deadline for the first confirmation.
  */
 final class FeedMonitor {
 
@@ -172,7 +172,12 @@ final class FeedMonitor {
     Feed feed = feeds.findFeed(feedId);
     if (feed != null && feed.isTransitFeed()) {
       FeedProof local = proofs.getOrDefault(feed.getName(), proofs.get(feed.getWriterName()));
-      FeedProof proof = createUnconfirmedProof();
+      long startNs = local == null ? log.getNowNs() : getTimeoutStartNs(local);
+      long importedStartNs = importedProofs.getTimeoutStartNs(feed.getName());
+      if (importedStartNs != Proof.NO_TIME) {
+        startNs = Math.min(startNs, importedStartNs);
+      }
+      FeedProof proof = new FeedProof(log.getNowNs(), startNs + log.getStaleAfterNs());
       proof.confirmedNs =
           Math.min(
               importedProofs.getTimeNs(feed.getName()),
@@ -188,13 +193,9 @@ final class FeedMonitor {
     for (int id = 0; id < feeds.getIdBound(); id++) {
       Feed feed = feeds.findFeed(id);
       if (feed != null && feed.isTransitFeed()) {
-        long timeNs = getFeedProof(feed).confirmedNs;
-        ages.add(
-            new TransitAge(
-                feed.getName(),
-                timeNs == Proof.NO_TIME
-                    ? TransitAge.UNKNOWN
-                    : ClockDrift.getUpperBound(log.getNowNs() - timeNs)));
+        FeedProof proof = getFeedProof(feed);
+        long ageNs = ClockDrift.getUpperBound(log.getNowNs() - getTimeoutStartNs(proof));
+        ages.add(new TransitAge(feed.getName(), ageNs, proof.confirmedNs != Proof.NO_TIME));
       }
     }
     return ages;
@@ -266,7 +267,10 @@ final class FeedMonitor {
     if (publishedNs != Proof.NO_TIME && (!feed.isLost() || log.isExpired(publishedNs))) {
       proof.provenNs = publishedNs;
     }
-    long referenceNs = proof.provenNs == Proof.NO_TIME ? proof.firstSeenNs : proof.provenNs;
+    long referenceNs =
+        proof.provenNs == Proof.NO_TIME && proof.firstSeenNs != Proof.NO_TIME
+            ? proof.firstDeadlineNs - log.getStaleAfterNs()
+            : proof.provenNs;
     // An import must not lower the owners' time, or readers would retain their earlier feed time.
     long limitNs =
         referenceNs == Proof.NO_TIME
@@ -373,8 +377,11 @@ final class FeedMonitor {
   private FeedProof getFeedProof(Feed feed) {
     FeedProof proof = proofs.get(feed.getName());
     if (proof == null) {
-      proof = createUnconfirmedProof();
       FeedProof writerProof = proofs.get(feed.getWriterName());
+      proof =
+          writerProof != null && getPublishedNs(writerProof) == Proof.NO_TIME
+              ? new FeedProof(writerProof.firstSeenNs, writerProof.firstDeadlineNs)
+              : createUnconfirmedProof();
       if (writerProof != null) {
         proof.confirmedNs = getPublishedNs(writerProof);
         proof.provenNs = writerProof.provenNs;
@@ -386,6 +393,12 @@ final class FeedMonitor {
 
   private FeedProof createUnconfirmedProof() {
     return new FeedProof(log.getNowNs(), log.getNowNs() + log.getStaleAfterNs());
+  }
+
+  private long getTimeoutStartNs(FeedProof proof) {
+    return proof.confirmedNs == Proof.NO_TIME
+        ? proof.firstDeadlineNs - log.getStaleAfterNs()
+        : proof.confirmedNs;
   }
 
   private boolean isExpired(FeedProof proof) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImportedProofs {
   private final Map<String, Long> timesNs = new HashMap<>();
+  private final Set<String> unconfirmedNames = new HashSet<>();
   private @Nullable Set<Integer> missingOriginIds;
   private long changeId;
 
@@ -23,20 +24,29 @@ final class ImportedProofs {
       changeId = newChangeId;
       missingOriginIds = new HashSet<>(originIds);
       timesNs.clear();
+      unconfirmedNames.clear();
     }
   }
 
   /** Adds the {@code ages} that all transit feeds of a partition had at {@code timeNs}. */
   void addOrigin(int originId, long timeNs, List<TransitAge> ages) {
     if (timeNs != Proof.NO_TIME && missingOriginIds != null && missingOriginIds.remove(originId)) {
-      ages.forEach(age ->
-          timesNs.merge(
-              age.name(), age.ageNs() < 0 ? Proof.NO_TIME : timeNs - age.ageNs(), Math::min));
+      for (TransitAge age : ages) {
+        timesNs.merge(age.name(), timeNs - age.ageNs(), Math::min);
+        if (!age.confirmed()) {
+          unconfirmedNames.add(age.name());
+        }
+      }
     }
   }
 
   /** Returns the oldest proof of a transit feed, or {@link Proof#NO_TIME}. */
   long getTimeNs(String name) {
+    return unconfirmedNames.contains(name) ? Proof.NO_TIME : getTimeoutStartNs(name);
+  }
+
+  /** Returns when the staleness timeout of a transit feed started, or {@link Proof#NO_TIME}. */
+  long getTimeoutStartNs(String name) {
     return missingOriginIds != null && missingOriginIds.isEmpty()
         ? timesNs.getOrDefault(name, Proof.NO_TIME)
         : Proof.NO_TIME;
