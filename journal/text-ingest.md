@@ -28,8 +28,8 @@ smallest part:
 | Router: id to handle, batches | 9% |
 | CSV parser | 8% |
 
-At 1M readings/s the target allows one core for everything, and the binary protocol alone takes more than that. The prototype's
-figure for text covers only the parser and the id table.
+At 1M readings/s the target allows one core for everything, and the binary protocol alone takes 0.8 to 1.9. In total, HTTP ingest
+has [not gained](data-path-totals.md). The prototype takes 550 ns, with a minimal HTTP server and no result per event.
 
 ## First writes
 
