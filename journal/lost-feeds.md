@@ -52,3 +52,8 @@ carries the elapsed time. Marking it as lost at once was rejected on paper: heal
 
 Open, from reading the code: the exported times are not logged. If the importer fails over before the commit and has no other source of the
 feed, the timeout still restarts at the import.
+
+## A look-up in flight held back the local site
+
+History seeds 75730781, 80011927 and 80013698: a topology change discards a look-up's denials, but an attempt in flight was not repeated until
+it ended. While it waited for a silent site, its events held back the feed in the healthy one. Such an attempt is now replaced at once.

@@ -21,6 +21,7 @@ final class SourceLocator {
   static final int ANY_SITE = Integer.MAX_VALUE;
 
   private static final long ALL_SITES = -1;
+  private static final int NO_ATTEMPT = -1;
 
   private static final int MAX_IDS_PER_CALL = 4096;
   private static final int MAX_UNANSWERED_IDS = 65_536;
@@ -56,6 +57,9 @@ final class SourceLocator {
 
     /** Where the source was frozen at the last attempt, so that the next needs no search; or -1. */
     long frozenLocation = -1;
+
+    /** The epoch of the attempt whose result is awaited, or {@link #NO_ATTEMPT}. */
+    int attemptEpoch = NO_ATTEMPT;
 
     long retryNs;
     WaitingTimes.@Nullable Group timeGroup;
@@ -223,7 +227,10 @@ final class SourceLocator {
     return oldestTimes.findOldestNs(getSiteBit(siteIndex));
   }
 
-  /** After a topology change, discards the denials so far: any source may have been released. */
+  /**
+   * After a topology change, discards the denials so far: any source may have been released. An
+   * attempt that holds back the feed is replaced, because it may be waiting for a silent site.
+   */
   void restartOutdatedLookups() {
     int epoch = stream.verifier.getOutdatedRoutes().getEpoch();
     if (epoch == routeEpoch) {
@@ -233,11 +240,19 @@ final class SourceLocator {
     newLookups.addAll(delayedLookups);
     delayedLookups.clear();
     for (Lookup lookup : lookups.values()) {
+      if (lookup.attemptEpoch != NO_ATTEMPT && hasFeedEvents(lookup)) {
+        lookup.attemptEpoch = NO_ATTEMPT;
+        newLookups.add(lookup);
+      }
       countLookup(lookup, -1);
       lookup.absentSites = 0;
       countLookup(lookup, 1);
       timer.scheduleBy(router.loop.getNowNs());
     }
+  }
+
+  private boolean hasFeedEvents(Lookup lookup) {
+    return !stream.feed.isEmpty() && !stream.isBackfill() && lookup.eventCount > 0;
   }
 
   private static long getSiteBit(int siteIndex) {
@@ -344,14 +359,14 @@ final class SourceLocator {
     frozenLookups.forEach(
         lookup -> completeLookup(lookup, lookup.frozenLocation, nowNs, startEpoch));
     if (!started.isEmpty()) {
+      started.forEach(lookup -> lookup.attemptEpoch = startEpoch);
       router.directory.locate(
           stream.typeIndex,
           started.stream().map(lookup -> lookup.id).toList(),
           new Directory.LocationListener() {
             @Override
             public void onLocation(int idIndex, long location) {
-              restartOutdatedLookups();
-              completeLookup(started.get(idIndex), location, nowNs, startEpoch);
+              completeAttempt(started.get(idIndex), location, nowNs, startEpoch);
             }
 
             @Override
@@ -366,10 +381,7 @@ final class SourceLocator {
             @Override
             public boolean needsAbsence(int idIndex, int siteIndex) {
               Lookup lookup = started.get(idIndex);
-              return !stream.feed.isEmpty()
-                  && !stream.isBackfill()
-                  && lookup.eventCount > 0
-                  && (lookup.absentSites & getSiteBit(siteIndex)) == 0;
+              return hasFeedEvents(lookup) && (lookup.absentSites & getSiteBit(siteIndex)) == 0;
             }
 
             @Override
@@ -387,6 +399,17 @@ final class SourceLocator {
       countLookup(lookup, -1);
       lookup.absentSites |= getSiteBit(siteIndex);
       countLookup(lookup, 1);
+    }
+  }
+
+  /** Ignores the {@code location} of an attempt that {@link #restartOutdatedLookups} replaced. */
+  private void completeAttempt(Lookup lookup, long location, long startNs, int startEpoch) {
+    if (lookup.attemptEpoch == startEpoch) {
+      lookup.attemptEpoch = NO_ATTEMPT;
+      restartOutdatedLookups();
+      completeLookup(lookup, location, startNs, startEpoch);
+    } else if (startNs >= windowStartNs) {
+      unansweredIdCount--;
     }
   }
 

@@ -71,6 +71,22 @@ class FeedTest {
   }
 
   @Test
+  void replacesALookupAtASilentSiteAfterATopologyChange() {
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    ScriptedGateway gateway = startGateway();
+    gateway.writeFor(1200, "a1", "b1");
+    cluster.updateSite("b", site -> site.withTopology(site.topologyVersion() + 1, true));
+    for (int step = 0; step < 200; step++) {
+      gateway.writeFor(10, "a1");
+      assertThat(local.getFeedAgeMs()).isLessThan(300);
+    }
+    cluster.crossSiteConditions = PathConditions.LOCAL;
+    gateway.writeFor(5000);
+    assertThat(gateway.stream.getPendingCount()).isZero();
+    assertThat(gateway.stream.isLocating()).isFalse();
+  }
+
+  @Test
   void stopsConfirmingWhileBehind() {
     ScriptedGateway gateway = startGateway();
     gateway.writeFor(500, "a1");
