@@ -32,3 +32,8 @@ transformer with both its old and its new meters, and a rule could shed on that.
 **Rollback.** A site that loses a change owns the actors that it gave away again. Views that link both topologies stay stale, but the
 planner assumed one owner for each actor: it never converged for a meter, and built an invalid edit for a transformer. A preliminary
 plan now removes the copies under the lower topology version.
+
+**A region lost a reading for one version** (history seed 75683242 on 117a1b71). A transformer moved between two substations of the region.
+The new substation's site activated first, and proved a row with reading 31, while the former substation still passed on reading 32. The region's
+own links were unchanged, so it needed no proof, and accepted the older row. Partial aggregates were suspected, wrongly. The planner now marks
+every ancestor of a view with changed inputs as unproven. That rebuilds their partitions, at a cost that was not measured; moves of meters stay in place.

@@ -50,6 +50,13 @@ public final class TopologyPlanner {
   /** The views that depend on an unreachable site. */
   private final Set<ActorAddress> cutViews = new HashSet<>();
 
+  /**
+   * The views that may reach an input over a new path, and their ancestors. The new path can be
+   * behind the former one, so an ancestor needs a proof from after its own activation. Otherwise it
+   * could lose events that it has already shown.
+   */
+  private final Set<ActorAddress> reroutedViews = new HashSet<>();
+
   private final Map<ActorAddress, List<SiteLink>> cutLinksByParent;
   private final int lowestCutParentTypeIndex;
   private final UnlistedSources sources;
@@ -232,6 +239,7 @@ public final class TopologyPlanner {
         sources.isUnchanged(address) ? List.of() : planSources(view, partitionId);
     List<Long> parameters = ViewEntry.trimParameters(view.parameters());
     boolean relinked = true;
+    boolean sameInputs = false;
     if (oldPartitionId == null || old == null) {
       planAddition(address, partitionId, "in " + getSiteName(partitionId));
     } else if (oldPartitionId != partitionId) {
@@ -241,7 +249,7 @@ public final class TopologyPlanner {
           "from " + describePartition(oldPartitionId) + " to " + describePartition(partitionId));
       planTransfer(address, oldPartitionId, partitionId);
     } else {
-      boolean sameInputs = builder.hasInputs(old, view.inputs());
+      sameInputs = builder.hasInputs(old, view.inputs());
       if (!sameInputs || !old.parameters().equals(parameters)) {
         diff.addActor(
             address,
@@ -263,8 +271,12 @@ public final class TopologyPlanner {
         view.inputs().stream().map(input -> planLink(input, address, oldBuilder)).toList();
     if (relinked) {
       builder.markChanged();
+      boolean hasReroutedInput = view.inputs().stream().anyMatch(reroutedViews::contains);
+      if (hasReroutedInput || (!sameInputs && !inputs.isEmpty())) {
+        reroutedViews.add(address);
+      }
       // The versions that it expects of unreachable inputs may be older than those of the others.
-      if (cutViews.contains(address)) {
+      if (cutViews.contains(address) || hasReroutedInput) {
         builder.addUnprovenView(address);
       }
     }

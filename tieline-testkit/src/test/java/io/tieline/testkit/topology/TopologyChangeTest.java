@@ -74,6 +74,18 @@ final class TopologyChangeTest {
   }
 
   @Test
+  void onlyATransformerMoveRequiresANewProofOfTheRegion() {
+    TopologyFixture grid = new TopologyFixture(1, Map.of("region_inputs", "substations"), true);
+    grid.draft.transformers[6] = 4;
+    assertThat(grid.applyDraft().edits().values()).allMatch(edit -> edit.unprovenViews().isEmpty());
+
+    grid.draft.substations[1] = 2;
+    assertThat(grid.applyDraft().edits().values())
+        .anyMatch(edit -> edit.unprovenViews().contains(ActorAddress.parse("region/R0")));
+    grid.checkConvergence();
+  }
+
+  @Test
   void aViewKeepsItsSiteWhenMostOfItsMetersAreElsewhere() {
     draft.transformers[6] = 4;
     TopologyPlan plan = fixture.applyDraft();
