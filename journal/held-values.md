@@ -126,3 +126,7 @@ In 2 of 15,000 seeds a meter with timely readings was held for 10 s after its ga
 the test for a stopped clock measured the step from the last current event, which by then was over 30 readings old. It now measures
 from the previous newest event, which includes backfill. Such a clock is still held for 10 s after an outage without backfill, if it
 advanced by more than 64 meanwhile: one event cannot show whether that step is a fast source's interval in a backlog.
+
+Site-loss seed 75751379 held such a meter after a move that took only 4.7 s. The newest of 21 waiting readings was applied first, and its
+step exceeded the 17 that a stopped clock may advance in that time. The lag was 10.3 s, of which 5.7 s had accumulated without any delay.
+Within 6 s of a current event, a clock that is known to be stopped may now advance by 1/16 of the elapsed time, up to 64.

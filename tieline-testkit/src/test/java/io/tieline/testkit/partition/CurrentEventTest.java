@@ -210,6 +210,15 @@ class CurrentEventTest {
     reportLive(15, clock);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4700, FRESH", "6500, DEGRADED"})
+  void clockThatCountsReadingsStaysLiveAfterAShortGap(long gapMs, ViewStatus expectedStatus) {
+    long timestampMs = reportLive(5, timeMs -> 1_000_000 + sequence);
+    cluster.runForMs(gapMs - INTERVAL_MS);
+    sequence += 29;
+    assertThat(report(timestampMs + 30, false)).isEqualTo(expectedStatus);
+  }
+
   @Test
   void clockThatStopsOrIsSetForwardStaysLive() {
     reportLive(3, timeMs -> timeMs);

@@ -143,7 +143,9 @@ final class SourceClock {
     }
     // The baseline stays, because a coarse clock returns to it with its next tick. One short step
     // does not show that a running clock has stopped, because a backlog can start with it.
-    return (rate != Rate.RUNNING && isStoppedStep(stepMs)) || isWithinCoarseTick(stepMs);
+    return (rate != Rate.RUNNING && isStoppedStep(stepMs))
+        || isShortCounterGap(stepMs)
+        || isWithinCoarseTick(stepMs);
   }
 
   /** Returns whether the event after a delayed one is current. */
@@ -217,6 +219,19 @@ final class SourceClock {
             : Math.min(
                 MIN_STOPPED_STEP_MS + getElapsedMs() / STOPPED_RATE_DIVISOR, MAX_STOPPED_STEP_MS);
     return numbered && stepMs >= 0 && stepMs <= maxStepMs;
+  }
+
+  /**
+   * Returns whether a clock that counts events has skipped some, within {@link #MAX_LAG_MS} of a
+   * current event. The lag of such a clock grows without any delay.
+   */
+  private boolean isShortCounterGap(long stepMs) {
+    return rate == Rate.STOPPED
+        && numbered
+        && !isNearWallClock(MAX_MILLISECOND_CLOCK_ERROR_MS)
+        && getElapsedMs() <= MAX_LAG_MS
+        && stepMs > 0
+        && stepMs <= Math.min(getElapsedMs() / STEADY_RATE_DIVISOR, MAX_STOPPED_STEP_MS);
   }
 
   /** Returns whether a clock counts in long ticks, and can still be in the tick that it shows. */
