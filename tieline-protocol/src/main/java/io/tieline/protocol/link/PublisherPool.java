@@ -21,11 +21,6 @@ final class PublisherPool {
   /** No slowdown extends a wait beyond this, which is well inside the silence timeouts. */
   private static final long MAX_WAIT_NS = 80_000_000;
 
-  /** To keep the wait this short, a budget rises up to one frame per {@link #MIN_FRAME_INTERVAL_NS}. */
-  private static final long SHORT_WAIT_NS = 20_000_000;
-
-  private static final long MIN_FRAME_INTERVAL_NS = 1_000_000_000L / 1_500;
-
   final EventLoop loop;
   final PublisherLimits limits;
   final OverloadDetector overloadDetector = new OverloadDetector();
@@ -87,7 +82,7 @@ final class PublisherPool {
     int publisherCount = Math.max(1, publishers.size());
     long budgetedNs =
         Math.min(
-            Math.min(1_000_000_000L / limits.framesPerSecond(), Math.max(SHORT_WAIT_NS / publisherCount, MIN_FRAME_INTERVAL_NS)),
+            1_000_000_000L / limits.framesPerSecond(),
             limits.maxFlushIntervalNs() / publisherCount);
     double slowdown = Math.min(MAX_SLOWDOWN, Math.max(1, overloadDetector.getLatenessFactor()));
     return Math.min((long) (budgetedNs * slowdown), MAX_WAIT_NS / publisherCount);
