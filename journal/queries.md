@@ -55,3 +55,18 @@ eight alternating runs.
 The same test on 36f79052, on 32 cores without other work: medians of 91 to 129 ms, 300 ms for the very first query, 237 ms for the first of another
 kind, and otherwise at most 190 ms. **The lag did change.** Its median was 38, 35, 32 ms without queries and 46, 40, 40 ms with them; its p99
 was 66, 67, 53 ms and 114, 72, 128 ms. That was not profiled, and a console's lower rate of queries was not measured.
+
+## With one leader per site
+
+Scans no longer create a string per source, and a slice has 4,096 sources. But one loop now scans a whole site. The same test on 90193b5a:
+
+| | 16 cores | 8 saturated cores, four machines |
+|---|---|---|
+| Median of a query of transformers, ms | 95 to 105 | 115 to 225 |
+| Of all meters | 159 to 200 | 293 to 767 |
+| Slowest query | 295 | 1,134 |
+| Lag p99 without queries | 23, 23, 22 | 46 to 129 |
+| With them | 137, 38, 42 | 67 to 387 |
+| Answers that named a running site as unreachable | 1 of 189 | 12 of 595 |
+
+The lag still changes. The incomplete answers were not traced. A follower has no state to scan, so the next option is to scan off the loop.

@@ -75,6 +75,7 @@ The first guess was that one leader is too few. But a run in which leadership ha
 
 - A site's 25 clients all read from its leader, which sends 400 frames a second to clients. In one run with a variant per site, the median and p99 were 155 and 258 ms and 151 and 267
   unchanged, 121 and 234 with clients divided over the nodes, and 112 and 216 with 1,500 frames a second.
+  The commit "Raise the frame budget of a node with dozens of clients" does that. The next one reverts it, until it has had alternating runs.
 - A leader sent 30 to 40 MB/s. Encoding checkpoints, for the log and for the standby, blocked its loop for up to 0.5 s in 15 s.
 - Loading and the first readings stall cold processes for up to 0.9 s, which causes elections in the first 30 s.
 
