@@ -4,6 +4,23 @@ The parts have their own pages: [partial aggregates and `region_global`](partial
 [the log](log-in-place.md), [followers that store](checkpoints.md), [the owner's loops](owner-loops.md) and [text](text-ingest.md).
 Here the versions alternate, each with its own `bench`, and a cell lists the runs in order.
 
+## Against Flink
+
+7babef84, on 32 idle cores, with one site. CPU includes the compiler; without it, the ratios to Flink are 2.67, 2.42 and 2.67.
+
+| | Flink | 0.1.0 | New |
+|---|---|---|---|
+| `capacity`: M readings/s | 10 | 11.1, 11.6, 11.6 | 24.2, 23.4, 20.8 |
+| M per CPU-second | 2.77, 2.91, 2.36 | 3.51, 3.68, 3.54 | 7.63, 7.39, 6.40 |
+| The generator's ns per reading | | 183, 190, 194 | 228, 223, 246 |
+| M per CPU-second with TLS | | | 6.43, 5.81, none |
+| With timestamps | | | none, 1.63, none |
+| 1M readings/s: cores | 1.27, 1.17, 1.56 | 1.48, 1.26, 1.51 | 0.87, 2.05, 0.91 |
+| Lag p99, ms | 157, 157, 160 | 67, 61, 67 | 53, 150, 44 |
+
+Runs were stopped after 160 s, which probably explains those without a result; their logs were not kept. The run with timestamps had an
+ack p99 of 32 s. The compiler had 0.87 of the 2.05 cores. The generator's CPU includes making the readings, and rose by a fifth.
+
 ## On eight cores
 
 24bbfffb. Each scenario had one virtual machine for the nodes and the generator. Windows were 10 to 18 s, after 45 s of warm-up, or 25 s for `capacity` and
