@@ -48,6 +48,7 @@ Each ran once. **The target of no violation is missed.** A seed runs all three w
 |---|---|---|---|---|
 | 117a1b71 | About 48,000 | 4 | 3, one of them an error of the oracle | 11, and 24 in 64,000 more of its own |
 | c1551ac2 | 80000000 to 80050049 | 4 | 0 | 11 |
+| f375c143 | 51,400 from 90000000 on; the results of 2,780 more were lost with their machine | 1 | 2 | 8 |
 
 The descriptions are read from the traces.
 
@@ -60,6 +61,13 @@ The descriptions are read from the traces.
 | 80033651 | A moving meter is silent |
 | 80047482 | A planned move does not finish |
 
+| Seeds of f375c143 | Violation |
+|---|---|
+| 90000901, 90014378, 90020190, 90020718, 90042520, 90044643, 90049051 | In `site-loss`, a meter is empty, behind or not found. Not traced |
+| 90015595, 90025190 | A silent meter too few |
+| 90029262 | `HIDDEN_READING`. A rollback hid a counter reset, and backfill from before it became the newest reading |
+| 90008477 | `MISSING_COMMAND` with a hold of 11 s. An owner changed in it; the cause is unknown |
+
 Seen only on 117a1b71: a region that went back by one reading during a move (75683242), a lost feed that was flagged after over 2 s (75653206), a return to a node
 that was still slow (75653306), a site without its copy of a substation (75743365), and two takeovers that did not finish (76002736, 76100496).
 
@@ -69,3 +77,9 @@ that was still slow (75653306), a site without its copy of a substation (7574336
 |---|---|---|---|---|
 | fccaabce | 4 × 3 | 91 | 20.6M | 4 `SLOW_REPLY` |
 | fccaabce | 3 × 5 | 80 | 13.9M | 986 `SLOW_WRITE`, 263 `FALSE_STALE`, 97 `SLOW_REPLY`, 14 `SLOW_FAILOVER`. The first are in a partition split of 7.6 s |
+| c1551ac2 | 4 × 3 | 114 | 20.8M | None |
+| c1551ac2 | 3 × 5 | 74 | 14.3M | 385 `SLOW_WRITE`, 41 `FALSE_STALE`, 9 `SLOW_REPLY`. The first are in a partition split of 5.6 s |
+
+On c1551ac2 the simulator caught 36 of its 37 planted bugs. It missed `placement_ignores_racks` in 3,000 seeds, which had taken 5,500 on 95571c12.
+`feed_proof_before_publication` was removed after 8,000 seeds missed it; a directed test catches it. On e21c964c, `verify cluster` reported all 21 of its own,
+one of them by another check than before.
