@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,8 @@ public final class ReplicationHost {
 
   /** The groups that have metadata on this node and no replica. */
   private final Int2ObjectHashMap<GroupMetadata> inactiveGroups = new Int2ObjectHashMap<>();
+
+  private final Long2LongHashMap minEpochsByGroup = new Long2LongHashMap(-1);
 
   /** Ordered by id, and replaced on each change so that callbacks may create groups. */
   private List<RaftGroup> groups = List.of();
@@ -169,6 +172,14 @@ public final class ReplicationHost {
     if (group != null) {
       removeGroup(group, group.getMetadata());
     }
+  }
+
+  /**
+   * Keeps peers from starting an empty replica in an epoch before {@code epoch}. The vote of a
+   * discarded replica would count as that of a lost disk, and could revive the former group.
+   */
+  public void setMinEpoch(int groupId, long epoch) {
+    minEpochsByGroup.put(groupId, epoch);
   }
 
   public @Nullable Replica findReplica(int groupId) {
@@ -306,7 +317,8 @@ public final class ReplicationHost {
         sendWithoutReplica(peer, header, new Message.Superseded(header.incarnation(), superseding));
       } else if (group != null) {
         group.onMessage(peer, header, message);
-      } else if (header.configuration().index() > 0) {
+      } else if (header.configuration().index() > 0
+          && GroupEpoch.getEpoch(header.term()) >= minEpochsByGroup.get(header.groupId())) {
         handleWithoutReplica(peer, header, message, metadata);
       }
     }

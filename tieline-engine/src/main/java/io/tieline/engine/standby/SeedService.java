@@ -205,6 +205,7 @@ final class SeedService {
     for (SiteMap site : map.getSites()) {
       for (PartitionInfo group :
           site.epoch().number() == 0 ? List.<PartitionInfo>of() : site.listGroups()) {
+        replication.setMinEpoch(group.id(), site.epoch().number());
         Replica replica = replication.findReplica(group.id());
         if (replica != null && replica.getEpoch() < site.epoch().number()) {
           timer.scheduleBy(loop.getNowNs() + CLEANUP_INTERVAL_NS);
