@@ -61,6 +61,9 @@ The descriptions are read from the traces.
 | 80033651 | A moving meter is silent |
 | 80047482 | A planned move does not finish |
 
+In 80014788, peers restarted a discarded replica empty in the former epoch. A node now refuses that, but keeps the lowest epoch only in memory. The fix followed
+f375c143 and has no directed test. With it, that seed passes on its own build, and so do 4,800 new seeds of `site-loss`.
+
 | Seeds of f375c143 | Violation |
 |---|---|
 | 90000901, 90014378, 90020190, 90020718, 90042520, 90044643, 90049051 | In `site-loss`, a meter is empty, behind or not found. Not traced |
