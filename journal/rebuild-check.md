@@ -82,6 +82,7 @@ that was still slow (75653306), a site without its copy of a substation (7574336
 | fccaabce | 3 × 5 | 80 | 13.9M | 986 `SLOW_WRITE`, 263 `FALSE_STALE`, 97 `SLOW_REPLY`, 14 `SLOW_FAILOVER`. The first are in a partition split of 7.6 s |
 | c1551ac2 | 4 × 3 | 114 | 20.8M | None |
 | c1551ac2 | 3 × 5 | 74 | 14.3M | 385 `SLOW_WRITE`, 41 `FALSE_STALE`, 9 `SLOW_REPLY`. The first are in a partition split of 5.6 s |
+| f375c143 | 4 × 3 | 94 | 20.6M | 3 `SLOW_FAILOVER`, of up to 3.2 s, and 1 `SLOW_REPLY`. Not traced |
 
 On c1551ac2 the simulator caught 36 of its 37 planted bugs. It missed `placement_ignores_racks` in 3,000 seeds, which had taken 5,500 on 95571c12.
 `feed_proof_before_publication` was removed after 8,000 seeds missed it; a directed test catches it. On e21c964c, `verify cluster` reported all 21 of its own,
