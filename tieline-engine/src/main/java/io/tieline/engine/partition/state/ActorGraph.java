@@ -309,7 +309,7 @@ public final class ActorGraph {
     appliedIndex = index;
     setClocks(input.readVarLong(), input.readVarLong());
     switch (type) {
-      case EVENTS, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
+      case EVENTS, EVENTS_V2, EVENTS_V1 -> eventApplier.applyBatch(type, input, version);
       case INPUTS -> InputCodec.applyRecords(this, input, version);
       case INPUTS_V1 -> Version1Inputs.applyBlocks(this, input, version);
       default -> statuses.applyFeedStatuses(input, version);

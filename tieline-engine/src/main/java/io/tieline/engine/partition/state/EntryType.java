@@ -28,8 +28,8 @@ public enum EntryType {
   CHANGE_STEP,
   /** Applies the sealed edit of a topology change. No earlier owner's entry may follow it. */
   CHANGE_ACTIVATION,
-  /** The time, a feed name, whether the events are backfill, and a batch of events. */
-  EVENTS,
+  /** The body of {@link #EVENTS}, applied as in format version 2, which compares no values. */
+  EVENTS_V2,
   /** The time, and changes of remote inputs. */
   INPUTS,
   /** A node holds a version of another history: records a loss, starts a history, or both. */
@@ -50,7 +50,9 @@ public enum EntryType {
   APPLICATION_ACTIVATION,
 
   /** The time, and the feeds that were lost, restored or retired. */
-  TICK;
+  TICK,
+  /** The time, a feed name, whether the events are backfill, and a batch of events. */
+  EVENTS;
 
   @SuppressWarnings("MutablePublicArray")
   public static final EntryType[] VALUES = values();
@@ -64,7 +66,11 @@ public enum EntryType {
    * Returns whether the entry is an owner's, and starts with the header of {@link #writeHeader}.
    */
   public boolean hasOwnerTime() {
-    return this == EVENTS || this == INPUTS || this == TICK || hasVersion1Header();
+    return this == EVENTS
+        || this == EVENTS_V2
+        || this == INPUTS
+        || this == TICK
+        || hasVersion1Header();
   }
 
   private boolean hasVersion1Header() {

@@ -118,8 +118,9 @@ public final class EventApplier {
     int feedId = feed == null ? FeedTable.NO_FEED : feed.getId();
     // The reference removes a new feed again if it does not become the feed of any source.
     graph.getFeeds().addReferences(feedId, 1);
+    int formatVersion = legacy ? 1 : type == EntryType.EVENTS_V2 ? 2 : 3;
     updater.startBatch(
-        typeIndex, SourceStatuses.createActiveStatus(feed), version, backfill, legacy);
+        typeIndex, SourceStatuses.createActiveStatus(feed), version, backfill, formatVersion);
     if (batch.isIncomplete()) {
       graph.getSources().sequences.keepExactSteps();
     }

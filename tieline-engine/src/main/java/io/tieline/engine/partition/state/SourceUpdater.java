@@ -45,8 +45,8 @@ final class SourceUpdater {
   private long version;
   private boolean backfill;
 
-  /** Whether the batch is an {@link EntryType#EVENTS_V1} entry, which keeps its old outcomes. */
-  private boolean legacy;
+  /** That of the batch's log entry. An entry of an earlier version keeps its old outcomes. */
+  private int formatVersion;
 
   SourceUpdater(ActorGraph graph) {
     this.graph = graph;
@@ -58,15 +58,15 @@ final class SourceUpdater {
   }
 
   /** {@code status} is what a source gets with a current event of the batch. */
-  void startBatch(int typeIndex, long status, long version, boolean backfill, boolean legacy) {
+  void startBatch(int typeIndex, long status, long version, boolean backfill, int formatVersion) {
     this.typeIndex = typeIndex;
     this.backfill = backfill;
-    this.legacy = legacy;
+    this.formatVersion = formatVersion;
     this.status = status;
     this.version = version;
     buffers = ApplyBuffers.getInstance();
     eventFieldCount = graph.types.getEventFieldCount(typeIndex);
-    if (legacy) {
+    if (formatVersion == 1) {
       sources.sequences.startVersion1Batch();
     } else {
       clocks.startBatch(graph.getTimeMs(), graph.getWallClockMs(), backfill);
@@ -105,7 +105,8 @@ final class SourceUpdater {
 
   private void applyEvents(long[] values, int start, int end, boolean hasOneViewType) {
     for (int index = start; index < end; index++) {
-      int commonEnd = backfill || legacy ? index : recordCommonEvents(values, index, end);
+      int commonEnd =
+          backfill || formatVersion == 1 ? index : recordCommonEvents(values, index, end);
       while (index < commonEnd) {
         index = applyCommonEvents(values, index, hasOneViewType ? commonEnd : index + 1);
       }
@@ -273,7 +274,7 @@ final class SourceUpdater {
 
   /** Returns the status that a rare newest event gives to the cursor's source. */
   private long recordNewestEvent(int handle, StagedEvent event, long previousTimestampMs) {
-    if (legacy) {
+    if (formatVersion == 1) {
       source.setActivity(graph.getTimeMs(), 0);
       return status;
     }
