@@ -52,9 +52,14 @@ final class ForcedRecovery {
     List<String> formerVoters = group.getVoters();
     // The clock orders two recoveries whose replicas did not know of each other.
     Discontinuity discontinuity = Discontinuity.create(context.loop.getRandom(), group);
+    // A replica of a former epoch becomes one of the current epoch.
+    long term =
+        Math.max(
+            group.getTerm(),
+            GroupEpoch.getFirstTerm(context.epochPolicy.getMinEpoch(group.getGroupId())));
     LogPosition position =
         new LogPosition(
-            Math.max(group.getTerm() + MIN_TERM_JUMP, discontinuity.getWallClockSeconds()),
+            Math.max(term + MIN_TERM_JUMP, discontinuity.getWallClockSeconds()),
             Math.max(log.getLastIndex() + MIN_INDEX_JUMP, discontinuity.getClockFloor()));
     context
         .loop

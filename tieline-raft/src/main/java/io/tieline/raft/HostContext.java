@@ -28,6 +28,7 @@ final class HostContext {
 
   final CheckpointWriter checkpoints;
   final ReplayScheduler replays;
+  EpochPolicy epochPolicy = EpochPolicy.NONE;
 
   private final Timer cycleTimer;
   private final ArrayDeque<RaftGroup> pendingGroups = new ArrayDeque<>();

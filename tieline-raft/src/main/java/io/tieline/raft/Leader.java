@@ -52,7 +52,8 @@ final class Leader {
     this.group = group;
     context = group.context;
     log = group.log;
-    if (!electedByJoinedMajority && log.getLastIndex() > 0) {
+    boolean seeded = log.getLastPosition().term() == GroupEpoch.getFirstTerm(group.getEpoch());
+    if ((seeded || !electedByJoinedMajority) && log.getLastIndex() > 0) {
       // It precedes the configuration, so no voter joins with a log that lacks it.
       ByteBuffer payload =
           Discontinuity.create(context.loop.getRandom(), group).write(new WireWriter()).toBuffer();

@@ -158,7 +158,10 @@ final class RaftGroup implements Replica {
   }
 
   void onTick() {
-    if (leader != null) {
+    if (getEpoch() < context.epochPolicy.getMinEpoch(groupId)) {
+      stepDown("the group continues in a later epoch");
+      election.onNewTerm();
+    } else if (leader != null) {
       leader.onTick();
     } else {
       follower.onTick();
@@ -217,7 +220,7 @@ final class RaftGroup implements Replica {
   /** Raises the commit index, and passes the join barrier if the committed log now allows it. */
   void commitUpTo(long index) {
     log.commitUpTo(index);
-    if (barrierState != JoinBarrier.State.JOINED
+    if (joinIndex == Long.MAX_VALUE
         && log.getConfigurationAt(log.getCommitIndex())
             .namesIncarnation(context.nodeName, incarnation)) {
       barrierState = JoinBarrier.State.JOINED;
@@ -275,6 +278,11 @@ final class RaftGroup implements Replica {
     if (barrierState == JoinBarrier.State.EMPTY) {
       barrierState = JoinBarrier.State.STARTED;
     }
+  }
+
+  /** Call this only if no earlier incarnation can have promised anything in this epoch. */
+  void skipJoinBarrier() {
+    barrierState = JoinBarrier.State.JOINED;
   }
 
   /** Returns whether this replica won its term's election, even if it cannot serve yet. */

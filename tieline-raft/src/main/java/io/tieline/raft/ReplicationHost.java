@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +40,6 @@ public final class ReplicationHost {
 
   /** The groups that have metadata on this node and no replica. */
   private final Int2ObjectHashMap<GroupMetadata> inactiveGroups = new Int2ObjectHashMap<>();
-
-  private final Long2LongHashMap minEpochsByGroup = new Long2LongHashMap(-1);
 
   /** Ordered by id, and replaced on each change so that callbacks may create groups. */
   private List<RaftGroup> groups = List.of();
@@ -129,6 +126,9 @@ public final class ReplicationHost {
    * {@link StateMachine#writeSnapshot}, and discards any earlier one. Each of {@code voters} must
    * call this with equal arguments. {@code index} must be positive. Does nothing if the node
    * already takes part in the epoch. {@code callback} runs once the checkpoint is not needed.
+   *
+   * @param firstIncarnation whether this process ran before the epoch began, so that no earlier one
+   *     can have voted in it; the replica then counts in a majority at once
    */
   public void seedGroup(
       int groupId,
@@ -136,6 +136,7 @@ public final class ReplicationHost {
       long epoch,
       long index,
       byte[] checkpoint,
+      boolean firstIncarnation,
       Runnable callback) {
     if (GroupEpoch.getEpoch(findMetadata(groupId, groupsById.get(groupId)).term()) >= epoch
         && !isUnseeded(groupId, epoch)) {
@@ -152,6 +153,9 @@ public final class ReplicationHost {
         checkpoint,
         () -> {
           group.finishForcedRecovery(List.of());
+          if (firstIncarnation) {
+            group.skipJoinBarrier();
+          }
           group.election.onSeeded();
           callback.run();
         });
@@ -174,12 +178,9 @@ public final class ReplicationHost {
     }
   }
 
-  /**
-   * Keeps peers from starting an empty replica in an epoch before {@code epoch}. The vote of a
-   * discarded replica would count as that of a lost disk, and could revive the former group.
-   */
-  public void setMinEpoch(int groupId, long epoch) {
-    minEpochsByGroup.put(groupId, epoch);
+  /** Call it before {@link #start}. */
+  public void setEpochPolicy(EpochPolicy policy) {
+    context.epochPolicy = policy;
   }
 
   public @Nullable Replica findReplica(int groupId) {
@@ -292,8 +293,12 @@ public final class ReplicationHost {
   private final class Dispatcher implements PeerChannel.Listener {
     @Override
     public void onMessage(PeerChannel peer, Header header, Message message) {
+      long epoch = GroupEpoch.getEpoch(header.term());
+      if (epoch < context.epochPolicy.getMinEpoch(header.groupId())) {
+        return;
+      }
       RaftGroup group = groupsById.get(header.groupId());
-      if (group != null && group.getEpoch() != GroupEpoch.getEpoch(header.term())) {
+      if (group != null && group.getEpoch() != epoch) {
         if (header.term() < group.getTerm()
             || !(message instanceof Message.Append || message instanceof Message.VoteRequest)) {
           return;
@@ -318,7 +323,7 @@ public final class ReplicationHost {
       } else if (group != null) {
         group.onMessage(peer, header, message);
       } else if (header.configuration().index() > 0
-          && GroupEpoch.getEpoch(header.term()) >= minEpochsByGroup.get(header.groupId())) {
+          && !context.epochPolicy.isSeedPending(header.groupId(), epoch)) {
         handleWithoutReplica(peer, header, message, metadata);
       }
     }
@@ -351,6 +356,10 @@ public final class ReplicationHost {
     /** Handles a request of an existing group that counts this node as a member. */
     private void handleWithoutReplica(
         PeerChannel peer, Header header, Message message, GroupMetadata metadata) {
+      if (message instanceof Message.VoteRequest
+          && !context.epochPolicy.isEpochConfirmed(header.groupId())) {
+        return;
+      }
       if (message instanceof Message.VoteRequest request && request.preVote()) {
         sendWithoutReplica(
             peer, header, new Message.VoteResponse(header.incarnation(), true, true));

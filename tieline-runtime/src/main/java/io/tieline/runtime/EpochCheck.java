@@ -1,5 +1,7 @@
 package io.tieline.runtime;
 
+import java.util.List;
+
 /** The part of a handshake that stops the nodes of a site which another site has taken over. */
 public interface EpochCheck {
   /** What a client, or a node without a map, states. It is never obsolete. */
@@ -17,6 +19,14 @@ public interface EpochCheck {
   default boolean isObsolete(String site, long epoch) {
     return false;
   }
+
+  /** Returns what a peer that finds this node obsolete passes to {@link #onObsoletePeer}. */
+  default List<ServedSite> listServedSites() {
+    return List.of();
+  }
+
+  /** A node of the same cluster was refused as obsolete. */
+  default void onObsoletePeer(List<ServedSite> servedSites) {}
 
   /** A node of the same cluster has refused this node's epoch. */
   default void onOwnEpochRefused() {}

@@ -1,9 +1,11 @@
 package io.tieline.transport;
 
+import io.tieline.runtime.ServedSite;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
 
 /**
  * The first frame in each direction. The acceptor answers with its own, and closes if {@code
@@ -19,6 +21,7 @@ record Handshake(
     String nodeName,
     String site,
     long siteEpoch,
+    List<ServedSite> servedSites,
     String token) {
   static final int MAX_BYTES = 4096;
   // The range of wire versions that this release reads. Release 0.1.0 has version 1.
@@ -38,6 +41,7 @@ record Handshake(
         .writeString(nodeName)
         .writeString(site)
         .writeVarLong(siteEpoch)
+        .writeList(servedSites, (writer, served) -> served.write(writer))
         .writeString(token);
   }
 
@@ -59,6 +63,7 @@ record Handshake(
         frame.readString(),
         frame.readString(),
         frame.readVarLong(),
+        frame.readList(ServedSite::read),
         frame.readString());
   }
 }

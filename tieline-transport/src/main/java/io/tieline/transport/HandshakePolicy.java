@@ -73,6 +73,7 @@ final class HandshakePolicy {
             options.nodeName(),
             options.site(),
             epochCheck.getOwnEpoch(),
+            epochCheck.listServedSites(),
             token)
         .encode();
   }
@@ -112,6 +113,9 @@ final class HandshakePolicy {
       return "the two ends belong to different clusters";
     }
     if (epochCheck.isObsolete(handshake.site(), handshake.siteEpoch())) {
+      if (!fromClient) {
+        epochCheck.onObsoletePeer(handshake.servedSites());
+      }
       return EPOCH_REFUSAL_CODE + "site " + handshake.site() + " has been taken over";
     }
     return "";

@@ -4,13 +4,15 @@ import static io.tieline.transport.Handshake.MAX_WIRE_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.runtime.ServedSite;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.wire.WireReader;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class HandshakeTest {
   private static final Handshake HANDSHAKE =
-      new Handshake("", Service.LINK, 7, "node", "site", 2, "");
+      new Handshake("", Service.LINK, 7, "node", "site", 2, List.of(new ServedSite(1, 2, 3)), "");
 
   @Test
   void acceptsALaterReleaseWhoseRangeOverlaps() {

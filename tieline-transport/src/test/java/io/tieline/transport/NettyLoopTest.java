@@ -178,7 +178,8 @@ class NettyLoopTest {
   }
 
   private static void writeHandshake(Socket socket) throws IOException {
-    byte[] handshake = new Handshake("", Service.CONTROL, 0, "", "", 0, "").encode().toByteArray();
+    byte[] handshake =
+        new Handshake("", Service.CONTROL, 0, "", "", 0, List.of(), "").encode().toByteArray();
     writeFrameStart(socket, handshake.length, 0);
     socket.getOutputStream().write(handshake);
   }

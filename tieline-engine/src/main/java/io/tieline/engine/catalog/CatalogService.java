@@ -2,6 +2,7 @@ package io.tieline.engine.catalog;
 
 import io.tieline.engine.catalog.balance.SplitPolicy;
 import io.tieline.engine.partition.PartitionHost;
+import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.admin.NodeStatus;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -13,6 +14,7 @@ import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
+import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,6 +34,7 @@ public final class CatalogService {
 
   public CatalogService(
       EventLoop loop,
+      Disk disk,
       NodeDirectory directory,
       ControlServer server,
       ControlClient control,
@@ -41,6 +44,13 @@ public final class CatalogService {
     this.loop = loop;
     this.directory = directory;
     statusReporter = new StatusReporter(loop, directory, replication, partitions);
+    directory.setServiceRecorder(
+        new ServiceRecorder(
+            disk,
+            directory,
+            new AdminClient(loop, control, AdminClient.DEFAULT_RETRY_TIMEOUT_NS),
+            replication,
+            partitions));
     String ownSite = directory.getSelf().site();
     catalogFactory =
         site ->

@@ -1,15 +1,24 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCopy;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.link.RelayLayout;
 import io.tieline.raft.storage.AtomicFile;
 import io.tieline.runtime.EpochCheck;
 import io.tieline.runtime.EventLoop;
+import io.tieline.runtime.ServedSite;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.disk.Disk;
 import io.tieline.runtime.disk.StorageException;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a node that was declared lost with its site, and keeps it from starting again. Its data
@@ -18,7 +27,9 @@ import java.util.function.Consumer;
 final class EpochFence implements EpochCheck {
   private static final String FILE_NAME = "site-taken-over";
   private static final int FILE_VERSION = 1;
+  private static final long REPORT_TIMEOUT_NS = 1_000_000_000;
 
+  private final EventLoop loop;
   private final String siteName;
   private final MapCopy copy;
   private final AtomicFile marker;
@@ -26,14 +37,17 @@ final class EpochFence implements EpochCheck {
       failure -> {
         throw failure;
       };
+  private @Nullable ServiceRecorder recorder;
   private boolean stopping;
+  private boolean refused;
 
   /** Throws {@link StorageException} if the node has been stopped before. */
   EpochFence(EventLoop loop, Disk disk, String siteName, MapCopy copy) {
+    this.loop = loop;
     this.siteName = siteName;
     this.copy = copy;
     marker = new AtomicFile(loop, disk, FILE_NAME, FILE_VERSION);
-    if (marker.read() != null) {
+    if (disk.getBlockingOperations().listFiles().contains(FILE_NAME)) {
       throw createFailure();
     }
   }
@@ -42,16 +56,51 @@ final class EpochFence implements EpochCheck {
     stopHandler = handler;
   }
 
+  void setServiceRecorder(ServiceRecorder recorder) {
+    this.recorder = recorder;
+  }
+
   boolean isStopping() {
     return stopping;
   }
 
   /** Returns whether the node may adopt {@code map}, and otherwise stops it. */
   boolean admitMap(ClusterMap map) {
-    if (isObsoleteIn(map, siteName, getOwnEpoch())) {
-      onOwnEpochRefused();
+    if (!stopping && isObsoleteIn(map, siteName, getOwnEpoch())) {
+      if (listServedSites().isEmpty()) {
+        onOwnEpochRefused();
+      } else {
+        reportAndStop(Objects.requireNonNull(map.findSite(siteName)));
+      }
     }
     return !stopping;
+  }
+
+  /** The handshake of a new connection carries the served sites, and its refusal stops the node. */
+  private void reportAndStop(SiteMap successor) {
+    stopping = true;
+    ControlClient control = new ControlClient(loop);
+    for (NodeInfo node : RelayLayout.selectNodes(successor, 0)) {
+      control.call(
+          node.endpoint(),
+          AdminMethods.GET_STATUS,
+          new WireWriter(0),
+          REPORT_TIMEOUT_NS,
+          ControlCallback.of(reply -> {}, message -> {}));
+    }
+    loop.createTimer(this::onOwnEpochRefused).scheduleBy(loop.getNowNs() + REPORT_TIMEOUT_NS);
+  }
+
+  @Override
+  public List<ServedSite> listServedSites() {
+    return recorder == null ? List.of() : recorder.listServedSites();
+  }
+
+  @Override
+  public void onObsoletePeer(List<ServedSite> servedSites) {
+    if (recorder != null) {
+      servedSites.forEach(recorder::reportFormerService);
+    }
   }
 
   @Override
@@ -74,7 +123,8 @@ final class EpochFence implements EpochCheck {
 
   @Override
   public void onOwnEpochRefused() {
-    if (!stopping) {
+    if (!refused) {
+      refused = true;
       stopping = true;
       marker.write(new WireWriter(0), () -> stopHandler.accept(createFailure()));
     }

@@ -1,9 +1,11 @@
 package io.tieline.engine.catalog;
 
+import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.MapCopy;
 import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Timer;
@@ -11,10 +13,14 @@ import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads site maps. In an exchange two nodes compare versions, and each sends the deltas that the
@@ -26,7 +32,8 @@ import java.util.Set;
  * node after a failure.
  *
  * <p>Between sites, only the catalog's replicas exchange, each with one node of every other site:
- * the leader after each change, and all of them once a second. Every node does so when it starts.
+ * the leader after each change, and all of them once a second. Every node does so when it starts,
+ * and an idle one once a second, because its host may be lost.
  */
 final class MapGossip {
   private static final long INTERVAL_NS = 1_000_000_000;
@@ -48,6 +55,10 @@ final class MapGossip {
   private final Timer crossSiteTimer;
   private final Timer firstContactTimer;
   private final Set<String> busyPeers = new HashSet<>();
+
+  /** By site name: when this process last compared its map with one of that site's nodes. */
+  private final Map<String, Long> contactTimesNs = new HashMap<>();
+
   private String lastRefusal = "";
   private boolean siteExchangeFailed;
   private boolean firstContactPending = true;
@@ -68,6 +79,40 @@ final class MapGossip {
   /** Returns whether this process has yet to compare its map with another site's, or to give up. */
   boolean isFirstContactPending() {
     return firstContactPending;
+  }
+
+  /**
+   * Returns a site that would know of a later epoch of {@code site}, and with which this process
+   * has not compared its map; otherwise null. The standby commits a takeover and is told of every
+   * pending move.
+   */
+  @Nullable String findUnreachedWitness(SiteMap site) {
+    return Stream.concat(
+            StandbyLayout.findStandbySite(Objects.requireNonNull(directory.getMap()), site)
+                .map(SiteMap::name)
+                .stream(),
+            Stream.ofNullable(site.epoch().pendingMove()).map(SiteEpoch.Move::destinationSite))
+        .filter(
+            name -> !name.equals(directory.getSelf().site()) && !contactTimesNs.containsKey(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether this node's exchanges with the standby of its own site go unanswered. */
+  boolean isStandbyUnreachable() {
+    SiteMap site = Objects.requireNonNull(directory.getOwnSite());
+    return StandbyLayout.findStandbySite(Objects.requireNonNull(directory.getMap()), site)
+        .filter(standby -> {
+          Long contactNs = contactTimesNs.get(standby.name());
+          return contactNs == null
+              || (exchangesAcrossSites(site)
+                  && loop.getNowNs() - contactNs > INTERVAL_NS + CALL_TIMEOUT_NS);
+        })
+        .isPresent();
+  }
+
+  private boolean exchangesAcrossSites(SiteMap ownSite) {
+    return ownSite.isHosted() || ownSite.catalog().replicas().contains(directory.getSelf().name());
   }
 
   /** Call this when the process gets its first map. */
@@ -112,8 +157,24 @@ final class MapGossip {
       siteExchangeFailed = false;
       exchangeWith(site.nodes().get(loop.getRandom().nextInt(site.nodes().size())), () -> {});
     }
-    if (site.catalog().replicas().contains(directory.getSelf().name())) {
+    if (exchangesAcrossSites(site)) {
       exchangeAcrossSites();
+    }
+    exchangeWithWitnesses();
+  }
+
+  private void exchangeWithWitnesses() {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    for (SiteMap site : map.getSites()) {
+      String witness =
+          site.getHostName().equals(directory.getSelf().site()) ? findUnreachedWitness(site) : null;
+      List<NodeInfo> nodes =
+          witness == null
+              ? List.of()
+              : map.listNodes().stream().filter(node -> node.site().equals(witness)).toList();
+      if (!nodes.isEmpty()) {
+        exchangeWith(nodes.get(loop.getRandom().nextInt(nodes.size())), () -> {});
+      }
     }
   }
 
@@ -163,8 +224,10 @@ final class MapGossip {
     if (updated != null) {
       directory.acceptMap(updated);
     }
-    firstContactPending &=
-        peerVersions.clusterId() == 0 || peer.site().equals(directory.getSelf().site());
+    if (peerVersions.clusterId() != 0 && !peer.site().equals(directory.getSelf().site())) {
+      firstContactPending = false;
+      contactTimesNs.put(peer.site(), loop.getNowNs());
+    }
     ClusterMap map = copy.getMap();
     if (map != null && map.getSites().stream().anyMatch(peerVersions::lacks)) {
       busyPeers.add(peer.name());

@@ -91,6 +91,21 @@ public final class NodeDirectory extends AbstractDirectory {
     return !fence.isStopping() && !gossip.isFirstContactPending();
   }
 
+  /**
+   * Returns the name of a site that may know a later epoch of {@code site}, or null once none can.
+   */
+  public @Nullable String findUnreachedWitness(SiteMap site) {
+    return gossip.findUnreachedWitness(site);
+  }
+
+  boolean isStandbyUnreachable() {
+    return gossip.isStandbyUnreachable();
+  }
+
+  void setServiceRecorder(ServiceRecorder recorder) {
+    fence.setServiceRecorder(recorder);
+  }
+
   public NodeInfo getSelf() {
     return self;
   }

@@ -10,6 +10,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.cluster.SiteSettings;
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.GroupEpoch;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
@@ -103,7 +104,13 @@ final class StatusReporter {
   private String findJoinProblem(int groupId) {
     GroupStatus status = replication.findStatus(groupId);
     if (status == null) {
-      return "this node has no replica yet, and waits for the group's leader";
+      String witness = directory.findUnreachedWitness(getHomeSite(groupId));
+      return "this node has no replica yet, and waits for the group's leader"
+          + (witness == null
+              ? ""
+              : ". It does not vote until it reaches site "
+                  + witness
+                  + ", which would know of a move or takeover; if there was none, 'tieline cluster force-recover' ends the wait");
     }
     if (!status.joined()) {
       return status.waitReason().isEmpty() ? "the replica has not joined yet" : status.waitReason();
@@ -115,11 +122,25 @@ final class StatusReporter {
         : "the replica has not loaded its actors yet";
   }
 
+  private SiteMap getHomeSite(int groupId) {
+    return Objects.requireNonNull(directory.getMap()).getHomeSite(groupId);
+  }
+
   private ReplicaStatus createReplicaStatus(GroupStatus status) {
     ActorIndex index = partitions.findActorIndex(status.groupId());
-    String problem = partitions.findApplicationProblem(status.groupId());
+    long epoch = GroupEpoch.getEpoch(status.term());
+    long siteEpoch = getHomeSite(status.groupId()).epoch().number();
+    String problem =
+        epoch < siteEpoch
+            ? "this replica is of epoch "
+                + epoch
+                + ", but the site is in epoch "
+                + siteEpoch
+                + ". If no node has a later one, stop the site and run 'tieline cluster take-over-site' for its standby's copy, or run 'tieline cluster force-recover' for these older data"
+            : partitions.findApplicationProblem(status.groupId());
     return new ReplicaStatus(
         status.groupId(),
+        epoch,
         status.leading() && problem.isEmpty(),
         status.joined(),
         status.voters(),

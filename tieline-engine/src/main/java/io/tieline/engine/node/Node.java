@@ -101,6 +101,7 @@ public final class Node {
     catalogService =
         new CatalogService(
             loop,
+            disk,
             directory,
             controlServer,
             controlClient,

@@ -10,6 +10,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.EpochPolicy;
 import io.tieline.raft.Replica;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.raft.storage.AtomicFile;
@@ -30,13 +31,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores {@link Seed}s, and starts their replicas when the map shows that their epoch is committed.
  * The nodes thus complete a takeover, move or restore by themselves, also after a restart. Replicas
  * of an earlier epoch are deleted once their successors have an owner.
  */
-final class SeedService {
+final class SeedService implements EpochPolicy {
   private static final String FILE_NAME = "seeds";
   private static final int FILE_VERSION = 1;
   private static final long STAGE_WAIT_NS = 1_000_000_000;
@@ -65,6 +67,10 @@ final class SeedService {
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Seed, CompletableFuture<Boolean>> stagingSeeds = new HashMap<>();
   private final Set<Seed> startingSeeds = new HashSet<>();
+
+  /** The seeds that this process has stored, which was before the commit of their epoch. */
+  private final Set<Seed> ownSeeds = new HashSet<>();
+
   private final Map<Integer, Trial> trialsByGroup = new HashMap<>();
 
   SeedService(
@@ -94,6 +100,33 @@ final class SeedService {
     trialTimer = loop.createTimer(this::removeExpiredTrials);
     directory.addMapListener(() -> timer.scheduleBy(loop.getNowNs()));
     server.register(Seed.STAGE_METHOD, Role.ADMIN, this::handleStage);
+    replication.setEpochPolicy(this);
+  }
+
+  @Override
+  public long getMinEpoch(int groupId) {
+    SiteMap site = findHomeSite(groupId);
+    return site == null ? 0 : site.epoch().number();
+  }
+
+  @Override
+  public boolean isSeedPending(int groupId, long epoch) {
+    return seeds.stream()
+        .anyMatch(seed ->
+            !seed.trial() && seed.epoch() == epoch && seed.checkpoint().groupId() == groupId);
+  }
+
+  @Override
+  public boolean isEpochConfirmed(int groupId) {
+    SiteMap site = findHomeSite(groupId);
+    return site != null && directory.findUnreachedWitness(site) == null;
+  }
+
+  private @Nullable SiteMap findHomeSite(int groupId) {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    return PartitionInfo.getSiteIndex(groupId) < map.getSites().size()
+        ? map.getHomeSite(groupId)
+        : null;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -137,6 +170,7 @@ final class SeedService {
         .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes))
         .thenCompose(ignored -> {
           seeds.add(seed);
+          ownSeeds.add(seed);
           List<Long> attemptIds =
               seeds.stream()
                   .filter(other -> other.getSiteIndex() == seed.getSiteIndex())
@@ -179,6 +213,7 @@ final class SeedService {
   }
 
   private CompletableFuture<Boolean> saveSeeds() {
+    ownSeeds.retainAll(Set.copyOf(seeds));
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     file.write(
         new WireWriter().writeList(seeds, (writer, seed) -> seed.write(writer)),
@@ -205,7 +240,7 @@ final class SeedService {
     for (SiteMap site : map.getSites()) {
       for (PartitionInfo group :
           site.epoch().number() == 0 ? List.<PartitionInfo>of() : site.listGroups()) {
-        replication.setMinEpoch(group.id(), site.epoch().number());
+
         Replica replica = replication.findReplica(group.id());
         if (replica != null && replica.getEpoch() < site.epoch().number()) {
           timer.scheduleBy(loop.getNowNs() + CLEANUP_INTERVAL_NS);
@@ -220,7 +255,9 @@ final class SeedService {
     admin
         .findOwner(map, group)
         .thenRun(() -> {
-          if (replication.findReplica(group.id()) == replica) {
+          // A forced recovery may have made this very replica the successor.
+          if (replication.findReplica(group.id()) == replica
+              && replica.getEpoch() < map.getHomeSite(group.id()).epoch().number()) {
             replication.discardReplica(group.id());
           }
         });
@@ -246,6 +283,7 @@ final class SeedService {
                             seed.epoch(),
                             checkpoint.index() + 1,
                             bytes,
+                            ownSeeds.contains(seed),
                             () -> finishSeeding(seed));
                         Trial trial = trialsByGroup.get(checkpoint.groupId());
                         if (trial != null) {

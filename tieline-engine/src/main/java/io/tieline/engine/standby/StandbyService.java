@@ -113,7 +113,7 @@ public final class StandbyService {
                 .filter(status ->
                     !site.isHosted()
                         || site.listGroups().stream()
-                            .anyMatch(group -> status.findReplica(group.id()) != null))
+                            .anyMatch(group -> status.findCurrentReplica(site, group.id()) != null))
                 .map(status -> status.node().name())
                 .toList());
   }

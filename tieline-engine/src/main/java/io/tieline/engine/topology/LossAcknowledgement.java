@@ -4,6 +4,7 @@ import io.tieline.engine.partition.state.HistoryEntries;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.PartitionInfo;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,6 +21,12 @@ public final class LossAcknowledgement {
         .thenCompose(status ->
             AdminClient.runForEach(
                 status.listPartitionsWithLoss(),
-                id -> partitions.submitCommand(id, command).thenApply(ignored -> id)));
+                id ->
+                    (PartitionInfo.isCatalog(id)
+                            ? admin.updateSite(
+                                map.getHomeSite(id),
+                                site -> site.withEpoch(site.epoch().withAcknowledgedLoss()))
+                            : partitions.submitCommand(id, command))
+                        .thenApply(ignored -> id)));
   }
 }

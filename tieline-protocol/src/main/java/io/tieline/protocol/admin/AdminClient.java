@@ -255,7 +255,10 @@ public final class AdminClient {
       NodeInfo node = Objects.requireNonNull(map.findNode(name));
       getStatus(node.endpoint())
           .whenComplete((status, failure) -> {
-            ReplicaStatus replica = failure == null ? status.findReplica(group.id()) : null;
+            ReplicaStatus replica =
+                failure == null
+                    ? status.findCurrentReplica(map.getHomeSite(group.id()), group.id())
+                    : null;
             if (replica != null && replica.owner()) {
               result.complete(node);
             }
@@ -325,7 +328,7 @@ public final class AdminClient {
                 .thenCompose(leader ->
                     call(
                         leader.endpoint(),
-                        AdminMethods.CHANGE_SETTINGS,
+                        site.qualifyMethod(AdminMethods.CHANGE_SETTINGS),
                         body,
                         reply -> {
                           String refusal = reply.readString();

@@ -3,7 +3,9 @@ package io.tieline.protocol.admin;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -188,7 +190,9 @@ public record ClusterStatus(
                 site.getHostName(),
                 null,
                 nodes,
-                site.listGroups().stream().map(group -> createGroup(group, statuses)).toList()));
+                site.listGroups().stream()
+                    .map(group -> createGroup(site, group, statuses))
+                    .toList()));
   }
 
   private static Node createNode(
@@ -214,14 +218,15 @@ public record ClusterStatus(
         partitions.size());
   }
 
-  private static Group createGroup(PartitionInfo group, Map<String, NodeStatus> statuses) {
+  private static Group createGroup(
+      SiteMap site, PartitionInfo group, Map<String, NodeStatus> statuses) {
     String owner = null;
     long sourceCount = 0;
     String applicationVersion = "";
     long lossWallClockMs = 0;
     List<String> voters = new ArrayList<>();
     for (NodeStatus status : statuses.values()) {
-      ReplicaStatus replica = status.findReplica(group.id());
+      ReplicaStatus replica = status.findCurrentReplica(site, group.id());
       if (replica != null && (owner == null || replica.owner())) {
         if (replica.owner()) {
           owner = status.node().name();
@@ -244,6 +249,16 @@ public record ClusterStatus(
               + lossWallClockMs / 1000
               + ": its disks were older than what readers had seen. Send the missing events again, then run 'tieline cluster acknowledge-loss'");
     }
+    SiteEpoch.Loss lateLoss =
+        PartitionInfo.isCatalog(group.id()) ? site.epoch().unacknowledgedLoss() : null;
+    if (lateLoss != null) {
+      problems.add(
+          "lost acknowledged writes: former nodes of the site served after its takeover, between "
+              + Instant.ofEpochMilli(lateLoss.startUnixMs())
+              + " and "
+              + Instant.ofEpochMilli(lateLoss.endUnixMs())
+              + ". Send the events of that time again, then run 'tieline cluster acknowledge-loss'");
+    }
     for (String name : group.replicas()) {
       NodeStatus status = statuses.get(name);
       ReplicaStatus replica = status == null ? null : status.findReplica(group.id());
@@ -262,7 +277,7 @@ public record ClusterStatus(
         group.replicas(),
         sortedVoters,
         sourceCount,
-        lossWallClockMs != 0,
+        lossWallClockMs != 0 || lateLoss != null,
         applicationVersion,
         problems);
   }

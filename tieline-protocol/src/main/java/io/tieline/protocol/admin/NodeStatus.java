@@ -3,6 +3,7 @@ package io.tieline.protocol.admin;
 import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.MapVersions;
 import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
@@ -84,6 +85,12 @@ public record NodeStatus(
               + expectedApplication
               + "'");
     }
+  }
+
+  /** Like {@link #findReplica}, but null for a replica from before the epoch of {@code site}. */
+  public @Nullable ReplicaStatus findCurrentReplica(SiteMap site, int groupId) {
+    ReplicaStatus replica = findReplica(groupId);
+    return replica == null || replica.epoch() < site.epoch().number() ? null : replica;
   }
 
   public @Nullable ReplicaStatus findReplica(int groupId) {

@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * One node's replica of a group.
  *
+ * @param epoch the number of its site's epoch in which the replica started
  * @param owner whether this replica leads and serves
  * @param joined whether it has passed the join barrier
  * @param voters the voters of the latest configuration in its log
@@ -18,6 +19,7 @@ import java.util.List;
  */
 public record ReplicaStatus(
     int groupId,
+    long epoch,
     boolean owner,
     boolean joined,
     List<String> voters,
@@ -29,6 +31,7 @@ public record ReplicaStatus(
   static ReplicaStatus read(WireReader input) {
     return new ReplicaStatus(
         input.readVarInt(),
+        input.readVarLong(),
         input.readBoolean(),
         input.readBoolean(),
         input.readList(WireReader::readString),
@@ -42,6 +45,7 @@ public record ReplicaStatus(
   void write(WireWriter output) {
     output
         .writeVarLong(groupId)
+        .writeVarLong(epoch)
         .writeBoolean(owner)
         .writeBoolean(joined)
         .writeList(voters, WireWriter::writeString)

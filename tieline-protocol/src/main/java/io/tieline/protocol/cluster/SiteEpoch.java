@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     stop
  * @param losses the latest ones, oldest first
  * @param pendingMove the planned move for which the partitions are suspended, or null
+ * @param unacknowledgedLoss when former nodes served after a takeover, until an operator has
+ *     acknowledged that; otherwise null
  */
 public record SiteEpoch(
     long number,
@@ -27,13 +29,27 @@ public record SiteEpoch(
     List<NodeInfo> idleNodes,
     long minNodeEpoch,
     List<Loss> losses,
-    @Nullable Move pendingMove) {
-  public static final SiteEpoch INITIAL = new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null);
+    @Nullable Move pendingMove,
+    @Nullable Loss unacknowledgedLoss) {
+  public static final SiteEpoch INITIAL =
+      new SiteEpoch(0, 0, "", List.of(), 0, List.of(), null, null);
 
   private static final int MAX_LOSS_COUNT = 8;
 
+  // The flags of the optional fields.
+  private static final int HAS_MOVE = 1;
+  private static final int HAS_UNACKNOWLEDGED_LOSS = 2;
+
   /** The site may lack the events that were acknowledged between these times. */
-  public record Loss(long startUnixMs, long endUnixMs) {}
+  public record Loss(long startUnixMs, long endUnixMs) {
+    private void write(WireWriter output) {
+      output.writeVarLong(startUnixMs).writeVarLong(endUnixMs);
+    }
+
+    private static Loss read(WireReader input) {
+      return new Loss(input.readVarLong(), input.readVarLong());
+    }
+  }
 
   /** The catalog cancels a move that is not committed within {@code timeoutMs}. */
   public record Move(long seedId, String destinationSite, long timeoutMs) {}
@@ -41,7 +57,14 @@ public record SiteEpoch(
   /** Returns the epoch that the pending move starts. Its number is odd. */
   public SiteEpoch createMoved(long newSeedId, String newHostSite, List<NodeInfo> newIdleNodes) {
     return new SiteEpoch(
-        (number + 1) | 1, newSeedId, newHostSite, newIdleNodes, minNodeEpoch, losses, null);
+        (number + 1) | 1,
+        newSeedId,
+        newHostSite,
+        newIdleNodes,
+        minNodeEpoch,
+        losses,
+        null,
+        unacknowledgedLoss);
   }
 
   /**
@@ -56,19 +79,67 @@ public record SiteEpoch(
         newHostSite,
         newHostSite.isEmpty() ? List.of() : idleNodes,
         hostSite.isEmpty() ? newNumber : minNodeEpoch,
-        Stream.concat(
-                losses.stream().skip(Math.max(0, losses.size() + 1 - MAX_LOSS_COUNT)),
-                Stream.of(loss))
-            .toList(),
-        null);
+        appendLoss(losses, loss),
+        null,
+        unacknowledgedLoss);
+  }
+
+  private static List<Loss> appendLoss(List<Loss> others, Loss loss) {
+    return Stream.concat(
+            others.stream().skip(Math.max(0, others.size() + 1 - MAX_LOSS_COUNT)), Stream.of(loss))
+        .toList();
+  }
+
+  /**
+   * Adds an unacknowledged loss if a former node served after the takeover that it missed.
+   *
+   * @param knownLossUnixMs the end of the last loss in that node's map, or 0
+   * @param servedUnixMs when it last served
+   */
+  public SiteEpoch withFormerService(long knownLossUnixMs, long servedUnixMs, long nowUnixMs) {
+    List<Loss> missed = losses.stream().filter(loss -> loss.endUnixMs() > knownLossUnixMs).toList();
+    if (missed.isEmpty()
+        || servedUnixMs <= missed.get(0).endUnixMs()
+        || missed.stream()
+            .anyMatch(loss ->
+                loss.startUnixMs() <= missed.get(0).endUnixMs()
+                    && servedUnixMs <= loss.endUnixMs())) {
+      return this;
+    }
+    long startUnixMs = missed.get(0).endUnixMs();
+    Loss loss =
+        new Loss(
+            unacknowledgedLoss == null
+                ? startUnixMs
+                : Math.min(startUnixMs, unacknowledgedLoss.startUnixMs()),
+            nowUnixMs);
+    // Each further node extends the same loss.
+    List<Loss> others =
+        losses.stream().filter(other -> other.startUnixMs() != loss.startUnixMs()).toList();
+    return new SiteEpoch(
+        number,
+        seedId,
+        hostSite,
+        idleNodes,
+        minNodeEpoch,
+        appendLoss(others, loss),
+        pendingMove,
+        loss);
+  }
+
+  public SiteEpoch withAcknowledgedLoss() {
+    return new SiteEpoch(
+        number, seedId, hostSite, idleNodes, minNodeEpoch, losses, pendingMove, null);
   }
 
   public SiteEpoch withPendingMove(@Nullable Move move) {
-    return new SiteEpoch(number, seedId, hostSite, idleNodes, minNodeEpoch, losses, move);
+    return new SiteEpoch(
+        number, seedId, hostSite, idleNodes, minNodeEpoch, losses, move, unacknowledgedLoss);
   }
 
   public SiteEpoch withIdleNodes(List<NodeInfo> nodes) {
-    return new SiteEpoch(number, seedId, hostSite, nodes, minNodeEpoch, losses, pendingMove);
+    return new SiteEpoch(
+        number, seedId, hostSite, nodes, minNodeEpoch, losses, pendingMove, unacknowledgedLoss);
   }
 
   /** Returns the seed id of the pending move, or 0. */
@@ -84,11 +155,13 @@ public record SiteEpoch(
         .writeList(
             idleNodes, (writer, node) -> MapCodec.writeNode(writer, node).writeString(node.rack()))
         .writeVarLong(minNodeEpoch)
-        .writeList(
-            losses,
-            (writer, loss) ->
-                writer.writeVarLong(loss.startUnixMs()).writeVarLong(loss.endUnixMs()))
-        .writeBoolean(pendingMove != null);
+        .writeList(losses, (writer, loss) -> loss.write(writer))
+        .writeByte(
+            (pendingMove == null ? 0 : HAS_MOVE)
+                | (unacknowledgedLoss == null ? 0 : HAS_UNACKNOWLEDGED_LOSS));
+    if (unacknowledgedLoss != null) {
+      unacknowledgedLoss.write(output);
+    }
     return pendingMove == null
         ? output
         : output
@@ -98,15 +171,20 @@ public record SiteEpoch(
   }
 
   static SiteEpoch read(WireReader input) {
+    long number = input.readVarLong();
+    long seedId = input.readLong();
+    String hostSite = input.readString();
+    List<NodeInfo> idleNodes =
+        input.readList(reader -> MapCodec.readNode(reader).withRack(reader.readString()));
+    long minNodeEpoch = input.readVarLong();
+    List<Loss> losses = input.readList(Loss::read);
+    int flags = input.readByte();
+    Loss unacknowledgedLoss = (flags & HAS_UNACKNOWLEDGED_LOSS) == 0 ? null : Loss.read(input);
+    Move move =
+        (flags & HAS_MOVE) == 0
+            ? null
+            : new Move(input.readLong(), input.readString(), input.readVarInt());
     return new SiteEpoch(
-        input.readVarLong(),
-        input.readLong(),
-        input.readString(),
-        input.readList(reader -> MapCodec.readNode(reader).withRack(reader.readString())),
-        input.readVarLong(),
-        input.readList(reader -> new Loss(reader.readVarLong(), reader.readVarLong())),
-        input.readBoolean()
-            ? new Move(input.readLong(), input.readString(), input.readVarInt())
-            : null);
+        number, seedId, hostSite, idleNodes, minNodeEpoch, losses, move, unacknowledgedLoss);
   }
 }

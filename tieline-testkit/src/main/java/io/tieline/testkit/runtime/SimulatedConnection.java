@@ -4,11 +4,13 @@ import io.tieline.runtime.Connection;
 import io.tieline.runtime.ConnectionAcceptor;
 import io.tieline.runtime.ConnectionListener;
 import io.tieline.runtime.Peer;
+import io.tieline.runtime.ServedSite;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +82,8 @@ final class SimulatedConnection implements Connection {
       return;
     }
     if (remote.epochCheck.isObsolete(local.getPeer().site(), local.epochCheck.getOwnEpoch())) {
+      List<ServedSite> servedSites = local.epochCheck.listServedSites();
+      remote.execute(() -> remote.epochCheck.onObsoletePeer(servedSites));
       local.world.schedule(
           local.world.getConditions(remote, local).delayNs(),
           () -> local.execute(local.epochCheck::onOwnEpochRefused));

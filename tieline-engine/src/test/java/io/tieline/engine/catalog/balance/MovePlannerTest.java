@@ -126,6 +126,7 @@ class MovePlannerTest {
               .map(group ->
                   new ReplicaStatus(
                       group.id(),
+                      0,
                       group.replicas().getFirst().equals(node.name()),
                       true,
                       NAMES,

@@ -1,0 +1,27 @@
+package io.tieline.raft;
+
+/** What a node knows about each group's {@link GroupEpoch} from outside the group's log. */
+public interface EpochPolicy {
+  /** Restricts nothing. */
+  EpochPolicy NONE = new EpochPolicy() {};
+
+  /** A replica of an earlier epoch keeps its data, but neither leads, campaigns nor votes. */
+  default long getMinEpoch(int groupId) {
+    return 0;
+  }
+
+  /**
+   * Returns whether {@link ReplicationHost#seedGroup} is due, which an empty replica would prevent.
+   */
+  default boolean isSeedPending(int groupId, long epoch) {
+    return false;
+  }
+
+  /**
+   * Returns whether a later epoch is ruled out. Until then, a node without a replica does not vote:
+   * it would count as a lost disk, and could revive a group that continues elsewhere.
+   */
+  default boolean isEpochConfirmed(int groupId) {
+    return true;
+  }
+}

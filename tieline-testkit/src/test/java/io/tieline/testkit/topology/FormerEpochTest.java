@@ -1,0 +1,169 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.engine.topology.LossAcknowledgement;
+import io.tieline.raft.GroupStatus;
+import io.tieline.raft.ReplicationHost;
+import io.tieline.runtime.control.ControlCallback;
+import io.tieline.testkit.runtime.SimulatedWorld;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The replicas and nodes that a move or a takeover has left behind. */
+final class FormerEpochTest {
+  private final SiteLossFixture fixture = new SiteLossFixture(1);
+  private final TopologyFixture topology = fixture.topology;
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final List<SimulatedNode> nodes = cluster.listNodes("a");
+
+  @Test
+  void formerReplicasAndAnEmptyNodeElectNoOwnerAfterAMove() {
+    Map<String, byte[]> image = nodes.get(1).getDisk().captureImage();
+    nodes.get(2).losePower();
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.get(0).getDisk().erase();
+    nodes.get(1).getDisk().restoreImage(image);
+    cluster.getNetwork().isolate("a");
+    nodes.forEach(SimulatedNode::start);
+    assertThat(fixture.world.runUntil(this::acceptsEvents, 6_000 * MS)).isFalse();
+
+    // The empty node now has the former epoch's map on its disk.
+    nodes.get(0).losePower();
+    nodes.get(0).start();
+    assertThat(fixture.world.runUntil(this::acceptsEvents, 6_000 * MS)).isFalse();
+    assertThat(nodes.get(0).getNode().getReadinessProblem()).contains("until it reaches site b");
+    cluster.getNetwork().heal();
+    topology.checkConvergence();
+  }
+
+  @Test
+  void disksFromBeforeAMoveKeepTheirReplicasForAForcedRecovery() {
+    long imageUnixMs = SimulatedWorld.convertToWallClockMs(fixture.world.getTimeNs());
+    List<Map<String, byte[]>> images =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    cluster.waitForResult(fixture.startMove("a", "a"));
+    topology.checksCounts = false;
+    topology.stopRepeatedReadings();
+    for (SimulatedNode node : nodes) {
+      node.losePower();
+      node.getDisk().restoreImage(images.get(nodes.indexOf(node)));
+    }
+    nodes.forEach(SimulatedNode::start);
+    assertThat(fixture.world.runUntil(this::acceptsEvents, 6_000 * MS)).isFalse();
+
+    assertThat(fixture.getStatus().sites().getFirst().groups())
+        .allSatisfy(group -> {
+          assertThat(group.owner()).isNull();
+          assertThat(group.problems())
+              .filteredOn(problem -> problem.contains("is of epoch 0"))
+              .hasSize(3);
+        });
+    ReplicationHost replication = nodes.getFirst().getNode().getReplicationHost();
+    for (GroupStatus status : replication.getStatuses()) {
+      replication.forceRecovery(
+          status,
+          ControlCallback.of(
+              reply -> {},
+              message -> {
+                throw new AssertionError(message);
+              }));
+    }
+    fixture.waitUntilFresh(15_000);
+    fixture.checkExactAfterReplay(imageUnixMs - 1_000);
+    assertThat(fixture.getStatus().healthy()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerNodesThatServedInIsolationAreReportedAtTheirFirstContact(boolean restarts) {
+    takeOverSite();
+    cluster.getNetwork().isolate("a");
+    nodes.forEach(SimulatedNode::start);
+    cluster.waitUntil("a former node accepts events", 5_000 * MS, this::acceptsEvents);
+    fixture.world.runFor(100 * MS);
+    if (restarts) {
+      nodes.forEach(SimulatedNode::losePower);
+      fixture.world.runFor(1_000 * MS);
+      nodes.forEach(SimulatedNode::start);
+    }
+    cluster.getNetwork().heal();
+    fixture.world.runFor(4_000 * MS);
+
+    assertThat(nodes).noneMatch(SimulatedNode::isRunning);
+    assertThat(fixture.getStatus().sites().getFirst().groups().getFirst().problems())
+        .singleElement()
+        .asString()
+        .contains("former nodes");
+    assertThat(fixture.getMap().getSites().getFirst().epoch().losses()).hasSize(2);
+    cluster.waitForResult(
+        LossAcknowledgement.acknowledgeLosses(cluster.createAdminClient("c"), fixture.getMap()));
+    assertThat(fixture.getStatus().healthy()).isTrue();
+  }
+
+  @Test
+  void formerNodesThatServedOnlyBeforeTheTakeoverReportNothing() {
+    cluster.getNetwork().isolate("a");
+    fixture.world.runFor(6_000 * MS);
+    takeOverSite();
+    cluster.getNetwork().heal();
+    nodes.forEach(SimulatedNode::start);
+    fixture.world.runFor(4_000 * MS);
+    assertThat(nodes).noneMatch(SimulatedNode::isRunning);
+    assertThat(fixture.getStatus().healthy()).isTrue();
+  }
+
+  @Test
+  void aCorruptMarkerKeepsAFormerNodeFromStarting() {
+    takeOverSite();
+    SimulatedNode node = nodes.getFirst();
+    node.start();
+    cluster.waitUntil("the former node stops", 5_000 * MS, () -> !node.isRunning());
+    Map<String, byte[]> image = new HashMap<>(node.getDisk().captureImage());
+    byte[] marker = Objects.requireNonNull(image.get("site-taken-over"));
+    marker[marker.length - 1] ^= 1;
+    node.getDisk().restoreImage(image);
+    node.start();
+    assertThat(node.isRunning()).isFalse();
+  }
+
+  @Test
+  void idleNodesLearnOfATakeoverThatTheyMissed() {
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    fixture.world.runFor(4_000 * MS);
+    cluster.getNetwork().isolate("a");
+    fixture.destroySite("b");
+    cluster.waitForResult(fixture.startTakeover("b"));
+    cluster.waitForResult(fixture.startTakeover("a"));
+    fixture.world.runFor(5_000 * MS);
+    cluster.getNetwork().heal();
+    fixture.world.runFor(5_000 * MS);
+    assertThat(cluster.getNewestMap("a").getSites())
+        .allMatch(site -> site.getHostName().equals("c"));
+    assertThat(nodes)
+        .extracting(node ->
+            Objects.requireNonNull(node.getNode().getDirectory().getOwnSite()).getHostName())
+        .containsOnly("c");
+  }
+
+  private void takeOverSite() {
+    fixture.destroySite("a");
+    cluster.waitForResult(fixture.startTakeover("a"));
+  }
+
+  private boolean acceptsEvents() {
+    return nodes.stream()
+        .anyMatch(node ->
+            node.isRunning() && node.getNode().getPartitionHost().findIngestTarget(1) != null);
+  }
+}
