@@ -12,10 +12,12 @@ public final class IngestService {
   public IngestService(EventLoop loop, IngestTargets targets) {
     BatchPacer pacer = new BatchPacer(loop.getNowNs());
     BackfillPacer backfillPacer = new BackfillPacer(loop);
+    HandleVerifier handles = new HandleVerifier();
     loop.listen(
         Service.INGEST,
         connection ->
-            new IngestSession(loop, targets, connection, eventCounts, pacer, backfillPacer));
+            new IngestSession(
+                loop, targets, connection, eventCounts, pacer, backfillPacer, handles));
   }
 
   /** Returns the number of events to which this node gave {@code result}. */

@@ -39,6 +39,7 @@ final class IngestSession implements ConnectionListener {
   private final Int2ObjectHashMap<EditVersions> announcedVersions = new Int2ObjectHashMap<>();
   private final BatchPacer pacer;
   private final BackfillPacer backfillPacer;
+  private final HandleVerifier handles;
   private int announcedIntervalMs;
   private int pendingCount;
   private @Nullable BatchReply lastBatch;
@@ -49,7 +50,9 @@ final class IngestSession implements ConnectionListener {
       Connection connection,
       long[] eventCounts,
       BatchPacer pacer,
-      BackfillPacer backfillPacer) {
+      BackfillPacer backfillPacer,
+      HandleVerifier handles) {
+    this.handles = handles;
     this.backfillPacer = backfillPacer;
     this.pacer = pacer;
     this.loop = loop;
@@ -97,6 +100,7 @@ final class IngestSession implements ConnectionListener {
     long number = frame.readVarLong();
     String feed = readFeed(frame);
     boolean backfill = frame.readBoolean();
+    long checksumSum = frame.readLong();
     ByteBuffer batch = frame.readBuffer(frame.readVarInt());
     int eventCount = EventBatchCodec.validate(batch);
     BatchReply reply = new BatchReply(partitionId, number, eventCount, target, feed);
@@ -112,6 +116,13 @@ final class IngestSession implements ConnectionListener {
       reply.onRefused(EventResult.OWNER_UNREACHABLE);
     } else if (pendingCount > MAX_PENDING_BATCHES) {
       reply.onRefused(EventResult.OVERLOADED);
+    } else if (handles.sumChecksums(target, batch, null) != checksumSum) {
+      handles.sumChecksums(
+          target,
+          batch,
+          reply
+              .startRefusal(IngestMessage.HANDLES_DIFFER, EventResult.DEPARTED)
+              .writeVarLong(eventCount));
     } else {
       timer.scheduleBy(loop.getNowNs() + KEEP_ALIVE_NS);
       if (backfill) {
@@ -247,12 +258,14 @@ final class IngestSession implements ConnectionListener {
 
     @Override
     public void onRefused(EventResult reason) {
+      startRefusal(IngestMessage.REFUSED, reason).writeByte(reason.ordinal());
+    }
+
+    WireWriter startRefusal(IngestMessage type, EventResult reason) {
       target = null;
       eventCounts[reason.ordinal()] += submittedCount;
       pendingCount--;
-      startReply(IngestMessage.REFUSED, partitionId)
-          .writeVarLong(number)
-          .writeByte(reason.ordinal());
+      return startReply(type, partitionId).writeVarLong(number);
     }
   }
 }

@@ -4,11 +4,15 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Encoded events of one stream for one partition, kept until they have a result.
  *
- * @param number increases in the order of creation, which is the order of sending and resending
+ * @param number identifies the batch in replies; a queue never uses one twice
+ * @param position the number of events that its queue had before, which is the order of sending and
+ *     resending
+ * @param checksumSum the sum of the events' {@link HandleChecksum} values
  * @param oldestNs when the stream accepted the oldest of the events
  * @param feedNs from when on the batch holds back the confirmations of its feed
  * @param checkedEpochs by site index, the cache of {@link OutdatedRoutes#mayHaveMovedTo(int,
@@ -18,6 +22,8 @@ import java.util.List;
 record Batch(
     Lane lane,
     long number,
+    long position,
+    long checksumSum,
     long oldestNs,
     long feedNs,
     byte[] bytes,
@@ -34,14 +40,11 @@ record Batch(
   /** This many events fit in a batch whatever their fields, and pass a slow link in time. */
   static final int SMALL_EVENT_COUNT = 1024;
 
-  /**
-   * The distance between the numbers of new batches, which leaves numbers for two levels of parts.
-   */
-  static final int NUMBER_STEP = 2 + 2 * EventBatchCodec.MAX_EVENT_COUNT;
-
   Batch(
       Lane lane,
       long number,
+      long position,
+      long checksumSum,
       long oldestNs,
       long feedNs,
       byte[] bytes,
@@ -50,6 +53,8 @@ record Batch(
     this(
         lane,
         number,
+        position,
+        checksumSum,
         oldestNs,
         feedNs,
         bytes,
@@ -63,18 +68,21 @@ record Batch(
    * partEventCount} is halved until they fit, because an event costs its owner more in a small
    * batch.
    */
-  List<Batch> split(EventColumns events, int partEventCount) {
+  List<Batch> split(
+      EventColumns events, int[] checksums, int partEventCount, LongSupplier numbers) {
     List<Batch> parts = new ArrayList<>();
     WireWriter encoded = new WireWriter();
     for (int start = 0; start < getCount(); start += partEventCount) {
       int end = Math.min(getCount(), start + partEventCount);
       if (!EventBatchCodec.encodeRange(events, start, end, encoded.reset())) {
-        return split(events, (partEventCount + 1) / 2);
+        return split(events, checksums, (partEventCount + 1) / 2, numbers);
       }
       parts.add(
           new Batch(
               lane,
-              number + 1 + 2L * start,
+              numbers.getAsLong(),
+              position + start,
+              sumChecksums(checksums, start, end),
               oldestNs,
               feedNs,
               encoded.toByteArray(),
@@ -82,6 +90,14 @@ record Batch(
               Arrays.copyOfRange(tags, start, end)));
     }
     return parts;
+  }
+
+  static long sumChecksums(int[] checksums, int start, int end) {
+    long sum = 0;
+    for (int index = start; index < end; index++) {
+      sum += checksums[index];
+    }
+    return sum;
   }
 
   int getCount() {
@@ -97,6 +113,6 @@ record Batch(
   public int compareTo(Batch other) {
     return isBackfill() != other.isBackfill()
         ? Boolean.compare(isBackfill(), other.isBackfill())
-        : Long.compare(number, other.number);
+        : Long.compare(position, other.position);
   }
 }

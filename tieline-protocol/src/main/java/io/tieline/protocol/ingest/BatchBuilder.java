@@ -47,6 +47,7 @@ final class BatchBuilder {
   private final WireWriter encoded;
   private final EventColumns columns = new EventColumns();
   private int[] sources = new int[16];
+  private int[] checksums = new int[16];
   private long[] tags = new long[16];
 
   private BatchBuilder(WireWriter encoded) {
@@ -54,13 +55,15 @@ final class BatchBuilder {
   }
 
   /** Adds the {@link EventBuffer} row at {@code rows[offset]}, and returns the event count. */
-  int addEvent(int source, int handle, long[] rows, int offset, long tag) {
+  int addEvent(int source, int handle, int checksum, long[] rows, int offset, long tag) {
     int index = columns.getCount();
     if (index == tags.length) {
       sources = Arrays.copyOf(sources, 2 * index);
+      checksums = Arrays.copyOf(checksums, 2 * index);
       tags = Arrays.copyOf(tags, 2 * index);
     }
     sources[index] = source;
+    checksums[index] = checksum;
     tags[index] = tag;
     columns.addEvent(
         handle,
@@ -81,18 +84,29 @@ final class BatchBuilder {
     return sources;
   }
 
-  /** Returns one batch, or several if one would be too long. */
-  List<Batch> buildBatches(Lane lane, long oldestNs, long feedNs) {
-    boolean fits = EventBatchCodec.encodeRange(columns, 0, columns.getCount(), encoded.reset());
+  /** Returns one batch, or several if one would be too long or exceed {@code maxEventCount}. */
+  List<Batch> buildBatches(
+      Lane lane, long position, long oldestNs, long feedNs, int maxEventCount) {
+    int count = columns.getCount();
+    boolean fits =
+        count <= maxEventCount && EventBatchCodec.encodeRange(columns, 0, count, encoded.reset());
     Batch batch =
         new Batch(
             lane,
             lane.queue.createBatchNumber(),
+            position,
+            Batch.sumChecksums(checksums, 0, count),
             oldestNs,
             feedNs,
             fits ? encoded.toByteArray() : new byte[0],
-            Arrays.copyOf(sources, columns.getCount()),
-            Arrays.copyOf(tags, columns.getCount()));
-    return fits ? List.of(batch) : batch.split(columns, (columns.getCount() + 1) / 2);
+            Arrays.copyOf(sources, count),
+            Arrays.copyOf(tags, count));
+    return fits
+        ? List.of(batch)
+        : batch.split(
+            columns,
+            checksums,
+            Math.min(maxEventCount, (count + 1) / 2),
+            lane.queue::createBatchNumber);
   }
 }

@@ -9,7 +9,10 @@ import io.tieline.runtime.wire.WireWriter;
  * docs/formats/ingest.md.
  */
 public enum IngestMessage {
-  /** To a node: batch number, feed, backfill flag, length, batch. */
+  /**
+   * To a node: batch number, feed, backfill flag, the sum of the events' {@link HandleChecksum}
+   * values, length, batch.
+   */
   BATCH,
   /** To a node: feed, which may be empty. The reply is {@link #OWNER} or {@link #NOT_OWNER}. */
   QUERY,
@@ -39,12 +42,22 @@ public enum IngestMessage {
    */
   EDIT_VERSIONS,
   /** To a client: for how many milliseconds to fill each batch for this node; at first 0. */
-  BATCH_INTERVAL;
+  BATCH_INTERVAL,
+  /**
+   * To a client: the number of a batch that was refused because of its sum, and the owner's {@link
+   * HandleChecksum} for each event.
+   */
+  HANDLES_DIFFER;
 
   private static final IngestMessage[] VALUES = values();
 
   public static IngestMessage readType(WireReader input) {
     return input.readEnum(VALUES);
+  }
+
+  /** Returns whether this is the one reply that a {@link #BATCH} gets. */
+  boolean isBatchReply() {
+    return this == APPLIED || this == REFUSED || this == HANDLES_DIFFER;
   }
 
   public WireWriter writeHeader(WireWriter output, int partitionId) {

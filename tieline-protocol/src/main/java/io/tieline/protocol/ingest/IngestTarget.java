@@ -27,6 +27,12 @@ public interface IngestTarget {
    */
   void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback);
 
+  /**
+   * Returns the {@link HandleChecksum} of any value of {@code handle}. Once it is not {@link
+   * HandleChecksum#NONE}, it holds for every batch that this owner logs.
+   */
+  int getHandleChecksum(long handle);
+
   /** Returns whether {@code feed} was the last to write some source of the partition. */
   boolean hasFeed(String feed);
 

@@ -38,7 +38,10 @@ final class Lane {
     addEvent(source, handle, rows, offset, tag, acceptedNs, acceptedNs);
   }
 
-  /** Adds the event at {@code rows[offset]}, which is in the layout of {@link EventBuffer}. */
+  /**
+   * Adds the event at {@code rows[offset]}, which is in the layout of {@link EventBuffer}. {@code
+   * handle} is that of the source's present route.
+   */
   void addEvent(
       int source,
       int handle,
@@ -50,7 +53,9 @@ final class Lane {
     if (builder == null) {
       builder = stream.router.builders.acquireBuilder(stream.typeIndex, stream.fieldCount);
     }
-    int count = builder.addEvent(source, handle, rows, offset, tag);
+    int count =
+        builder.addEvent(
+            source, handle, stream.sources.getRouteChecksum(source), rows, offset, tag);
     oldestNs = Math.min(oldestNs, acceptedNs);
     feedNs = Math.min(feedNs, eventFeedNs);
     queue.addBufferedEvents(1, stream.isBackfill());
@@ -74,7 +79,10 @@ final class Lane {
   void sealBatch() {
     if (builder != null) {
       boolean incomplete = refusedSources.finishBatch(builder);
-      builder.buildBatches(this, oldestNs, feedNs).forEach(batch -> addBatch(batch, incomplete));
+      builder
+          .buildBatches(
+              this, queue.reservePositions(builder.getCount()), oldestNs, feedNs, Integer.MAX_VALUE)
+          .forEach(batch -> addBatch(batch, incomplete));
       stream.router.builders.releaseBuilder(builder);
       builder = null;
       feedNs = Long.MAX_VALUE;
@@ -84,10 +92,53 @@ final class Lane {
 
   /** Queues small batches instead of {@code batch}, which is neither queued nor in flight. */
   void splitBatch(Batch batch) {
+    replaceBatch(batch, decodeBatch(batch), queue.window.getSmallBatchEvents());
+  }
+
+  /**
+   * Locates again the sources whose handle the owner has for another id or for none, and queues the
+   * other events of {@code batch}, which is neither queued nor in flight.
+   */
+  void relocateOutdatedHandles(Batch batch, int[] ownerChecksums) {
+    EventColumns decoded = decodeBatch(batch);
+    for (int index = 0; index < batch.getCount(); index++) {
+      int source = batch.sources()[index];
+      if (source != Batch.REDIRECTED
+          && ownerChecksums[index]
+              != stream.sources.computeChecksum(source, (int) decoded.getHandles()[index])) {
+        batch.sources()[index] = Batch.REDIRECTED;
+        stream.locator.relocateEvent(
+            source, queue, createRow(batch, decoded, index), batch.oldestNs(), true, false);
+      }
+    }
+    replaceBatch(batch, decoded, Integer.MAX_VALUE);
+  }
+
+  /** Queues the events of {@code batch} that are not redirected in new batches at its position. */
+  private void replaceBatch(Batch batch, EventColumns decoded, int maxEventCount) {
     batches.remove(batch.number());
-    batch
-        .split(decodeBatch(batch), queue.window.getSmallBatchEvents())
-        .forEach(part -> addBatch(part, EventBatchCodec.isIncomplete(batch.bytes())));
+    BatchBuilder remainder =
+        stream.router.builders.acquireBuilder(stream.typeIndex, stream.fieldCount);
+    for (int index = 0; index < batch.getCount(); index++) {
+      int source = batch.sources()[index];
+      if (source != Batch.REDIRECTED) {
+        int handle = (int) decoded.getHandles()[index];
+        remainder.addEvent(
+            source,
+            handle,
+            stream.sources.computeChecksum(source, handle),
+            createRow(batch, decoded, index),
+            0,
+            batch.tags()[index]);
+      }
+    }
+    queue.addBufferedEvents(remainder.getCount() - batch.getCount(), stream.isBackfill());
+    if (remainder.getCount() > 0) {
+      remainder
+          .buildBatches(this, batch.position(), batch.oldestNs(), batch.feedNs(), maxEventCount)
+          .forEach(part -> addBatch(part, EventBatchCodec.isIncomplete(batch.bytes())));
+    }
+    stream.router.builders.releaseBuilder(remainder);
   }
 
   private void addBatch(Batch batch, boolean incomplete) {

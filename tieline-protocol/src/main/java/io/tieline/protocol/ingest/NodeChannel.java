@@ -125,7 +125,7 @@ final class NodeChannel implements ConnectionListener {
   public void onFrame(Connection source, WireReader input) {
     while (input.hasRemaining() && source == connection) {
       IngestMessage type = IngestMessage.readType(input);
-      unansweredCount -= type == IngestMessage.APPLIED || type == IngestMessage.REFUSED ? 1 : 0;
+      unansweredCount -= type.isBatchReply() ? 1 : 0;
       PartitionQueue queue = router.getRepliedQueue(input.readVarInt());
       if (type == IngestMessage.STOPPED) {
         queue.route.onStopped(input.readString());

@@ -3,6 +3,7 @@ package io.tieline.protocol.ingest;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -67,6 +68,7 @@ final class PartitionQueue {
   private int bufferedCount;
   private int bufferedBackfillCount;
   private long nextBatchNumber;
+  private long nextPosition;
   private long currentResumeNs;
   private long backfillResumeNs;
   private long activeUntilNs;
@@ -117,7 +119,13 @@ final class PartitionQueue {
   }
 
   long createBatchNumber() {
-    return nextBatchNumber++ * Batch.NUMBER_STEP;
+    return nextBatchNumber++;
+  }
+
+  /** Returns the {@link Batch#position} for {@code eventCount} new events. */
+  long reservePositions(int eventCount) {
+    nextPosition += eventCount;
+    return nextPosition - eventCount;
   }
 
   void addOpenLane(Lane lane) {
@@ -280,6 +288,7 @@ final class PartitionQueue {
           .writeVarLong(batch.number())
           .writeString(batch.lane().stream.feed)
           .writeBoolean(batch.isBackfill())
+          .writeLong(batch.checksumSum())
           .writeBytes(batch.bytes());
       RequestFeed feed = batch.lane().stream.requestFeed;
       long token = feed == null ? FeedToken.NO_TOKEN : feed.findTokenAfterBatch(batch.lane());
@@ -304,6 +313,7 @@ final class PartitionQueue {
     switch (type) {
       case APPLIED -> onApplied(source, input);
       case REFUSED -> onRefused(source, input.readVarLong(), input.readEnum(RESULTS));
+      case HANDLES_DIFFER -> onHandlesDiffer(source, input);
       case OWNER -> onOwner(source, input.readString(), input.readBoolean(), input.readLong());
       case NOT_OWNER -> {
         if (route.onNotOwner(source, input.readString())) {
@@ -379,6 +389,25 @@ final class PartitionQueue {
     } else {
       currentResumeNs = router.loop.getNowNs() + REFUSAL_PAUSE_NS;
     }
+  }
+
+  private void onHandlesDiffer(NodeChannel source, WireReader input) {
+    long number = input.readVarLong();
+    int[] checksums = new int[input.readIndex(EventBatchCodec.MAX_EVENT_COUNT + 1)];
+    Arrays.setAll(checksums, index -> input.readInt());
+    Batch batch = route.usesChannel(source) ? sentBatches.get(number) : null;
+    if (batch == null) {
+      return;
+    }
+    if (checksums.length != batch.getCount()) {
+      throw new MalformedDataException(
+          "batch %d has %d checksums for %d events"
+              .formatted(number, checksums.length, batch.getCount()));
+    }
+    sentBatches.remove(number);
+    batch.lane().relocateOutdatedHandles(batch, checksums);
+    route.recordProgress(bufferedCount > 0);
+    router.scheduleFlush(this);
   }
 
   private void onOwner(NodeChannel source, String feed, boolean hasFeed, long token) {

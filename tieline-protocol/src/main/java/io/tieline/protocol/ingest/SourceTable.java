@@ -7,7 +7,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the source ids of one type and caches their routes, in flat arrays: about 30 bytes per
+ * Numbers the source ids of one type and caches their routes, in flat arrays: about 34 bytes per
  * source plus its id. Entries are never removed.
  */
 final class SourceTable {
@@ -23,7 +23,7 @@ final class SourceTable {
   static final int STAGE_COUNT = 64;
 
   /** The memory of an entry without its id. */
-  private static final int ENTRY_BYTES = 30;
+  private static final int ENTRY_BYTES = 34;
 
   private final long hashSeed;
   private final int[] staged = new int[STAGE_COUNT];
@@ -40,6 +40,7 @@ final class SourceTable {
   private int[] idOffsets = new int[33];
   private byte[] idBytes = new byte[256];
   private long[] routes = new long[32];
+  private int[] routeChecksums = new int[32];
   private int count;
   private final BitSet registeredSources = new BitSet();
   private int registeredCount;
@@ -95,6 +96,17 @@ final class SourceTable {
 
   void setRoute(int source, long route) {
     routes[source] = route;
+    routeChecksums[source] = computeChecksum(source, (int) route);
+  }
+
+  /** Returns the {@link HandleChecksum} of the source's present route. */
+  int getRouteChecksum(int source) {
+    return routeChecksums[source];
+  }
+
+  int computeChecksum(int source, int handle) {
+    int offset = idOffsets[source];
+    return HandleChecksum.computeChecksum(handle, idBytes, offset, idOffsets[source + 1] - offset);
   }
 
   String getId(int source) {
@@ -136,7 +148,7 @@ final class SourceTable {
         stagedHashes[idCount++] = computeHash(ids, (int) (~reference >>> 32), (int) ~reference);
       } else if (isRegistered((int) reference)) {
         sources[index] = (int) reference;
-        checksum += routes[(int) reference];
+        checksum += routes[(int) reference] + routeChecksums[(int) reference];
       } else {
         sources[index] = UNREGISTERED;
       }
@@ -149,7 +161,7 @@ final class SourceTable {
       staged[index] = Math.max(0, (int) slot - 1);
     }
     for (int index = 0; index < idCount; index++) {
-      checksum += routes[staged[index]];
+      checksum += routes[staged[index]] + routeChecksums[staged[index]];
       staged[index] = idOffsets[staged[index]];
     }
     for (int index = 0; index < idCount; index++) {
@@ -204,6 +216,7 @@ final class SourceTable {
   private void ensureCapacity(int idLength) {
     if (count == routes.length) {
       routes = Arrays.copyOf(routes, count + count / 2);
+      routeChecksums = Arrays.copyOf(routeChecksums, routes.length);
       idOffsets = Arrays.copyOf(idOffsets, routes.length + 1);
     }
     int byteCount = Math.addExact(idOffsets[count], idLength);

@@ -2,9 +2,11 @@ package io.tieline.protocol.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class BatchTest {
@@ -18,19 +20,31 @@ class BatchTest {
       events.addEvent(index, 0, 1, 0, random.longs(5).toArray(), 0);
     }
 
+    int[] checksums = random.ints(count).toArray();
+    AtomicLong lastNumber = new AtomicLong();
     List<Batch> parts =
-        new Batch(null, 0, 0, 0, new byte[0], new int[count], new long[count])
-            .split(events, count / 2);
+        new Batch(null, 0, 0, 0, 0, 0, new byte[0], new int[count], new long[count])
+            .split(events, checksums, count / 2, lastNumber::incrementAndGet);
 
     assertThat(parts).hasSize(4).allMatch(part -> part.bytes().length <= EventBatchCodec.MAX_BYTES);
-    List<Long> numbers =
-        parts.stream()
-            .flatMap(part ->
-                Stream.concat(
-                    Stream.of(part), part.split(events, Batch.SMALL_EVENT_COUNT).stream()))
-            .map(Batch::number)
-            .toList();
-    assertThat(numbers).isSorted().doesNotHaveDuplicates();
-    assertThat(numbers).allMatch(number -> number < Batch.NUMBER_STEP);
+    assertThat(parts.stream().mapToLong(Batch::checksumSum).sum())
+        .isEqualTo(Arrays.stream(checksums).asLongStream().sum());
+    List<Batch> allBatches = new ArrayList<>(parts);
+    for (int partEventCount : List.of(Batch.SMALL_EVENT_COUNT + 1, Batch.SMALL_EVENT_COUNT, 1023)) {
+      parts =
+          parts.stream()
+              .flatMap(part ->
+                  part
+                      .split(events, checksums, partEventCount, lastNumber::incrementAndGet)
+                      .stream())
+              .toList();
+      assertThat(parts)
+          .extracting(Batch::position)
+          .isSorted()
+          .doesNotHaveDuplicates()
+          .allMatch(position -> position < count);
+      allBatches.addAll(parts);
+    }
+    assertThat(allBatches).extracting(Batch::number).doesNotHaveDuplicates();
   }
 }

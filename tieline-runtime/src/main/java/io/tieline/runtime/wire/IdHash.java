@@ -4,7 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Hashes encoded ids for tables in memory, eight bytes at a time. No format depends on it. */
+/** Hashes encoded ids, eight bytes at a time. The ingest protocol depends on it; no file does. */
 public final class IdHash {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final VarHandle WORDS =

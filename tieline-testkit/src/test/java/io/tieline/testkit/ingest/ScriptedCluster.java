@@ -41,6 +41,7 @@ final class ScriptedCluster {
   final List<ScriptedPartition> partitions = new ArrayList<>();
   final Map<String, SimulatedLoop> nodes = new HashMap<>();
   final Map<String, Integer> movedSiteIndexes = new HashMap<>();
+  private final Map<String, Integer> addedPartitionIds = new HashMap<>();
   PathConditions crossSiteConditions = PathConditions.withDelay(40 * MS);
   private ClusterMap map;
   private int clientCount;
@@ -83,6 +84,19 @@ final class ScriptedCluster {
     map = map.withSite(change.apply(Objects.requireNonNull(map.findSite(name))));
   }
 
+  /** Lists another partition of site b for one source. The site's scripted partition serves it. */
+  void addRemotePartition(String sourceId) {
+    int id = PartitionInfo.createId(1, 2 + addedPartitionIds.size());
+    addedPartitionIds.put(sourceId, id);
+    updateSite(
+        "b",
+        site -> {
+          List<PartitionInfo> listed = new ArrayList<>(site.partitions());
+          listed.add(new PartitionInfo(id, site.catalog().replicas()));
+          return site.withPartitions(listed, List.of());
+        });
+  }
+
   SimulatedLoop getNode(String name) {
     return Objects.requireNonNull(nodes.get(name));
   }
@@ -96,7 +110,9 @@ final class ScriptedCluster {
         new IngestTargets() {
           @Override
           public @Nullable IngestTarget findIngestTarget(int partitionId) {
-            return partition.owner.equals(name) ? partition.createTarget(node) : null;
+            return partition.owner.equals(name)
+                ? partition.createTarget(node, handle -> getSourceId(name.charAt(0), handle))
+                : null;
           }
 
           @Override
@@ -104,6 +120,14 @@ final class ScriptedCluster {
             return partition.owner;
           }
         });
+  }
+
+  /** A moved source takes the handle of the site's own source with its number. */
+  private String getSourceId(char site, long handle) {
+    String movedId = (site == 'a' ? "b" : "a") + handle;
+    return movedSiteIndexes.getOrDefault(movedId, -1) == site - 'a'
+        ? movedId
+        : site + Long.toString(handle);
   }
 
   SimulatedLoop startClient(Role role) {
@@ -141,7 +165,8 @@ final class ScriptedCluster {
                 : siteIndex > 1
                     ? UNKNOWN
                     : Directory.createLocation(
-                        partitions.get(siteIndex).id, Integer.parseInt(id.substring(1)));
+                        addedPartitionIds.getOrDefault(id, partitions.get(siteIndex).id),
+                        Integer.parseInt(id.substring(1)));
         int idIndex = index;
         if (siteIndex != 0) {
           world.schedule(MS, () -> client.execute(() -> listener.onAbsent(idIndex, 0)));

@@ -4,14 +4,17 @@ import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventColumns;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.FeedToken;
+import io.tieline.protocol.ingest.HandleChecksum;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 
 /** A partition that commits into a set after a delay. Its feed tokens are the true time. */
 final class ScriptedPartition {
@@ -20,6 +23,7 @@ final class ScriptedPartition {
   final int id;
   final Set<SavedEvent> savedEvents = new LinkedHashSet<>();
   final Set<Long> movedHandles = new HashSet<>();
+  final Set<Long> frozenHandles = new HashSet<>();
   final Set<String> feeds = new HashSet<>();
   String owner;
   long commitDelayNs = ScriptedCluster.MS;
@@ -39,7 +43,7 @@ final class ScriptedPartition {
     return (world.getTimeNs() - feedProofNs) / ScriptedCluster.MS;
   }
 
-  IngestTarget createTarget(SimulatedLoop node) {
+  IngestTarget createTarget(SimulatedLoop node, LongFunction<String> idsByHandle) {
     return new IngestTarget() {
       @Override
       public void submit(String feed, boolean backfill, ByteBuffer batch, Callback callback) {
@@ -53,6 +57,12 @@ final class ScriptedPartition {
         reader.decodeEvents(0, reader.getCount(), events);
         world.schedule(
             commitDelayNs, () -> node.execute(() -> commitBatch(node, feed, events, callback)));
+      }
+
+      @Override
+      public int getHandleChecksum(long handle) {
+        byte[] sourceId = idsByHandle.apply(handle).getBytes(StandardCharsets.UTF_8);
+        return HandleChecksum.computeChecksum((int) handle, sourceId, 0, sourceId.length);
       }
 
       @Override
@@ -91,7 +101,9 @@ final class ScriptedPartition {
       EventResult result =
           movedHandles.contains(event.handle())
               ? EventResult.DEPARTED
-              : savedEvents.add(event) ? EventResult.SAVED : EventResult.DUPLICATE;
+              : frozenHandles.contains(event.handle())
+                  ? EventResult.MOVED
+                  : savedEvents.add(event) ? EventResult.SAVED : EventResult.DUPLICATE;
       results[index] = (byte) result.ordinal();
     }
     callback.onApplied(results, results.length);

@@ -233,6 +233,11 @@ public final class PartitionOwner implements IngestTarget {
   }
 
   @Override
+  public int getHandleChecksum(long handle) {
+    return graph.getSources().getHandleChecksum(handle);
+  }
+
+  @Override
   public EditVersions getEditVersions() {
     return change.getAnnouncedVersions();
   }

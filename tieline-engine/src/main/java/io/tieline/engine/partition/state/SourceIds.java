@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.protocol.ingest.HandleChecksum;
 import io.tieline.runtime.wire.IdHash;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
@@ -39,6 +40,7 @@ final class SourceIds {
   private byte[] keys = new byte[0];
   private int keysLength;
   private int[] keyOffsets = new int[0];
+  private int[] checksums = new int[0];
   private int count;
 
   /** The first {@link #encodedCount} keys as a snapshot holds them. Keys are only appended. */
@@ -71,8 +73,10 @@ final class SourceIds {
     }
     if (count == keyOffsets.length) {
       keyOffsets = Arrays.copyOf(keyOffsets, 2 * count + 1);
+      checksums = Arrays.copyOf(checksums, keyOffsets.length);
     }
     keyOffsets[count] = keysLength;
+    checksums[count] = HandleChecksum.computeChecksum(count, bytes, offset, length);
     keys[keysLength] = (byte) length;
     keys[keysLength + 1] = (byte) typeIndex;
     System.arraycopy(bytes, offset, keys, keysLength + HEADER_BYTES, length);
@@ -89,6 +93,10 @@ final class SourceIds {
   int findHandle(ActorKey key) {
     int bucket = findBucket(key.hash, key.typeIndex, key.bytes, key.offset, key.length);
     return tags[bucket] == 0 ? -1 : buckets[bucket] - 1;
+  }
+
+  int getChecksum(long handle) {
+    return handle >= 0 && handle < count ? checksums[(int) handle] : HandleChecksum.NONE;
   }
 
   String getId(int handle) {
@@ -233,6 +241,7 @@ final class SourceIds {
   void trimToSize() {
     keys = Arrays.copyOf(keys, keysLength);
     keyOffsets = Arrays.copyOf(keyOffsets, count);
+    checksums = Arrays.copyOf(checksums, count);
   }
 
   void writeSnapshot(WireWriter output) {
@@ -254,6 +263,7 @@ final class SourceIds {
       keys = replaced.keys;
       keysLength = replaced.keysLength;
       keyOffsets = replaced.keyOffsets;
+      checksums = replaced.checksums;
       count = replaced.count;
       buckets = replaced.buckets;
       tags = replaced.tags;

@@ -123,6 +123,11 @@ public final class SourceTable {
     return ids.getId(handle);
   }
 
+  /** See {@link io.tieline.protocol.ingest.HandleChecksum}. */
+  public int getHandleChecksum(long handle) {
+    return ids.getChecksum(handle);
+  }
+
   public int getTypeIndex(int handle) {
     return extractTypeIndex(getMetadata(handle));
   }
