@@ -77,7 +77,7 @@ final class IngestSession implements ConnectionListener {
         case BATCH -> submitBatch(partitionId, target, frame);
         case QUERY -> answerQuery(partitionId, target, readFeed(frame));
         case CONFIRM_FEED -> confirmFeed(target, readFeed(frame), frame.readLong());
-        case CLOSE_FEED -> closeFeed(target, readFeed(frame));
+        case CLOSE_FEED -> closeFeed(partitionId, target, readFeed(frame));
         case CONFIRM_AFTER_BATCH -> attachToken(partitionId, frame.readVarLong(), frame.readLong());
         default -> throw new MalformedDataException("a client sent the ingest message " + type);
       }
@@ -159,13 +159,11 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
-  private static void closeFeed(@Nullable IngestTarget target, String feed) {
+  private void closeFeed(int partitionId,@Nullable IngestTarget target, String feed) {
     if (!feed.startsWith(FeedToken.UNNAMED_FEED)) {
       throw new MalformedDataException("retiring a named feed requires the role admin");
     }
-    if (target != null) {
-      target.closeFeed(feed);
-    }
+    if (target != null && target.hasFeed(feed)) { target.closeFeed(feed); } else if (target != null) { startReply(IngestMessage.FEED_CLOSED, partitionId).writeString(feed); }
   }
 
   private void attachToken(int partitionId, long number, long token) {

@@ -47,10 +47,13 @@ final class FeedCloser implements PartitionQueue.TokenListener {
     timer.scheduleBy(nowNs + Math.min(MAX_INTERVAL_NS, MIN_INTERVAL_NS + (nowNs - startNs) / 4));
   }
 
-  @Override
-  public void onToken(PartitionQueue queue, boolean hasFeed, long token) {
-    if (!hasFeed) {
+  void onFeedClosed(PartitionQueue queue, String feed) {
+    if (feed.equals(name)) {
       queues.remove(queue);
     }
   }
+
+  /** The queries only find the owner: an answer can be to one from before the stream's last batch. */
+  @Override
+  public void onToken(PartitionQueue queue, boolean hasFeed, long token) {}
 }

@@ -32,7 +32,7 @@ public enum IngestMessage {
    * {@link #APPLIED}.
    */
   CONFIRM_AFTER_BATCH,
-  /** To a node: an unnamed feed whose writer has closed. There is no reply. */
+  /** To a node: an unnamed feed whose writer has closed. See {@link #FEED_CLOSED}. */
   CLOSE_FEED,
   /** To a client: why the partition's leader is stopped. It follows a {@link #NOT_OWNER}. */
   STOPPED,
@@ -47,9 +47,11 @@ public enum IngestMessage {
    * To a client: the number of a batch that was refused because of its sum, and the owner's {@link
    * HandleChecksum} for each event.
    */
-  HANDLES_DIFFER;
+  HANDLES_DIFFER,
+/** To a client: the feed of a {@link #CLOSE_FEED}, which the partition does not have. */
+FEED_CLOSED;
 
-  private static final IngestMessage[] VALUES = values();
+private static final IngestMessage[] VALUES = values();
 
   public static IngestMessage readType(WireReader input) {
     return input.readEnum(VALUES);

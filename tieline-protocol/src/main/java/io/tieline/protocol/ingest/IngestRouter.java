@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import java.util.Comparator;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -40,7 +41,13 @@ public final class IngestRouter {
   /** The memory of a buffered event whose source is being located. */
   private static final int LOCATING_EVENT_BYTES = 200;
 
-  final EventLoop loop;
+  /** Events that no owner takes at present are refused unless 1/4 of the buffer is free. */
+private static final int ADMISSION_RESERVE_DIVISOR = 4;
+
+/** Those of stalled partitions are evicted until 1/8 of the buffer is free. */
+private static final int EVICTION_RESERVE_DIVISOR = 8;
+
+final EventLoop loop;
   final Directory directory;
   final BatchBuilder.Pool builders;
   final List<FeedCloser> feedClosers = new ArrayList<>();
@@ -189,7 +196,8 @@ public final class IngestRouter {
   private void runTick() {
     List.copyOf(feeds.values()).forEach(Feed::advanceTokens);
     channels.values().removeIf(this::releaseIfUnused);
-    boolean active = !feeds.isEmpty();
+    restoreReserve();
+boolean active = !feeds.isEmpty();
     for (PartitionQueue queue : queues) {
       if (queue.isActive()) {
         queue.verifyRoutes(false);
@@ -202,7 +210,18 @@ public final class IngestRouter {
     }
   }
 
-  private boolean releaseIfUnused(NodeChannel channel) {
+  /** A partition takes events before it is known to be stalled, so admission cannot keep a reserve. */
+private void restoreReserve() {
+while (getFreeCount() < options.maxBufferedEvents() / EVICTION_RESERVE_DIVISOR) {
+PartitionQueue largest = queues.stream().max(Comparator.comparingInt(PartitionQueue::countBlockedEvents)).orElse(null);
+if (largest == null || largest.countBlockedEvents() == 0) { return; }
+largest.evictLastBatch();
+} }
+
+/** Returns whether the buffer accepts an event that no owner takes at present. */
+boolean hasSpaceForBlockedEvents() { return getFreeCount() > options.maxBufferedEvents() / ADMISSION_RESERVE_DIVISOR; }
+
+private boolean releaseIfUnused(NodeChannel channel) {
     if (!channel.checkTimeouts()) {
       return false;
     }

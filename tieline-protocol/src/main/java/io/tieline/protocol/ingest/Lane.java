@@ -210,7 +210,7 @@ final class Lane {
             result == EventResult.DEPARTED,
             result == EventResult.MOVED && stride != 0);
       } else {
-        stream.reportResult(batch.tags()[index], result);
+        reportResult(batch, index, result);
       }
     }
     if (decoded == null) {
@@ -218,7 +218,21 @@ final class Lane {
     }
   }
 
-  /** Verifies the routes of the waiting events, and redirects those whose source has moved. */
+  /** Gives the events of {@code batch} the result {@link EventResult#OVERLOADED}. */
+void evictBatch(Batch batch) {
+batches.remove(batch.number());
+queue.removeBatch(batch);
+for (int index = 0; index < batch.getCount() && !stream.isClosed(); index++) {
+if (batch.sources()[index] != Batch.REDIRECTED) {
+recordRefusal(batch.sources()[index], stream.router.loop.getNowNs());
+reportResult(batch, index, EventResult.OVERLOADED);
+} } }
+
+private void reportResult(Batch batch, int index, EventResult result) {
+stream.releaseDeferredEvents(batch.sources()[index], batch.oldestNs(), batch.feedNs());
+stream.reportResult(batch.tags()[index], result); }
+
+/** Verifies the routes of the waiting events, and redirects those whose source has moved. */
   void verifyRoutes() {
     if (builder != null
         && stream.verifier.verifyRoutes(queue, builder.getSources(), builder.getCount())) {
@@ -280,7 +294,8 @@ final class Lane {
     sealBatch();
     for (Batch batch : batches.values()) {
       queue.addBufferedEvents(-batch.getCount(), stream.isBackfill());
-      Arrays.stream(batch.tags()).forEach(tagConsumer);
+      for (int index = 0; index < batch.getCount(); index++) {
+if (batch.sources()[index] != Batch.REDIRECTED) { tagConsumer.accept(batch.tags()[index]); } }
     }
     if (!batches.isEmpty() || !refusedSources.isEmpty()) {
       queue.recordUnsentEvents();

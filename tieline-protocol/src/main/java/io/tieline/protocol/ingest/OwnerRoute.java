@@ -23,7 +23,7 @@ final class OwnerRoute {
   private static final long SEARCH_DELAY_NS = 150_000_000L;
   private static final long QUERY_INTERVAL_NS = 25_000_000L;
   private static final long STALLED_QUERY_INTERVAL_NS = 50_000_000L;
-  private static final long STALL_DELAY_NS = 600_000_000L;
+  static final long STALL_DELAY_NS = 600_000_000L;
   private static final long MIN_VERIFICATION_INTERVAL_NS = 100_000_000L;
 
   /** Keeps the scans of waiting events below 1% of the loop's time. */

@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import java.util.stream.Stream;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import java.util.ArrayList;
@@ -90,10 +91,11 @@ final class PartitionQueue {
   }
 
   /**
-   * Returns whether one more event fits. A queue may hold as many events as the router has free, so
-   * any number of unreachable partitions leaves space for the others (a dynamic threshold).
+   * Returns whether one more event fits. A queue may hold as many events as the router has free (a
+   * dynamic threshold), and a stalled one takes none of the router's reserve.
    */
   boolean hasSpace(boolean backfill) {
+    if (!router.hasSpaceForBlockedEvents() && route.isStalled()) { return false; }
     int freeCount = router.getFreeCount();
     if (backfill) {
       return bufferedCount < freeCount / 2
@@ -103,7 +105,16 @@ final class PartitionQueue {
         && (bufferedCount < MAX_HEALTHY_BUFFERED_EVENTS || route.isStalled());
   }
 
-  void addBufferedEvents(int count, boolean backfill) {
+  /** Returns the number of events that wait for a stalled owner. */
+int countBlockedEvents() { return route.isStalled() ? bufferedCount : 0; }
+
+/** Refuses the batch that would be sent last. The queue must have events. */
+void evictLastBatch() {
+sealBatches();
+Batch last = Stream.concat(waitingBatches.stream(), sentBatches.values().stream()).max(Batch::compareTo).orElseThrow();
+last.lane().evictBatch(last); }
+
+void addBufferedEvents(int count, boolean backfill) {
     bufferedCount += count;
     bufferedBackfillCount += backfill ? count : 0;
     router.addBufferedEvents(count);
@@ -314,7 +325,8 @@ final class PartitionQueue {
       case APPLIED -> onApplied(source, input);
       case REFUSED -> onRefused(source, input.readVarLong(), input.readEnum(RESULTS));
       case HANDLES_DIFFER -> onHandlesDiffer(source, input);
-      case OWNER -> onOwner(source, input.readString(), input.readBoolean(), input.readLong());
+      case FEED_CLOSED -> { String feed = input.readString(); router.feedClosers.forEach(closer -> closer.onFeedClosed(this, feed)); }
+case OWNER -> onOwner(source, input.readString(), input.readBoolean(), input.readLong());
       case NOT_OWNER -> {
         if (route.onNotOwner(source, input.readString())) {
           if (route.followHint()) {

@@ -1,5 +1,6 @@
 package io.tieline.protocol.ingest;
 
+import java.nio.charset.StandardCharsets;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.runtime.Timer;
 import java.util.ArrayDeque;
@@ -163,7 +164,7 @@ final class SourceLocator {
   IngestStream.Admission offerEvent(String id, long[] rows, int offset, long tag) {
     Lookup lookup = lookups.get(id);
     if (lookup != null && lookup.unreachable) {
-      if (unreachableCount >= router.getFreeCount() / 2) {
+      if (!hasSpaceForUnreachableEvents()) {
         return IngestStream.Admission.REFUSED;
       }
     } else if (!hasSpace()
@@ -219,8 +220,15 @@ final class SourceLocator {
       countLookup(lookup, 1);
     }
     addEvent(lookup, row, 0, row[EventBuffer.TAG], acceptedNs);
-    relocationListener.accept(row[EventBuffer.TAG]);
-  }
+    if (router.loop.getNowNs() - acceptedNs >= OwnerRoute.STALL_DELAY_NS) { stream.deferredEvents.addSource(source); }
+relocationListener.accept(row[EventBuffer.TAG]); }
+
+/** Takes an event that the stream has already accepted. */
+void addUnroutedEvent(int source, long[] row, long acceptedNs) {
+addEvent(getLookup(stream.sources.getId(source), false), row, 0, row[EventBuffer.TAG], acceptedNs); }
+
+private boolean hasSpaceForUnreachableEvents() {
+return unreachableCount < router.getFreeCount() / 2 && router.hasSpaceForBlockedEvents(); }
 
   /** Returns when the oldest event was accepted whose source may be in the site. */
   long findOldestNs(int siteIndex) {
@@ -430,7 +438,7 @@ final class SourceLocator {
     countLookup(lookup, -1);
     if (location == Directory.UNREACHABLE
         && lookup.eventCount > 0
-        && unreachableCount < router.getFreeCount() / 2) {
+        && hasSpaceForUnreachableEvents()) {
       lookup.unreachable = true;
       countLookup(lookup, 1);
       delayLookup(lookup, RETRY_DELAY_NS);
@@ -440,8 +448,9 @@ final class SourceLocator {
     if (location < 0) {
       EventResult result =
           location == Directory.UNKNOWN ? EventResult.UNKNOWN_SOURCE : EventResult.OVERLOADED;
-      for (int index = 0; index < lookup.eventCount && !stream.isClosed(); index++) {
-        stream.reportResult(lookup.rows[index * rowLength + EventBuffer.TAG], result);
+      byte[] idBytes = lookup.id.getBytes(StandardCharsets.UTF_8);
+stream.releaseDeferredEvents(stream.sources.findSource(idBytes, 0, idBytes.length), lookup.oldestNs, lookup.oldestNs);
+for (int index = 0; index < lookup.eventCount && !stream.isClosed(); index++) { stream.reportResult(lookup.rows[index * rowLength + EventBuffer.TAG], result);
       }
       return;
     }
@@ -453,7 +462,10 @@ final class SourceLocator {
     }
     long route = stream.sources.getRoute(source);
     long feedNs = lookup.absentSites == ALL_SITES ? router.loop.getNowNs() : lookup.oldestNs;
-    for (int offset = 0; offset < lookup.eventCount * rowLength; offset += rowLength) {
+    int end = lookup.eventCount * rowLength;
+for (; end > rowLength && stream.deferredEvents.hasSource(source); end -= rowLength) {
+stream.deferredEvents.prependEvent(source, Arrays.copyOfRange(lookup.rows, end - rowLength, end)); }
+for (int offset = 0; offset < end; offset += rowLength) {
       long tag = lookup.rows[offset + EventBuffer.TAG];
       stream
           .getLane((int) (route >>> 32))

@@ -87,6 +87,18 @@ class FeedStatusTest {
     assertRegionStatus(FRESH);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void unnamedFeedIsRetiredIfItClosesBeforeItsFirstBatchCommits(int closeDelayMs) {
+    smallFeeds.getFirst().close();
+    IngestStream stream = fixture.startFeed(FeedToken.UNNAMED_FEED, 12, 13);
+    fixture.runForMs(closeDelayMs);
+    stream.close();
+    fixture.startFeed("small-0", 12, 12);
+    fixture.runForMs(3_000);
+    assertThat(fixture.readFreshness("b", "transformer/T12").reason()).isNull();
+  }
+
   @Test
   void regionIsDegradedAtTenPercentAndStaleAbove() {
     smallFeeds.subList(0, 2).forEach(IngestStream::close);

@@ -188,6 +188,22 @@ class IngestRouterTest {
   }
 
   @Test
+  void closingReportsNoEventThatAnotherPartitionHasSaved() {
+    gateway.writeFor(500, "b1", "b2");
+    gateway.writeFor(500);
+    cluster.crossSiteConditions = PathConditions.BLOCKED;
+    cluster.movedSiteIndexes.put("b1", 0);
+    cluster.updateSite("a", site -> site.withTopology(site.topologyVersion() + 1, true));
+    gateway.writeFor(10, "b1", "b2");
+    gateway.writeFor(3000);
+    assertThat(gateway.streamWrites("b1")).allMatch(write -> write.result == SAVED);
+
+    List<String> pendingIds = new ArrayList<>();
+    gateway.stream.close(tag -> pendingIds.add(gateway.writes.get((int) tag).id));
+    assertThat(pendingIds).containsExactly("b2");
+  }
+
+  @Test
   void repliesToARequestByItsDeadline() {
     gateway.writeFor(200, "b1");
     cluster.crossSiteConditions = PathConditions.BLOCKED;

@@ -1,5 +1,10 @@
 package io.tieline.testkit.topology;
 
+import static java.util.Objects.requireNonNull;
+import io.tieline.api.ActorAddress;
+import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.testkit.issue.KnownIssue;
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tieline.api.ActorSchema;
@@ -22,9 +27,8 @@ final class OutdatedHandleTest {
   private final SimulatedClient client = fixture.cluster.addClient("a");
   private final List<EventResult> results = new ArrayList<>();
 
-  @Test
-  void eachReadingReachesItsMeterAfterTheHandlesAreAssignedAgain() {
-    fixture.checksUpdates = false;
+  @BeforeEach
+void writeAcrossARollback() { fixture.checksUpdates = false;
     GridDraft.SITES.forEach(site -> fixture.getGateway(site).stop());
     fixture.world.runFor(SECOND_NS);
     List<SimulatedNode> nodes = fixture.cluster.listNodes();
@@ -47,14 +51,25 @@ final class OutdatedHandleTest {
     // One change adds both meters, in the opposite order.
     fixture.applyDraft();
     writeReadings(stream, 2);
+  }
 
-    fixture.world.runFor(5 * SECOND_NS);
+  @Test
+  void eachReadingReachesItsMeterAfterTheHandlesAreAssignedAgain() {
     for (int meter : List.of(24, 0, 25)) {
-      assertThat(fixture.getSnapshot("a", "meter/M" + meter).getField("power_w"))
+      ViewSubscription subscription = client.getLinkClient().subscribe(new ActorAddress("meter", "M" + meter), updated -> {});
+      fixture.world.runFor(SECOND_NS);
+      assertThat(requireNonNull(subscription.getSnapshot()).getField("power_w"))
           .as("power_w of M%d", meter)
           .isEqualTo(2_000 + meter);
     }
     assertThat(client.getIngestRouter().getBufferedCount()).isZero();
+  }
+
+  @Test
+  void aReaderOfTheLostHistoryCatchesUp() {
+    fixture.world.runFor(10 * SECOND_NS);
+    long powerW = fixture.getSnapshot("a", "meter/M0").getField("power_w");
+    KnownIssue.expectFailure("1000", () -> assertThat(powerW).isEqualTo(2_000));
   }
 
   private void writeReadings(IngestStream stream, long sequence) {

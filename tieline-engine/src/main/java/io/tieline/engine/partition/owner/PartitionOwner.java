@@ -1,5 +1,6 @@
 package io.tieline.engine.partition.owner;
 
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.FeedSummary;
@@ -61,7 +62,7 @@ public final class PartitionOwner implements IngestTarget {
    */
   private static final int MAX_PUBLISH_INTERVAL_NS = 150_000_000;
 
-  private record PendingBatch(long index, Callback callback) {}
+  private record PendingBatch(long index, String feed, Callback callback) {}
 
   private final EventLoop loop;
   private final Replica replica;
@@ -225,7 +226,7 @@ public final class PartitionOwner implements IngestTarget {
     if (index < 0) {
       callback.onRefused(EventResult.OWNER_UNREACHABLE);
     } else {
-      pendingBatches.add(new PendingBatch(index, callback));
+      pendingBatches.add(new PendingBatch(index, feed, callback));
       if (backfill) {
         backfillWindow.addBatch(index, batch.limit(), loop.getNowNs());
       }
@@ -258,8 +259,11 @@ public final class PartitionOwner implements IngestTarget {
   @Override
   public boolean hasFeed(String feed) {
     // A feed asks when the map has the new topology version, which can be before the activation.
-    return feeds.hasSources(feed) || change.importsFeed(feed);
-  }
+    return feeds.hasSources(feed) || change.importsFeed(feed) || isBeingCreated(feed); }
+
+/** A closed writer must keep asking for the retirement until its last batch is applied. */
+private boolean isBeingCreated(String feed) {
+return feed.startsWith(FeedToken.UNNAMED_FEED) && pendingBatches.stream().anyMatch(batch -> batch.feed().equals(feed)); }
 
   @Override
   public void closeFeed(String feed) {
