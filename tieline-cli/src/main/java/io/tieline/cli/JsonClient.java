@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -39,16 +40,21 @@ public final class JsonClient {
    */
   public static TielineClient connectClient(ConnectionOptions connection, String role)
       throws IOException, InterruptedException {
-    JsonNode cluster = fetchJson(connection, "/v1/cluster");
+    JsonNode cluster =
+        sendRequest(
+            connection,
+            "GET",
+            "/v1/cluster",
+            body ->
+                body.hasNonNull("cluster_id")
+                    ? ""
+                    : "the node has not joined a cluster yet; a new cluster needs 'tieline cluster init'");
     String actualRole = cluster.path("role").asString("");
     if (!actualRole.equals(role) && !actualRole.equals("admin")) {
       throw new IllegalArgumentException(
           "the command needs the role " + role + "; the token has the role " + actualRole);
     }
-    if (!cluster.hasNonNull("cluster_id")) {
-      throw new IOException(
-          "the node has not joined a cluster yet; a new cluster needs 'tieline cluster init'");
-    }
+
     return TielineClient.connect(
         ClientOptions.forUrls(connection.getUrls())
             .withCredentials(connection.getCredentials())
@@ -63,6 +69,16 @@ public final class JsonClient {
 
   /** Like {@link #fetchJson}, with any idempotent {@code method} that takes no body. */
   public static JsonNode sendRequest(ConnectionOptions connection, String method, String path)
+      throws IOException, InterruptedException {
+    return sendRequest(connection, method, path, body -> "");
+  }
+
+  /** {@code problemFinder} returns why the next node must be asked instead, or an empty string. */
+  private static JsonNode sendRequest(
+      ConnectionOptions connection,
+      String method,
+      String path,
+      Function<JsonNode, String> problemFinder)
       throws IOException, InterruptedException {
     Credentials credentials = connection.getCredentials();
     List<String> failures = new ArrayList<>();
@@ -79,7 +95,12 @@ public final class JsonClient {
                   HttpResponse.BodyHandlers.ofString());
           JsonNode body = JsonMapper.shared().readTree(response.body());
           if (response.statusCode() == 200) {
-            return body;
+            String problem = problemFinder.apply(body);
+            if (problem.isEmpty()) {
+              return body;
+            }
+            failures.add(url + ": " + problem);
+            continue;
           }
           String detail = body.path("detail").asString("status " + response.statusCode());
           if (response.statusCode() < 500) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -65,6 +66,24 @@ final class ClientLoop {
       TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MS);
     }
     return true;
+  }
+
+  /**
+   * Like {@link #waitUntil}, for a {@code close}: it ignores an interrupt but keeps the status, and
+   * returns at once on the loop or when the loop has stopped.
+   */
+  void waitUninterruptibly(BooleanSupplier condition, Duration timeout) {
+    long startNs = System.nanoTime();
+    boolean interrupted = false;
+    while (!loop.isLoopThread()
+        && System.nanoTime() - startNs < timeout.toNanos()
+        && !loop.submit(condition::getAsBoolean).exceptionally(failure -> true).join()) {
+      interrupted |= Thread.interrupted();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS));
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   void checkMayBlock() {

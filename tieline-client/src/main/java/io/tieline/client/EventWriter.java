@@ -141,20 +141,24 @@ public final class EventWriter implements AutoCloseable {
 
   /** Waits until every event written before the call has its result; returns false on timeout. */
   public boolean flush(Duration timeout) throws InterruptedException {
-    return loop.waitUntil(
-        new BooleanSupplier() {
-          private long barrierNs = Long.MAX_VALUE;
+    return loop.waitUntil(createFlushCondition(), timeout);
+  }
 
-          @Override
-          public boolean getAsBoolean() {
-            if (barrierNs == Long.MAX_VALUE && staging.transferEvents()) {
-              barrierNs = loop.getLoop().getNowNs();
-            }
-            return barrierNs != Long.MAX_VALUE
-                && (stream.isClosed() || stream.hasResultsUpTo(barrierNs));
-          }
-        },
-        timeout);
+  /** Returns whether every event written until now has its result, as a condition for the loop. */
+  private BooleanSupplier createFlushCondition() {
+    long writtenCount = staging.getWrittenCount();
+    return new BooleanSupplier() {
+      private long barrierNs = Long.MAX_VALUE;
+
+      @Override
+      public boolean getAsBoolean() {
+        if (barrierNs == Long.MAX_VALUE && staging.transferEventsUpTo(writtenCount)) {
+          barrierNs = loop.getLoop().getNowNs();
+        }
+        return stream.isClosed()
+            || (barrierNs != Long.MAX_VALUE && stream.hasResultsUpTo(barrierNs));
+      }
+    };
   }
 
   /**
@@ -196,13 +200,7 @@ public final class EventWriter implements AutoCloseable {
       return;
     }
     staging.refuseEvents(CLOSED_REASON);
-    try {
-      if (loop.isRunning() && !loop.getLoop().isLoopThread()) {
-        flush(CLOSE_TIMEOUT);
-      }
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    }
+    loop.waitUninterruptibly(createFlushCondition(), CLOSE_TIMEOUT);
     loop.runStopTask(stopTask);
     waitForClosedFeeds(loop, router);
   }
@@ -211,13 +209,7 @@ public final class EventWriter implements AutoCloseable {
    * Gives the owners time to retire the unnamed feeds of closed writers, before a process exits.
    */
   static void waitForClosedFeeds(ClientLoop loop, IngestRouter router) {
-    try {
-      if (loop.isRunning() && !loop.getLoop().isLoopThread()) {
-        loop.waitUntil(() -> !router.isClosingFeeds(), FEED_CLOSE_TIMEOUT);
-      }
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    }
+    loop.waitUninterruptibly(() -> !router.isClosingFeeds(), FEED_CLOSE_TIMEOUT);
   }
 
   /** Fails the futures and later writes. A listener gets a retryable result for each event. */
@@ -251,7 +243,7 @@ public final class EventWriter implements AutoCloseable {
     } else if (listener != null) {
       try {
         listener.onResult(tag, result);
-      } catch (RuntimeException exception) {
+      } catch (Throwable exception) {
         LOGGER.error(
             "the result listener failed for tag {} with result {}", tag, result, exception);
       }

@@ -20,7 +20,10 @@ final class SeedResolver {
 
   private SeedResolver() {}
 
-  /** Returns the endpoints of {@code options}, then those known to the first URL that answers. */
+  /**
+   * Returns the endpoints of {@code options}, then those known to the first node that is in a
+   * cluster.
+   */
   static List<Endpoint> resolveSeeds(ClientOptions options)
       throws IOException, InterruptedException {
     List<Endpoint> seeds = new ArrayList<>(options.endpoints());
@@ -29,6 +32,7 @@ final class SeedResolver {
     }
     HttpClient http = options.credentials().createHttpClient();
 
+    List<Endpoint> unjoinedSeeds = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     for (String url : options.urls()) {
       URI uri = URI.create(url.replaceFirst("/+$", "") + "/v1/cluster");
@@ -37,12 +41,17 @@ final class SeedResolver {
       try {
         JsonNode cluster = parseReply(http.send(request, HttpResponse.BodyHandlers.ofString()));
 
-        seeds.addAll(readEndpoints(cluster));
-        break;
+        if (cluster.hasNonNull("cluster_id")) {
+          seeds.addAll(readEndpoints(cluster));
+          unjoinedSeeds.clear();
+          break;
+        }
+        unjoinedSeeds.addAll(readEndpoints(cluster));
       } catch (IOException | JacksonException | IllegalArgumentException exception) {
         failures.add(HttpFailures.describeFailure(url, exception));
       }
     }
+    seeds.addAll(unjoinedSeeds);
     if (seeds.isEmpty()) {
       throw new IOException("no node answered GET /v1/cluster: " + String.join("; ", failures));
     }

@@ -32,6 +32,7 @@ final class StagingBuffer {
 
   // Guarded by the monitor.
   private EventBuffer filling;
+  private long swappedCount;
   private long feedMarkNs;
   private int blockedCount;
   private boolean roundRequested;
@@ -124,6 +125,18 @@ final class StagingBuffer {
     return offerDraining();
   }
 
+  synchronized long getWrittenCount() {
+    return swappedCount + filling.getCount();
+  }
+
+  /** Offers what the stream takes, and returns whether it has the first {@code count} events. */
+  boolean transferEventsUpTo(long count) {
+    transferEvents();
+    synchronized (this) {
+      return swappedCount - draining.getCount() + drainIndex >= count;
+    }
+  }
+
   /** Returns the stream's watermark, after offering what has been written. */
   long getWatermarkNs() {
     transferEvents();
@@ -167,6 +180,7 @@ final class StagingBuffer {
     EventBuffer drained = draining;
     drained.clear();
     draining = filling;
+    swappedCount += draining.getCount();
     drainIndex = 0;
     filling = drained;
     if (feedMarkNs != CURRENT) {

@@ -129,7 +129,7 @@ public final class Subscription implements AutoCloseable {
       if (!closed) {
         listener.onUpdate(this);
       }
-    } catch (RuntimeException exception) {
+    } catch (Throwable exception) {
       LOGGER.error("the listener of {} failed", address, exception);
     }
   }

@@ -149,6 +149,14 @@ public final class TielineClient implements AutoCloseable {
   @Override
   public void close() {
     loop.runStopTasks();
+    if (loop.getLoop().isLoopThread()) {
+      // The loop must keep running until the writers have their results and their feeds are
+      // retired.
+      Thread closer = new Thread(this::close, "tieline-close");
+      closer.setDaemon(false);
+      closer.start();
+      return;
+    }
     EventWriter.waitForClosedFeeds(loop, router);
     loop.getLoop().execute(directory::close);
     loop.getLoop().execute(links::close);

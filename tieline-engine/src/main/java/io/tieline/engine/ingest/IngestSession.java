@@ -159,11 +159,15 @@ final class IngestSession implements ConnectionListener {
     }
   }
 
-  private void closeFeed(int partitionId,@Nullable IngestTarget target, String feed) {
+  private void closeFeed(int partitionId, @Nullable IngestTarget target, String feed) {
     if (!feed.startsWith(FeedToken.UNNAMED_FEED)) {
       throw new MalformedDataException("retiring a named feed requires the role admin");
     }
-    if (target != null && target.hasFeed(feed)) { target.closeFeed(feed); } else if (target != null) { startReply(IngestMessage.FEED_CLOSED, partitionId).writeString(feed); }
+    if (target != null && target.hasFeed(feed)) {
+      target.closeFeed(feed);
+    } else if (target != null) {
+      startReply(IngestMessage.FEED_CLOSED, partitionId).writeString(feed);
+    }
   }
 
   private void attachToken(int partitionId, long number, long token) {

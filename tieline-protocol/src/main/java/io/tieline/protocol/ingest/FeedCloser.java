@@ -53,7 +53,9 @@ final class FeedCloser implements PartitionQueue.TokenListener {
     }
   }
 
-  /** The queries only find the owner: an answer can be to one from before the stream's last batch. */
+  /**
+   * The queries only find the owner: an answer can be to one from before the stream's last batch.
+   */
   @Override
   public void onToken(PartitionQueue queue, boolean hasFeed, long token) {}
 }

@@ -48,10 +48,10 @@ public enum IngestMessage {
    * HandleChecksum} for each event.
    */
   HANDLES_DIFFER,
-/** To a client: the feed of a {@link #CLOSE_FEED}, which the partition does not have. */
-FEED_CLOSED;
+  /** To a client: the feed of a {@link #CLOSE_FEED}, which the partition does not have. */
+  FEED_CLOSED;
 
-private static final IngestMessage[] VALUES = values();
+  private static final IngestMessage[] VALUES = values();
 
   public static IngestMessage readType(WireReader input) {
     return input.readEnum(VALUES);

@@ -1,6 +1,5 @@
 package io.tieline.protocol.ingest;
 
-import java.util.Comparator;
 import io.tieline.api.ActorSchema;
 import io.tieline.api.EventSchema;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -12,6 +11,7 @@ import io.tieline.runtime.Timer;
 import io.tieline.runtime.wire.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -42,12 +42,12 @@ public final class IngestRouter {
   private static final int LOCATING_EVENT_BYTES = 200;
 
   /** Events that no owner takes at present are refused unless 1/4 of the buffer is free. */
-private static final int ADMISSION_RESERVE_DIVISOR = 4;
+  private static final int ADMISSION_RESERVE_DIVISOR = 4;
 
-/** Those of stalled partitions are evicted until 1/8 of the buffer is free. */
-private static final int EVICTION_RESERVE_DIVISOR = 8;
+  /** Those of stalled partitions are evicted until 1/8 of the buffer is free. */
+  private static final int EVICTION_RESERVE_DIVISOR = 8;
 
-final EventLoop loop;
+  final EventLoop loop;
   final Directory directory;
   final BatchBuilder.Pool builders;
   final List<FeedCloser> feedClosers = new ArrayList<>();
@@ -197,7 +197,7 @@ final EventLoop loop;
     List.copyOf(feeds.values()).forEach(Feed::advanceTokens);
     channels.values().removeIf(this::releaseIfUnused);
     restoreReserve();
-boolean active = !feeds.isEmpty();
+    boolean active = !feeds.isEmpty();
     for (PartitionQueue queue : queues) {
       if (queue.isActive()) {
         queue.verifyRoutes(false);
@@ -210,18 +210,28 @@ boolean active = !feeds.isEmpty();
     }
   }
 
-  /** A partition takes events before it is known to be stalled, so admission cannot keep a reserve. */
-private void restoreReserve() {
-while (getFreeCount() < options.maxBufferedEvents() / EVICTION_RESERVE_DIVISOR) {
-PartitionQueue largest = queues.stream().max(Comparator.comparingInt(PartitionQueue::countBlockedEvents)).orElse(null);
-if (largest == null || largest.countBlockedEvents() == 0) { return; }
-largest.evictLastBatch();
-} }
+  /**
+   * A partition takes events before it is known to be stalled, so admission cannot keep a reserve.
+   */
+  private void restoreReserve() {
+    while (getFreeCount() < options.maxBufferedEvents() / EVICTION_RESERVE_DIVISOR) {
+      PartitionQueue largest =
+          queues.stream()
+              .max(Comparator.comparingInt(PartitionQueue::countBlockedEvents))
+              .orElse(null);
+      if (largest == null || largest.countBlockedEvents() == 0) {
+        return;
+      }
+      largest.evictLastBatch();
+    }
+  }
 
-/** Returns whether the buffer accepts an event that no owner takes at present. */
-boolean hasSpaceForBlockedEvents() { return getFreeCount() > options.maxBufferedEvents() / ADMISSION_RESERVE_DIVISOR; }
+  /** Returns whether the buffer accepts an event that no owner takes at present. */
+  boolean hasSpaceForBlockedEvents() {
+    return getFreeCount() > options.maxBufferedEvents() / ADMISSION_RESERVE_DIVISOR;
+  }
 
-private boolean releaseIfUnused(NodeChannel channel) {
+  private boolean releaseIfUnused(NodeChannel channel) {
     if (!channel.checkTimeouts()) {
       return false;
     }

@@ -33,7 +33,7 @@ public final class IngestStream {
   final SourceTable sources;
   final SourceLocator locator;
   final RouteVerifier verifier;
-final DeferredEvents deferredEvents;
+  final DeferredEvents deferredEvents;
 
   /** The feed of this stream's request, once every event of that request has been offered. */
   @Nullable RequestFeed requestFeed;
@@ -60,7 +60,7 @@ final DeferredEvents deferredEvents;
     sources = router.getSourceTable(typeIndex);
     verifier = sources.getVerifier(router, typeIndex);
     locator = new SourceLocator(this);
-deferredEvents = new DeferredEvents(router);
+    deferredEvents = new DeferredEvents(router);
   }
 
   /**
@@ -140,13 +140,15 @@ deferredEvents = new DeferredEvents(router);
       return Admission.UNREGISTERED;
     }
     if (deferredEvents.hasSource(source)) {
-if (!deferredEvents.hasSpace()) { return Admission.REFUSED; }
-long[] row = Arrays.copyOfRange(rows, offset, offset + EventBuffer.FIRST_FIELD + fieldCount);
-row[EventBuffer.TAG] = tag;
-deferredEvents.appendEvent(source, row);
-return Admission.ACCEPTED;
-}
-long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
+      if (!deferredEvents.hasSpace()) {
+        return Admission.REFUSED;
+      }
+      long[] row = Arrays.copyOfRange(rows, offset, offset + EventBuffer.FIRST_FIELD + fieldCount);
+      row[EventBuffer.TAG] = tag;
+      deferredEvents.appendEvent(source, row);
+      return Admission.ACCEPTED;
+    }
+    long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
     if (route == SourceTable.NO_ROUTE || locator.hasEarlierLookup(source)) {
       long idRange = ~rows[offset + EventBuffer.SOURCE];
       int idOffset = (int) (idRange >>> 32);
@@ -215,7 +217,7 @@ long route = source < 0 ? SourceTable.NO_ROUTE : sources.getRoute(source);
       closed = true;
       router.onStreamClosed(this);
       locator.discardEvents(tagConsumer);
-deferredEvents.discardEvents(tagConsumer);
+      deferredEvents.discardEvents(tagConsumer);
       lanes.forEach(lane -> lane.discardEvents(tagConsumer));
     }
   }
@@ -282,15 +284,22 @@ deferredEvents.discardEvents(tagConsumer);
   }
 
   /** Call this when an event of {@code source} has a result. Those behind it inherit its times. */
-void releaseDeferredEvents(int source, long acceptedNs, long feedNs) {
-if (!deferredEvents.hasSource(source)) { return; }
-long route = sources.getRoute(source);
-for (long[] row : deferredEvents.removeSource(source)) {
-if (route == SourceTable.NO_ROUTE) { locator.addUnroutedEvent(source, row, acceptedNs); } else {
-getLane((int) (route >>> 32)).addEvent(source, (int) route, row, 0, row[EventBuffer.TAG], acceptedNs, feedNs);
-} } }
+  void releaseDeferredEvents(int source, long acceptedNs, long feedNs) {
+    if (!deferredEvents.hasSource(source)) {
+      return;
+    }
+    long route = sources.getRoute(source);
+    for (long[] row : deferredEvents.removeSource(source)) {
+      if (route == SourceTable.NO_ROUTE) {
+        locator.addUnroutedEvent(source, row, acceptedNs);
+      } else {
+        getLane((int) (route >>> 32))
+            .addEvent(source, (int) route, row, 0, row[EventBuffer.TAG], acceptedNs, feedNs);
+      }
+    }
+  }
 
-void reportResult(long tag, EventResult result) {
+  void reportResult(long tag, EventResult result) {
     pendingCount--;
     listener.onResult(tag, result);
   }

@@ -219,20 +219,23 @@ final class Lane {
   }
 
   /** Gives the events of {@code batch} the result {@link EventResult#OVERLOADED}. */
-void evictBatch(Batch batch) {
-batches.remove(batch.number());
-queue.removeBatch(batch);
-for (int index = 0; index < batch.getCount() && !stream.isClosed(); index++) {
-if (batch.sources()[index] != Batch.REDIRECTED) {
-recordRefusal(batch.sources()[index], stream.router.loop.getNowNs());
-reportResult(batch, index, EventResult.OVERLOADED);
-} } }
+  void evictBatch(Batch batch) {
+    batches.remove(batch.number());
+    queue.removeBatch(batch);
+    for (int index = 0; index < batch.getCount() && !stream.isClosed(); index++) {
+      if (batch.sources()[index] != Batch.REDIRECTED) {
+        recordRefusal(batch.sources()[index], stream.router.loop.getNowNs());
+        reportResult(batch, index, EventResult.OVERLOADED);
+      }
+    }
+  }
 
-private void reportResult(Batch batch, int index, EventResult result) {
-stream.releaseDeferredEvents(batch.sources()[index], batch.oldestNs(), batch.feedNs());
-stream.reportResult(batch.tags()[index], result); }
+  private void reportResult(Batch batch, int index, EventResult result) {
+    stream.releaseDeferredEvents(batch.sources()[index], batch.oldestNs(), batch.feedNs());
+    stream.reportResult(batch.tags()[index], result);
+  }
 
-/** Verifies the routes of the waiting events, and redirects those whose source has moved. */
+  /** Verifies the routes of the waiting events, and redirects those whose source has moved. */
   void verifyRoutes() {
     if (builder != null
         && stream.verifier.verifyRoutes(queue, builder.getSources(), builder.getCount())) {
@@ -295,7 +298,10 @@ stream.reportResult(batch.tags()[index], result); }
     for (Batch batch : batches.values()) {
       queue.addBufferedEvents(-batch.getCount(), stream.isBackfill());
       for (int index = 0; index < batch.getCount(); index++) {
-if (batch.sources()[index] != Batch.REDIRECTED) { tagConsumer.accept(batch.tags()[index]); } }
+        if (batch.sources()[index] != Batch.REDIRECTED) {
+          tagConsumer.accept(batch.tags()[index]);
+        }
+      }
     }
     if (!batches.isEmpty() || !refusedSources.isEmpty()) {
       queue.recordUnsentEvents();

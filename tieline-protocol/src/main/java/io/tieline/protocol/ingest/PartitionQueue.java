@@ -1,6 +1,5 @@
 package io.tieline.protocol.ingest;
 
-import java.util.stream.Stream;
 import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Everything that a router has for one partition. Batches go to one node at a time, current ones
@@ -95,7 +95,9 @@ final class PartitionQueue {
    * dynamic threshold), and a stalled one takes none of the router's reserve.
    */
   boolean hasSpace(boolean backfill) {
-    if (!router.hasSpaceForBlockedEvents() && route.isStalled()) { return false; }
+    if (!router.hasSpaceForBlockedEvents() && route.isStalled()) {
+      return false;
+    }
     int freeCount = router.getFreeCount();
     if (backfill) {
       return bufferedCount < freeCount / 2
@@ -106,15 +108,21 @@ final class PartitionQueue {
   }
 
   /** Returns the number of events that wait for a stalled owner. */
-int countBlockedEvents() { return route.isStalled() ? bufferedCount : 0; }
+  int countBlockedEvents() {
+    return route.isStalled() ? bufferedCount : 0;
+  }
 
-/** Refuses the batch that would be sent last. The queue must have events. */
-void evictLastBatch() {
-sealBatches();
-Batch last = Stream.concat(waitingBatches.stream(), sentBatches.values().stream()).max(Batch::compareTo).orElseThrow();
-last.lane().evictBatch(last); }
+  /** Refuses the batch that would be sent last. The queue must have events. */
+  void evictLastBatch() {
+    sealBatches();
+    Batch last =
+        Stream.concat(waitingBatches.stream(), sentBatches.values().stream())
+            .max(Batch::compareTo)
+            .orElseThrow();
+    last.lane().evictBatch(last);
+  }
 
-void addBufferedEvents(int count, boolean backfill) {
+  void addBufferedEvents(int count, boolean backfill) {
     bufferedCount += count;
     bufferedBackfillCount += backfill ? count : 0;
     router.addBufferedEvents(count);
@@ -325,8 +333,11 @@ void addBufferedEvents(int count, boolean backfill) {
       case APPLIED -> onApplied(source, input);
       case REFUSED -> onRefused(source, input.readVarLong(), input.readEnum(RESULTS));
       case HANDLES_DIFFER -> onHandlesDiffer(source, input);
-      case FEED_CLOSED -> { String feed = input.readString(); router.feedClosers.forEach(closer -> closer.onFeedClosed(this, feed)); }
-case OWNER -> onOwner(source, input.readString(), input.readBoolean(), input.readLong());
+      case FEED_CLOSED -> {
+        String feed = input.readString();
+        router.feedClosers.forEach(closer -> closer.onFeedClosed(this, feed));
+      }
+      case OWNER -> onOwner(source, input.readString(), input.readBoolean(), input.readLong());
       case NOT_OWNER -> {
         if (route.onNotOwner(source, input.readString())) {
           if (route.followHint()) {

@@ -1,8 +1,8 @@
 package io.tieline.protocol.ingest;
 
-import java.nio.charset.StandardCharsets;
 import io.tieline.protocol.cluster.Directory;
 import io.tieline.runtime.Timer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -220,15 +220,21 @@ final class SourceLocator {
       countLookup(lookup, 1);
     }
     addEvent(lookup, row, 0, row[EventBuffer.TAG], acceptedNs);
-    if (router.loop.getNowNs() - acceptedNs >= OwnerRoute.STALL_DELAY_NS) { stream.deferredEvents.addSource(source); }
-relocationListener.accept(row[EventBuffer.TAG]); }
+    if (router.loop.getNowNs() - acceptedNs >= OwnerRoute.STALL_DELAY_NS) {
+      stream.deferredEvents.addSource(source);
+    }
+    relocationListener.accept(row[EventBuffer.TAG]);
+  }
 
-/** Takes an event that the stream has already accepted. */
-void addUnroutedEvent(int source, long[] row, long acceptedNs) {
-addEvent(getLookup(stream.sources.getId(source), false), row, 0, row[EventBuffer.TAG], acceptedNs); }
+  /** Takes an event that the stream has already accepted. */
+  void addUnroutedEvent(int source, long[] row, long acceptedNs) {
+    addEvent(
+        getLookup(stream.sources.getId(source), false), row, 0, row[EventBuffer.TAG], acceptedNs);
+  }
 
-private boolean hasSpaceForUnreachableEvents() {
-return unreachableCount < router.getFreeCount() / 2 && router.hasSpaceForBlockedEvents(); }
+  private boolean hasSpaceForUnreachableEvents() {
+    return unreachableCount < router.getFreeCount() / 2 && router.hasSpaceForBlockedEvents();
+  }
 
   /** Returns when the oldest event was accepted whose source may be in the site. */
   long findOldestNs(int siteIndex) {
@@ -449,8 +455,10 @@ return unreachableCount < router.getFreeCount() / 2 && router.hasSpaceForBlocked
       EventResult result =
           location == Directory.UNKNOWN ? EventResult.UNKNOWN_SOURCE : EventResult.OVERLOADED;
       byte[] idBytes = lookup.id.getBytes(StandardCharsets.UTF_8);
-stream.releaseDeferredEvents(stream.sources.findSource(idBytes, 0, idBytes.length), lookup.oldestNs, lookup.oldestNs);
-for (int index = 0; index < lookup.eventCount && !stream.isClosed(); index++) { stream.reportResult(lookup.rows[index * rowLength + EventBuffer.TAG], result);
+      stream.releaseDeferredEvents(
+          stream.sources.findSource(idBytes, 0, idBytes.length), lookup.oldestNs, lookup.oldestNs);
+      for (int index = 0; index < lookup.eventCount && !stream.isClosed(); index++) {
+        stream.reportResult(lookup.rows[index * rowLength + EventBuffer.TAG], result);
       }
       return;
     }
@@ -463,9 +471,11 @@ for (int index = 0; index < lookup.eventCount && !stream.isClosed(); index++) { 
     long route = stream.sources.getRoute(source);
     long feedNs = lookup.absentSites == ALL_SITES ? router.loop.getNowNs() : lookup.oldestNs;
     int end = lookup.eventCount * rowLength;
-for (; end > rowLength && stream.deferredEvents.hasSource(source); end -= rowLength) {
-stream.deferredEvents.prependEvent(source, Arrays.copyOfRange(lookup.rows, end - rowLength, end)); }
-for (int offset = 0; offset < end; offset += rowLength) {
+    for (; end > rowLength && stream.deferredEvents.hasSource(source); end -= rowLength) {
+      stream.deferredEvents.prependEvent(
+          source, Arrays.copyOfRange(lookup.rows, end - rowLength, end));
+    }
+    for (int offset = 0; offset < end; offset += rowLength) {
       long tag = lookup.rows[offset + EventBuffer.TAG];
       stream
           .getLane((int) (route >>> 32))

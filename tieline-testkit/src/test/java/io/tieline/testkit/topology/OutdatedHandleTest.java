@@ -1,21 +1,21 @@
 package io.tieline.testkit.topology;
 
 import static java.util.Objects.requireNonNull;
-import io.tieline.api.ActorAddress;
-import io.tieline.protocol.link.ViewSubscription;
-import io.tieline.testkit.issue.KnownIssue;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.protocol.ingest.EventBuffer;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.ingest.IngestStream;
+import io.tieline.protocol.link.ViewSubscription;
+import io.tieline.testkit.issue.KnownIssue;
 import io.tieline.testkit.simulation.cluster.SimulatedClient;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A client keeps running while every disk returns to before it located some meters. */
@@ -28,7 +28,8 @@ final class OutdatedHandleTest {
   private final List<EventResult> results = new ArrayList<>();
 
   @BeforeEach
-void writeAcrossARollback() { fixture.checksUpdates = false;
+  void writeAcrossARollback() {
+    fixture.checksUpdates = false;
     GridDraft.SITES.forEach(site -> fixture.getGateway(site).stop());
     fixture.world.runFor(SECOND_NS);
     List<SimulatedNode> nodes = fixture.cluster.listNodes();
@@ -56,7 +57,8 @@ void writeAcrossARollback() { fixture.checksUpdates = false;
   @Test
   void eachReadingReachesItsMeterAfterTheHandlesAreAssignedAgain() {
     for (int meter : List.of(24, 0, 25)) {
-      ViewSubscription subscription = client.getLinkClient().subscribe(new ActorAddress("meter", "M" + meter), updated -> {});
+      ViewSubscription subscription =
+          client.getLinkClient().subscribe(new ActorAddress("meter", "M" + meter), updated -> {});
       fixture.world.runFor(SECOND_NS);
       assertThat(requireNonNull(subscription.getSnapshot()).getField("power_w"))
           .as("power_w of M%d", meter)

@@ -1,6 +1,5 @@
 package io.tieline.engine.partition.owner;
 
-import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.FeedSummary;
@@ -14,6 +13,7 @@ import io.tieline.engine.partition.state.GraphObserver;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.ingest.EventBatchReader;
 import io.tieline.protocol.ingest.EventResult;
+import io.tieline.protocol.ingest.FeedToken;
 import io.tieline.protocol.ingest.IngestTarget;
 import io.tieline.protocol.ingest.IngestTarget.Callback;
 import io.tieline.protocol.link.Freshness;
@@ -259,11 +259,14 @@ public final class PartitionOwner implements IngestTarget {
   @Override
   public boolean hasFeed(String feed) {
     // A feed asks when the map has the new topology version, which can be before the activation.
-    return feeds.hasSources(feed) || change.importsFeed(feed) || isBeingCreated(feed); }
+    return feeds.hasSources(feed) || change.importsFeed(feed) || isBeingCreated(feed);
+  }
 
-/** A closed writer must keep asking for the retirement until its last batch is applied. */
-private boolean isBeingCreated(String feed) {
-return feed.startsWith(FeedToken.UNNAMED_FEED) && pendingBatches.stream().anyMatch(batch -> batch.feed().equals(feed)); }
+  /** A closed writer must keep asking for the retirement until its last batch is applied. */
+  private boolean isBeingCreated(String feed) {
+    return feed.startsWith(FeedToken.UNNAMED_FEED)
+        && pendingBatches.stream().anyMatch(batch -> batch.feed().equals(feed));
+  }
 
   @Override
   public void closeFeed(String feed) {
