@@ -92,7 +92,7 @@ export function createRulePanel(view) {
     "Rules",
     rules,
     count,
-    createPagedTable(RULE_COLUMNS, listRules, (rule) => rule.name, PAGE_SIZE),
+    createPagedTable(RULE_COLUMNS, listRules, (rule) => `${rule.name} ${rule.view}`, PAGE_SIZE),
   );
 }
 

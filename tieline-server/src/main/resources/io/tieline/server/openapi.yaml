@@ -396,7 +396,7 @@ components:
               age_is_estimated: {type: boolean}
               source_count: {type: integer}
               unreachable_source_count: {type: integer}
-        unreachable_sites: {type: array, items: {type: string}, description: The sites with a partition that did not answer.}
+        unreachable_sites: {type: array, items: {type: string}, description: The sites with a partition whose answer is missing or outdated.}
     Finding:
       type: object
       required: [kind, subject, status, age_ms, message, causes]

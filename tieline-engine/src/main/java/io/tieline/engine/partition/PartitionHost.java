@@ -5,6 +5,7 @@ import io.tieline.api.Application;
 import io.tieline.engine.partition.explain.Explainer;
 import io.tieline.engine.partition.explain.Explanation;
 import io.tieline.engine.partition.explain.InputList;
+import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.PartitionState;
@@ -200,6 +201,23 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return partition != null && partition.isChanging();
   }
 
+  /** Returns the coverage of a reply from the present state of a partition that this node owns. */
+  public PartitionCoverage createCoverage(int partitionId) {
+    ClusterMap map = getMap();
+    PartitionState state = findOwnedState(partitionId);
+    if (map != null && state != null) {
+      return PartitionCoverage.create(map, partitionId, state.getChange().getVersions());
+    }
+    PartitionCoverage coverage = new PartitionCoverage();
+    coverage.markOutdated(partitionId);
+    return coverage;
+  }
+
+  private boolean isProvenOwner(int partitionId) {
+    PartitionOwner owner = findOwner(partitionId);
+    return owner != null && owner.hasCurrentProof();
+  }
+
   /** Returns the state of a partition that this node owns; otherwise null. */
   public @Nullable PartitionState findOwnedState(int partitionId) {
     Partition partition = partitions.get(partitionId);
@@ -231,28 +249,34 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   }
 
   public void registerControlMethods(ControlServer server) {
-    FeedMethods.registerMethods(server, this::findOwner);
+    FeedMethods.registerMethods(server, this);
     server.register(
         RuleAdministration.AUDIT_METHOD,
         Role.VIEWER,
         (request, reply) -> {
-          Partition partition = partitions.get(request.readVarInt());
-          if (partition == null || partition.findOwner() == null) {
+          int partitionId = request.readVarInt();
+          Partition partition = partitions.get(partitionId);
+          if (partition == null || !isProvenOwner(partitionId)) {
             reply.onFailure("not the owner");
           } else {
             reply.onSuccess(
-                partition.getRules().writeAudit(new WireWriter(), request.readVarInt()));
+                partition
+                    .getRules()
+                    .writeAudit(
+                        createCoverage(partitionId).write(new WireWriter()), request.readVarInt()));
           }
         });
     server.register(
         RuleAdministration.LIST_METHOD,
         Role.VIEWER,
         (request, reply) -> {
-          RuleEvaluator evaluator = findRuleEvaluator(request.readVarInt());
-          if (evaluator == null) {
+          int partitionId = request.readVarInt();
+          RuleEvaluator evaluator = findRuleEvaluator(partitionId);
+          if (evaluator == null || !isProvenOwner(partitionId)) {
             reply.onFailure("not the owner");
           } else {
-            reply.onSuccess(evaluator.writeStatuses(new WireWriter()));
+            reply.onSuccess(
+                evaluator.writeStatuses(createCoverage(partitionId).write(new WireWriter())));
           }
         });
     server.register(

@@ -3,6 +3,7 @@ package io.tieline.engine.query;
 import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.partition.explain.PartitionQueries;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.engine.topology.PartitionClient;
@@ -52,7 +53,7 @@ public final class ParentService {
     server.register(PARENTS_METHOD, Role.NODE, this::handleRequest);
   }
 
-  /** The result fails unless every partition that can have a parent answers. */
+  /** The result fails unless every partition that can have a parent answers, with one topology. */
   public CompletableFuture<Parents> findParents(ClusterMap map, ActorAddress address) {
     CompletableFuture<Integer> location = new CompletableFuture<>();
     queries.findPartition(
@@ -61,9 +62,11 @@ public final class ParentService {
         failure -> location.completeExceptionally(new AdminException(failure.message())));
     ClusterSettings settings = map.getSettings();
     WireWriter request = MapCodec.writeAddress(new WireWriter(), address);
+    boolean isSource = settings.schemas().get(settings.findTypeIndex(address.type())).isSource();
+    PartitionCoverage coverage = new PartitionCoverage();
     return location
         .thenApply(partitionId ->
-            settings.schemas().get(settings.findTypeIndex(address.type())).isSource()
+            isSource
                 ? List.of(partitionId)
                 : map.getHomeSite(partitionId).partitions().stream()
                     .map(PartitionInfo::id)
@@ -73,8 +76,20 @@ public final class ParentService {
                 partitionIds,
                 id ->
                     partitions.callOwnerOnce(
-                        id, PARENTS_METHOD, request, ParentService::readReply)))
-        .thenApply(replies -> mergeReplies(settings, replies));
+                        id, PARENTS_METHOD, request, reply -> readReply(coverage.addReply(reply)))))
+        .thenCombine(
+            location,
+            (replies, partitionId) -> {
+              int siteIndex = PartitionInfo.getSiteIndex(partitionId);
+              if (!coverage
+                  .listUncoveredPartitions(
+                      id -> !isSource && PartitionInfo.getSiteIndex(id) == siteIndex)
+                  .isEmpty()) {
+                throw new AdminException(
+                    "a topology change may have moved the parents of " + address);
+              }
+              return mergeReplies(settings, replies);
+            });
   }
 
   private static Parents readReply(WireReader reply) {
@@ -110,7 +125,8 @@ public final class ParentService {
     List<ActorAddress> parents =
         Stream.concat(state.getGraph().listParents(address).stream(), remoteParents).toList();
     reply.onSuccess(
-        new WireWriter()
+        host.createCoverage(partitionId)
+            .write(new WireWriter())
             .writeList(parents, MapCodec::writeAddress)
             .writeBoolean(host.isChanging(partitionId)));
   }

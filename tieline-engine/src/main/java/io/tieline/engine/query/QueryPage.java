@@ -1,5 +1,6 @@
 package io.tieline.engine.query;
 
+import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.query.Match.Rank;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
@@ -10,12 +11,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the first matches after a cursor, from any number of partitions. */
 public final class QueryPage {
   long totalCount;
   boolean topologyChanging;
+  final PartitionCoverage coverage = new PartitionCoverage();
 
   private final int limit;
 
@@ -74,12 +77,25 @@ public final class QueryPage {
     lastRank = matches.size() > limit ? matches.lastKey() : null;
   }
 
+  /**
+   * Call this after the last reply. {@code isRequired} selects the partitions in the query's scope.
+   */
+  QueryPage checkCoverage(IntPredicate isRequired) {
+    topologyChanging |=
+        !coverage
+            .listUncoveredPartitions(id ->
+                isRequired.test(id)
+                    && !unreachableSiteIndexes.contains(PartitionInfo.getSiteIndex(id)))
+            .isEmpty();
+    return this;
+  }
+
   void addUnreachablePartition(int partitionId) {
     unreachableSiteIndexes.add(PartitionInfo.getSiteIndex(partitionId));
   }
 
   WireWriter write(WireWriter output) {
-    output.writeVarLong(totalCount).writeBoolean(topologyChanging);
+    coverage.write(output).writeVarLong(totalCount).writeBoolean(topologyChanging);
     output.writeList(List.copyOf(matches.values()), (writer, match) -> match.write(writer));
     return output.writeList(
         List.copyOf(unreachableSiteIndexes), (writer, index) -> writer.writeVarLong(index));
@@ -87,7 +103,7 @@ public final class QueryPage {
 
   /** Merges a page that {@link #write} has encoded. */
   void addReply(WireReader input) {
-    totalCount += input.readVarLong();
+    totalCount += coverage.addReply(input).readVarLong();
     topologyChanging |= input.readBoolean();
     for (Match match : input.readList(Match::read)) {
       if (canContain(match.rank().severity(), match.rank().id())) {

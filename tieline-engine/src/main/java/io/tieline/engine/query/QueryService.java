@@ -16,6 +16,7 @@ import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.PinnedView;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
+import io.tieline.runtime.Timer;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.wire.WireReader;
@@ -37,6 +38,7 @@ import java.util.function.Consumer;
 public final class QueryService {
   private static final String QUERY_METHOD = "partition.query";
   private static final long TIMEOUT_NS = 1_200_000_000L;
+  private static final long FALLBACK_DELAY_NS = TIMEOUT_NS / 3;
   private static final int MAX_QUEUED_WALK_COUNT = 256;
   private static final int NO_SITE = -1;
 
@@ -90,7 +92,11 @@ public final class QueryService {
                       execution.askOwner(
                           local.partitionId(), Scope.ACTORS, List.of(local.address())))
                   .toList())
-          .thenAccept(onPage);
+          .thenAccept(page -> {
+            // An outdated map may lack one of the local views.
+            page.topologyChanging |= page.coverage.isNewerThan(map);
+            onPage.accept(page);
+          });
     }
   }
 
@@ -136,7 +142,7 @@ public final class QueryService {
   private final class Execution {
     private final QueryRequest request;
     private final QueryPage page;
-    private long deadlineNs;
+    private final long deadlineNs;
 
     Execution(QueryRequest request, long timeoutNs) {
       this.request = request;
@@ -162,9 +168,18 @@ public final class QueryService {
           throw new AdminException("partition " + partitionId + " does not own " + actor);
         }
       }
-      page.topologyChanging = host.isChanging(partitionId);
+      recordTopology(partitionId);
       return walk.runSlices(loop, () -> host.findOwner(partitionId) == owner)
-          .thenApply(complete -> walk);
+          .thenApply(complete -> {
+            // An edit in place can be activated between two slices.
+            recordTopology(partitionId);
+            return walk;
+          });
+    }
+
+    private void recordTopology(int partitionId) {
+      page.topologyChanging |= host.isChanging(partitionId);
+      page.coverage.addCoverage(host.createCoverage(partitionId));
     }
 
     private List<ActorAddress> listLinkedInputs(int partitionId, List<ActorAddress> parents) {
@@ -184,30 +199,45 @@ public final class QueryService {
       return waitForReplies(replies);
     }
 
-    /** If the owner does not answer, the other sites still know which inputs of it they own. */
+    /**
+     * If the owner does not answer, the other sites still know which inputs of it they own. They
+     * are asked as soon as it is late, so that both requests end at the same deadline.
+     */
     CompletableFuture<QueryPage> askViewOwner(ClusterMap map, int partitionId, ActorAddress view) {
-      return askOwner(partitionId, Scope.ACTORS, List.of(view))
-          .thenCompose(answered -> {
-            if (answered) {
-              return CompletableFuture.completedFuture(page);
-            }
-            deadlineNs = loop.getNowNs() + TIMEOUT_NS;
-            return askSites(
+      CompletableFuture<Boolean> ownerLate = new CompletableFuture<>();
+      Timer timer = loop.createTimer(() -> ownerLate.complete(true));
+      timer.scheduleBy(loop.getNowNs() + FALLBACK_DELAY_NS);
+      CompletableFuture<QueryPage> fallbackPage =
+          ownerLate.thenCompose(ignored -> {
+            Execution fallback = new Execution(request, deadlineNs - loop.getNowNs());
+            fallback.page.addUnreachablePartition(partitionId);
+            return fallback.askSites(
                 map,
                 PartitionInfo.getSiteIndex(partitionId),
                 Scope.INPUTS_OF_ACTORS,
                 List.of(view));
+          });
+      return askOwner(partitionId, Scope.ACTORS, List.of(view))
+          .thenCompose(answered -> {
+            timer.cancel();
+            if (answered) {
+              return CompletableFuture.completedFuture(page.checkCoverage(id -> false));
+            }
+            ownerLate.complete(true);
+            return fallbackPage;
           });
     }
 
     CompletableFuture<QueryPage> askSites(
         ClusterMap map, int excludedSiteIndex, Scope scope, List<ActorAddress> actors) {
       return waitForReplies(
-          map.getSites().stream()
-              .filter(site -> site.getIndex() != excludedSiteIndex)
-              .flatMap(site -> site.partitions().stream())
-              .map(partition -> askOwner(partition.id(), scope, actors))
-              .toList());
+              map.getSites().stream()
+                  .filter(site -> site.getIndex() != excludedSiteIndex)
+                  .flatMap(site -> site.partitions().stream())
+                  .map(partition -> askOwner(partition.id(), scope, actors))
+                  .toList())
+          .thenApply(merged ->
+              merged.checkCoverage(id -> PartitionInfo.getSiteIndex(id) != excludedSiteIndex));
     }
 
     /** Merges the owner's reply into the page, and completes with whether there was one. */
@@ -233,7 +263,8 @@ public final class QueryService {
     }
 
     CompletableFuture<QueryPage> waitForReplies(List<CompletableFuture<Boolean>> replies) {
-      return AdminClient.runForEach(replies, reply -> reply).thenApply(answered -> page);
+      return AdminClient.runForEach(replies, reply -> reply)
+          .thenApply(answered -> page.checkCoverage(id -> false));
     }
   }
 }

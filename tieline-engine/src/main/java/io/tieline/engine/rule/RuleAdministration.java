@@ -1,6 +1,8 @@
 package io.tieline.engine.rule;
 
 import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.explain.PartitionBroadcast;
+import io.tieline.engine.partition.explain.PartitionCoverage;
 import io.tieline.engine.topology.PartitionClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -9,8 +11,8 @@ import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.RemoteDirectory;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.control.ControlClient;
-import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -152,28 +153,19 @@ public final class RuleAdministration {
     }
     Set<Map.Entry<String, ActorAddress>> expected =
         rules.stream().map(rule -> Map.entry(rule.name(), rule.view())).collect(Collectors.toSet());
-    Function<Integer, CompletableFuture<List<String>>> listObsoleteNames =
-        partitionId ->
-            partitions.callOwner(
-                partitionId,
-                LIST_METHOD,
-                new WireWriter(0),
-                reply ->
-                    reply.readList(RuleStatus::read).stream()
-                        .map(RuleStatus::rule)
-                        .filter(rule -> !expected.contains(Map.entry(rule.name(), rule.view())))
-                        .map(Rule::name)
-                        .toList());
+    PartitionCoverage coverage = new PartitionCoverage();
     return AdminClient.runForEach(
             List.copyOf(rulesByPartition.entrySet()),
             entry ->
-                listObsoleteNames
-                    .apply(entry.getKey())
+                listObsoleteNames(partitions, entry.getKey(), expected, new PartitionCoverage())
                     .thenCompose(names ->
                         partitions.submitCommand(
                             entry.getKey(), RuleEntries.encodeEdit(entry.getValue(), names))))
         .thenCompose(results ->
-            AdminClient.runForEach(List.copyOf(rulesByPartition.keySet()), listObsoleteNames))
+            AdminClient.runForEach(
+                List.copyOf(rulesByPartition.keySet()),
+                id -> listObsoleteNames(partitions, id, expected, coverage)))
+        .thenCompose(names -> requireCoverage(coverage).thenApply(ignored -> names))
         .thenAccept(names ->
             names.stream()
                 .flatMap(List::stream)
@@ -184,69 +176,86 @@ public final class RuleAdministration {
                 }));
   }
 
-  /** Asks each partition's owner once. A rule that two partitions list is moving between them. */
+  private static CompletableFuture<List<String>> listObsoleteNames(
+      PartitionClient partitions,
+      int partitionId,
+      Set<Map.Entry<String, ActorAddress>> expected,
+      PartitionCoverage coverage) {
+    return partitions.callOwner(
+        partitionId,
+        LIST_METHOD,
+        new WireWriter(0),
+        reply ->
+            coverage.addReply(reply).readList(RuleStatus::read).stream()
+                .map(RuleStatus::rule)
+                .filter(rule -> !expected.contains(Map.entry(rule.name(), rule.view())))
+                .map(Rule::name)
+                .toList());
+  }
+
+  /** Unless all partitions are covered, updates {@link #map} for the next attempt and fails. */
+  private CompletableFuture<?> requireCoverage(PartitionCoverage coverage) {
+    List<Integer> uncoveredIds = coverage.listUncoveredPartitions(id -> true);
+    List<SiteMap> sites = uncoveredIds.stream().map(map::getHomeSite).distinct().toList();
+    return AdminClient.runForEach(
+            sites, known -> admin.readSite(known).thenApply(site -> map = map.withSite(site)))
+        .thenAccept(ignored -> {
+          if (!uncoveredIds.isEmpty()) {
+            throw new AdminException(
+                "a topology change may have moved rules to or from the partitions "
+                    + uncoveredIds
+                    + " of the sites "
+                    + sites.stream().map(SiteMap::name).toList());
+          }
+        });
+  }
+
+  /**
+   * Asks each partition's owner once. A moving rule is listed once. Other rules share a name only
+   * after a partly applied replacement, and each is listed.
+   */
   public CompletableFuture<RuleList> listRules() {
-    List<String> unreachableSites = new ArrayList<>();
-    return askOwners(
+    return PartitionBroadcast.sendRequests(
+            admin.getControlClient(),
+            map,
             LIST_METHOD,
             new WireWriter(0),
-            reply -> reply.readList(RuleStatus::read),
-            unreachableSites)
-        .thenApply(statuses -> {
-          Map<String, RuleStatus> statusesByName = new TreeMap<>();
-          statuses.forEach(status ->
-              statusesByName.merge(
-                  status.rule().name(),
-                  status,
-                  (first, second) ->
-                      first.reason() == RuleStatus.Reason.VIEW_MOVING ? second : first));
-          return new RuleList(
-              List.copyOf(statusesByName.values()),
-              unreachableSites.stream().distinct().sorted().toList());
+            reply -> reply.readList(RuleStatus::read))
+        .thenApply(broadcast -> {
+          Map<Rule, RuleStatus> statuses =
+              new TreeMap<>(
+                  Comparator.comparing(Rule::name).thenComparing(rule -> rule.view().toString()));
+          broadcast.replies().stream()
+              .flatMap(List::stream)
+              .forEach(status ->
+                  statuses.merge(
+                      status.rule(),
+                      status,
+                      (first, second) ->
+                          first.reason() == RuleStatus.Reason.VIEW_MOVING ? second : first));
+          return new RuleList(List.copyOf(statuses.values()), broadcast.unreachableSites());
         });
   }
 
   /** Asks each partition's owner once. A command that moved while pending is listed once. */
   public CompletableFuture<Audit> readAudit(int limit) {
-    List<String> unreachableSites = new ArrayList<>();
     Set<String> ids = new HashSet<>();
-    return askOwners(
+    return PartitionBroadcast.sendRequests(
+            admin.getControlClient(),
+            map,
             AUDIT_METHOD,
             new WireWriter().writeVarLong(limit),
-            reply ->
-                List.of(new Audit(reply.readVarInt(), reply.readList(Decision::read), List.of())),
-            unreachableSites)
-        .thenApply(parts ->
+            reply -> new Audit(reply.readVarInt(), reply.readList(Decision::read), List.of()))
+        .thenApply(broadcast ->
             new Audit(
-                parts.stream().mapToInt(Audit::ruleCount).sum(),
-                parts.stream()
+                broadcast.replies().stream().mapToInt(Audit::ruleCount).sum(),
+                broadcast.replies().stream()
                     .flatMap(part -> part.decisions().stream())
                     .filter(decision -> ids.add(decision.id()))
                     .sorted(Comparator.comparingLong(Decision::decidedUnixMs).reversed())
                     .limit(limit)
                     .toList(),
-                unreachableSites.stream().distinct().sorted().toList()));
-  }
-
-  /**
-   * Concatenates the replies, and adds the site of each failed call to {@code unreachableSites}.
-   */
-  private <T> CompletableFuture<List<T>> askOwners(
-      String method,
-      WireWriter arguments,
-      Function<WireReader, List<T>> decoder,
-      List<String> unreachableSites) {
-    PartitionClient partitions = new PartitionClient(admin, () -> map);
-    return AdminClient.runForEach(
-            listPartitions(),
-            partition ->
-                partitions
-                    .callOwnerOnce(partition.id(), method, arguments, decoder)
-                    .exceptionally(failure -> {
-                      unreachableSites.add(map.getHomeSite(partition.id()).name());
-                      return List.of();
-                    }))
-        .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
+                broadcast.unreachableSites()));
   }
 
   private List<PartitionInfo> listPartitions() {

@@ -74,6 +74,10 @@ public final class AdminClient {
         loop, control, Math.min(retryTimeoutNs, timeoutNs), catalogs.catalogLeaders);
   }
 
+  public ControlClient getControlClient() {
+    return control;
+  }
+
   public EventLoop getLoop() {
     return loop;
   }

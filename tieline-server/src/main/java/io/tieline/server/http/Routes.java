@@ -72,9 +72,7 @@ final class Routes {
         new SiteLinkProbe(
             bridge.getLoop(), self.site(), node.getDirectory(), node.getControlClient());
     bridge.getLoop().execute(() -> probe.registerControlMethod(node.getControlServer()));
-    FeedHandler feeds =
-        new FeedHandler(
-            bridge, new FeedAdministration(node.getDirectory(), node.getControlClient()));
+    FeedHandler feeds = new FeedHandler(bridge, new FeedAdministration(node.getControlClient()));
     ResourceHandler resources = new ResourceHandler();
     return List.of(
         createGet("/v1/views/{type}/{id}", Access.VIEWER, views::getView),

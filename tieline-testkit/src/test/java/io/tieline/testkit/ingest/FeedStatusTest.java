@@ -251,8 +251,7 @@ class FeedStatusTest {
   }
 
   private FeedAdministration createAdministration() {
-    return new FeedAdministration(
-        fixture.getNode().getDirectory(), fixture.getNode().getControlClient());
+    return new FeedAdministration(fixture.getNode().getControlClient());
   }
 
   private Report listFeeds() {

@@ -146,6 +146,11 @@ final class QueryFixture {
 
   /** {@code view} is empty for the whole cluster. */
   QueryPage runQuery(String name, String view, String search, Rank after, int limit) {
+    return cluster.waitForResult(startQuery(getMap(), name, view, search, after, limit));
+  }
+
+  CompletableFuture<QueryPage> startQuery(
+      ClusterMap map, String name, String view, String search, Rank after, int limit) {
     Query query =
         ((ViewType) GridTypes.create(settings).get(1))
             .getQueries().stream()
@@ -154,18 +159,18 @@ final class QueryFixture {
                 .orElseThrow();
     QueryRequest request = new QueryRequest(name, query.listColumnNames(), search, after, limit);
     if (view.isEmpty()) {
-      return cluster.waitForResult(getNode().getQueryService().queryCluster(getMap(), request));
+      return getNode().getQueryService().queryCluster(map, request);
     }
     CompletableFuture<QueryPage> page = new CompletableFuture<>();
     getNode()
         .getQueryService()
         .queryView(
-            getMap(),
+            map,
             request,
             ActorAddress.parse(view),
             page::complete,
             failure -> page.completeExceptionally(new AssertionError(failure.message())));
-    return cluster.waitForResult(page);
+    return page;
   }
 
   QueryPage runQuery(String name, String view) {

@@ -3,14 +3,19 @@ package io.tieline.testkit.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.api.ActorSchema;
 import io.tieline.engine.query.Match;
 import io.tieline.engine.query.Match.Rank;
 import io.tieline.engine.query.QueryPage;
+import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,5 +178,36 @@ class QueryTest {
     fixture.cluster.getNetwork().isolate("c");
     assertThat(fixture.listParents("transformer/T2"))
         .startsWith("substation/S2", "region_local/R@a", "region/R");
+  }
+
+  @Test
+  void aQueryWhoseMapLacksAPartitionSaysThatItIsIncomplete() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    SimulatedCluster cluster = fixture.cluster;
+    ClusterMap formerMap = fixture.getMap();
+    cluster.waitForResult(
+        new PartitionSplitter(cluster.createAdminClient("c"), formerMap, progress -> {})
+            .splitPartition(cluster.locatePartition(ActorAddress.parse("transformer/T3")), 3));
+    fixture.runForMs(3_000);
+
+    QueryPage page =
+        cluster.waitForResult(fixture.startQuery(formerMap, "meters", "", "", Rank.START, 1));
+    assertThat(page.getTotalCount()).isLessThan(60);
+    assertThat(page.isTopologyChanging()).isTrue();
+    page = fixture.runQuery("meters", "");
+    assertThat(page.getTotalCount()).isEqualTo(60);
+    assertThat(page.isTopologyChanging()).isFalse();
+  }
+
+  @Test
+  void aQueryOfARemoteViewInAnIsolatedSiteTakesOneTimeout() {
+    QueryFixture fixture = new QueryFixture(Map.of()).startGateways();
+    fixture.runQuery("meters", "");
+    fixture.cluster.getNetwork().isolate("a");
+    CompletableFuture<QueryPage> page =
+        fixture.startQuery(fixture.getMap(), "meters", "substation/S2", "", Rank.START, 1);
+    fixture.runForMs(1_300);
+    assertThat(page).isCompleted();
+    assertThat(page.join().listUnreachableSites(fixture.getMap())).containsExactly("b", "c");
   }
 }

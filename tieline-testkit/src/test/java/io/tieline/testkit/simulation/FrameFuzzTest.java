@@ -130,7 +130,7 @@ class FrameFuzzTest {
   private static void retireFeeds(SimulatedCluster cluster) {
     Node node = cluster.listNodes().getFirst().getNode();
     ClusterMap map = cluster.getNewestMap("site-a");
-    FeedAdministration feeds = new FeedAdministration(node.getDirectory(), node.getControlClient());
+    FeedAdministration feeds = new FeedAdministration(node.getControlClient());
     cluster.getWorld().runFor(10 * STEP_NS);
     feeds.listFeeds(
         map,

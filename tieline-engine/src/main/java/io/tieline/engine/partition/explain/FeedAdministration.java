@@ -1,16 +1,11 @@
 package io.tieline.engine.partition.explain;
 
 import io.tieline.protocol.cluster.ClusterMap;
-import io.tieline.protocol.cluster.Directory;
-import io.tieline.protocol.cluster.PartitionInfo;
-import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -27,68 +22,44 @@ public final class FeedAdministration {
   /**
    * The feeds of the partitions that answered, by name.
    *
-   * @param unreachableSites the sites with a partition that did not answer
+   * @param unreachableSites the sites with a partition whose reply is missing or outdated
    */
   public record Report(List<FeedSummary> feeds, List<String> unreachableSites) {}
 
-  private final PartitionQueries queries;
+  private final ControlClient client;
 
-  public FeedAdministration(Directory directory, ControlClient client) {
-    queries = new PartitionQueries(directory, client);
+  public FeedAdministration(ControlClient client) {
+    this.client = client;
   }
 
-  public static WireWriter encodeReply(List<FeedSummary> feeds) {
-    return new WireWriter().writeList(feeds, (output, feed) -> feed.write(output));
+  public static WireWriter encodeReply(PartitionCoverage coverage, List<FeedSummary> feeds) {
+    return coverage.write(new WireWriter()).writeList(feeds, (output, feed) -> feed.write(output));
   }
 
   public void listFeeds(ClusterMap map, Consumer<Report> callback) {
-    new Broadcast(callback).sendRequests(map, LIST_METHOD, "");
+    sendRequests(map, LIST_METHOD, "", callback);
   }
 
   /** The report has the feed as it was in the partitions that have retired it, if any had it. */
   public void retireFeed(ClusterMap map, String name, Consumer<Report> callback) {
-    new Broadcast(callback).sendRequests(map, RETIRE_METHOD, name);
+    sendRequests(map, RETIRE_METHOD, name, callback);
   }
 
-  private final class Broadcast {
-    private final Consumer<Report> callback;
-    private final Map<String, FeedSummary> feeds = new TreeMap<>();
-    private final Set<String> unreachableSites = new TreeSet<>();
-
-    /** The unanswered requests, plus one until all are sent. */
-    private int pendingCount = 1;
-
-    Broadcast(Consumer<Report> callback) {
-      this.callback = callback;
-    }
-
-    void sendRequests(ClusterMap map, String method, String name) {
-      for (SiteMap site : map.getSites()) {
-        for (PartitionInfo partition : site.partitions()) {
-          pendingCount++;
-          queries.sendRequest(
-              method,
-              partition.id(),
-              new WireWriter().writeVarLong(partition.id()).writeString(name),
-              reply -> {
-                for (FeedSummary feed : reply.readList(FeedSummary::read)) {
-                  feeds.merge(feed.name(), feed, FeedSummary::mergeWith);
-                }
-                completeRequest();
-              },
-              message -> {
-                unreachableSites.add(site.name());
-                completeRequest();
-              });
-        }
-      }
-      completeRequest();
-    }
-
-    private void completeRequest() {
-      if (--pendingCount == 0) {
-        callback.accept(new Report(List.copyOf(feeds.values()), List.copyOf(unreachableSites)));
-      }
-    }
+  private void sendRequests(ClusterMap map, String method, String name, Consumer<Report> callback) {
+    var _ =
+        PartitionBroadcast.sendRequests(
+                client,
+                map,
+                method,
+                new WireWriter().writeString(name),
+                reply -> reply.readList(FeedSummary::read))
+            .thenAccept(broadcast -> {
+              Map<String, FeedSummary> feeds = new TreeMap<>();
+              broadcast.replies().stream()
+                  .flatMap(List::stream)
+                  .forEach(feed -> feeds.merge(feed.name(), feed, FeedSummary::mergeWith));
+              callback.accept(
+                  new Report(List.copyOf(feeds.values()), broadcast.unreachableSites()));
+            });
   }
 }

@@ -17,13 +17,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a query to a partition. Every replica is asked at once and the first answer counts, so an
  * unreachable partition costs one timeout.
  */
 public final class PartitionQueries {
-  private static final long REQUEST_TIMEOUT_NS = 1_200_000_000L;
+  static final long REQUEST_TIMEOUT_NS = 1_200_000_000L;
 
   private final Directory directory;
   private final ControlClient client;
@@ -110,9 +111,27 @@ public final class PartitionQueries {
       long timeoutNs,
       Consumer<WireReader> onReply,
       Consumer<String> onFailure) {
-    List<NodeInfo> replicas = listReplicas(partitionId);
+    callReplicas(
+        client,
+        directory.getMap(),
+        method,
+        partitionId,
+        request,
+        timeoutNs,
+        ControlCallback.of(onReply, onFailure));
+  }
+
+  static void callReplicas(
+      ControlClient client,
+      @Nullable ClusterMap map,
+      String method,
+      int partitionId,
+      WireWriter request,
+      long timeoutNs,
+      ControlCallback result) {
+    List<NodeInfo> replicas = listReplicas(map, partitionId);
     if (replicas.isEmpty()) {
-      onFailure.accept("this node's map has no replica of partition " + partitionId);
+      result.onFailure("this node's map has no replica of partition " + partitionId);
     }
     List<String> failures = new ArrayList<>();
     int[] replyCount = {0};
@@ -121,13 +140,13 @@ public final class PartitionQueries {
           ControlCallback.of(
               reply -> {
                 if (replyCount[0]++ == 0) {
-                  onReply.accept(reply);
+                  result.onSuccess(reply);
                 }
               },
               message -> {
                 failures.add(node.name() + ": " + message);
                 if (failures.size() == replicas.size()) {
-                  onFailure.accept(
+                  result.onFailure(
                       "no owner of partition "
                           + partitionId
                           + " in "
@@ -141,8 +160,7 @@ public final class PartitionQueries {
     }
   }
 
-  private List<NodeInfo> listReplicas(int partitionId) {
-    ClusterMap map = directory.getMap();
+  private static List<NodeInfo> listReplicas(@Nullable ClusterMap map, int partitionId) {
     PartitionInfo partition = map == null ? null : map.findPartition(partitionId);
     return map == null || partition == null
         ? List.of()

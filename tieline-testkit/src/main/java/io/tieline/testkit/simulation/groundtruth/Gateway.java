@@ -201,7 +201,7 @@ final class Gateway {
     retirementDeadlineNs = NEVER;
     long restartNs = stopEndNs;
     SimulatedClient client = cluster.addClient(site);
-    new FeedAdministration(client.getDirectory(), new ControlClient(client.getLoop()))
+    new FeedAdministration(new ControlClient(client.getLoop()))
         .retireFeed(
             cluster.getNewestMap(site),
             name,
