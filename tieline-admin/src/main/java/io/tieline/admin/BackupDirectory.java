@@ -3,7 +3,6 @@ package io.tieline.admin;
 import io.tieline.admin.security.PrivateFiles;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.BackupWriter;
-import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
 import java.io.IOException;
@@ -98,8 +97,7 @@ public final class BackupDirectory implements Backup.Storage {
     writtenNames.remove(Backup.MANIFEST_NAME);
     for (SiteCopy copy : backup.copies()) {
       copy.checkpoints()
-          .forEach(checkpoint ->
-              writtenNames.remove(CheckpointInfo.getFileName(copy.id(), checkpoint.groupId())));
+          .forEach(checkpoint -> writtenNames.remove(checkpoint.getFileNameIn(copy.id())));
     }
   }
 

@@ -33,7 +33,9 @@ final class BackupCommand extends SessionSubcommand {
         new Result(
             outputDirectory.toString(),
             backup.getCompleteUnixMs(),
-            backup.copies().stream().mapToLong(copy -> copy.checkpoints().size()).sum(),
+            backup.copies().stream()
+                .mapToLong(copy -> copy.listPartitionCheckpoints().size())
+                .sum(),
             backup.copies().stream().mapToLong(SiteCopy::countBytes).sum());
     output.printResult(
         result,

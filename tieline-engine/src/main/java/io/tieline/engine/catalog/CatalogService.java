@@ -12,6 +12,7 @@ import io.tieline.raft.ReplicationHost;
 import io.tieline.raft.StateMachine;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
+import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.control.ControlClient;
 import io.tieline.runtime.control.ControlServer;
 import io.tieline.runtime.disk.Disk;
@@ -19,6 +20,7 @@ import io.tieline.runtime.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -86,6 +88,26 @@ public final class CatalogService {
   public StateMachine createStateMachine(Replica replica) {
     return getCatalog(getMap().getHomeSite(replica.getGroupId()).name())
         .createStateMachine(replica);
+  }
+
+  /**
+   * Gives {@code handler} the snapshot from which the catalog {@code groupId} starts in a new
+   * epoch, or fails {@code reply}.
+   *
+   * @param pendingSeedId 0, or the planned move that must be pending
+   */
+  public void writeSeed(
+      int groupId, long pendingSeedId, ControlCallback reply, Consumer<WireWriter> handler) {
+    ClusterMap map = directory.getMap();
+    SiteCatalog catalog =
+        map == null || map.findPartition(groupId) == null
+            ? null
+            : catalogsBySite.get(map.getHomeSite(groupId).name());
+    if (catalog == null) {
+      reply.onFailure("this node has no replica of group " + groupId);
+    } else {
+      catalog.writeSeed(pendingSeedId, reply, handler);
+    }
   }
 
   public NodeStatus getStatus() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * new catalog gets version 1, and how one that was recovered from an old replica catches up.
  */
 final class CatalogStateMachine implements StateMachine {
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
   private static final int MAX_PENDING_COUNT = 64;
 
   /** Starts a command that adds a record to the archive, in place of a delta's format version. */
@@ -43,6 +43,9 @@ final class CatalogStateMachine implements StateMachine {
   private final Map<String, SiteMap> takenOverSites = new TreeMap<>();
   private @Nullable SiteMap site;
   private ChangeArchive archive = new ChangeArchive();
+
+  /** The result of {@link #getSeed}, until the archive changes. */
+  private @Nullable WireWriter seed;
 
   /** After a forced recovery: this node's cached map, if it has changes that the log has lost. */
   private @Nullable SiteMap recoveredSite;
@@ -100,6 +103,22 @@ final class CatalogStateMachine implements StateMachine {
     return archive;
   }
 
+  /**
+   * Returns a snapshot with only the archive, since a new epoch has its own map. Do not modify it.
+   */
+  WireWriter getSeed() {
+    if (seed == null) {
+      seed = new WireWriter().writeByte(FORMAT_VERSION).writeBoolean(false);
+      archive.writeSnapshot(seed);
+    }
+    return seed;
+  }
+
+  /** Returns whether a planned move may already have copied the archive. */
+  private boolean isArchiveSuspended() {
+    return site != null && (site.epoch().pendingMove() != null || !hasOwnEpoch(site));
+  }
+
   private void proposeCommand(byte[] command, ControlCallback reply) {
     if (command.length > Replica.MAX_COMMAND_BYTES) {
       reply.onFailure(
@@ -129,11 +148,14 @@ final class CatalogStateMachine implements StateMachine {
     WireWriter result = new WireWriter();
     if (kind == ARCHIVE_COMMAND) {
       archive.addRecord(ArchiveKey.read(input), input.readBytes());
+      seed = null;
     } else {
       result.writeBoolean(applyTakeover(MapCodec.readSite(input)));
     }
     ControlCallback reply = pendingUpdates.remove(index);
-    if (reply != null) {
+    if (reply != null && kind == ARCHIVE_COMMAND && isArchiveSuspended()) {
+      reply.onFailure("the catalog is moving with its site");
+    } else if (reply != null) {
       reply.onSuccess(result);
     }
   }
@@ -178,6 +200,7 @@ final class CatalogStateMachine implements StateMachine {
   public void restoreSnapshot(long index, WireReader input) {
     site = checkFormat(input).readBoolean() ? MapCodec.readSite(input) : null;
     archive = ChangeArchive.restoreSnapshot(input);
+    seed = null;
     takenOverSites.clear();
     if (input.hasRemaining()) {
       input.readList(MapCodec::readSite).forEach(this::applyTakeover);

@@ -59,6 +59,7 @@ final class MapGossip {
   /** By site name: when this process last compared its map with one of that site's nodes. */
   private final Map<String, Long> contactTimesNs = new HashMap<>();
 
+  private final Set<String> lostSites = new HashSet<>();
   private String lastRefusal = "";
   private boolean siteExchangeFailed;
   private boolean firstContactPending = true;
@@ -92,10 +93,17 @@ final class MapGossip {
                 .map(SiteMap::name)
                 .stream(),
             Stream.ofNullable(site.epoch().pendingMove()).map(SiteEpoch.Move::destinationSite))
-        .filter(
-            name -> !name.equals(directory.getSelf().site()) && !contactTimesNs.containsKey(name))
+        .filter(name ->
+            !name.equals(directory.getSelf().site())
+                && !contactTimesNs.containsKey(name)
+                && !lostSites.contains(name))
         .findFirst()
         .orElse(null);
+  }
+
+  /** A lost site runs no later epoch of any site. */
+  void addLostSite(String siteName) {
+    lostSites.add(siteName);
   }
 
   /** Returns whether this node's exchanges with the standby of its own site go unanswered. */

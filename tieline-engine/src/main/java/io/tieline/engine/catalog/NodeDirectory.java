@@ -37,8 +37,14 @@ import org.jspecify.annotations.Nullable;
  * only once it is durable. Later ones are published at once, because an old map only costs time.
  */
 public final class NodeDirectory extends AbstractDirectory {
+  /**
+   * Request: the name of a site that the operator has declared lost, so that the node stops waiting
+   * for it. Reply: empty.
+   */
+  public static final String ATTEST_LOSS_METHOD = "map.attest-loss";
+
   private static final String FILE_NAME = "cluster-map";
-  private static final int FILE_VERSION = 2;
+  private static final int FILE_VERSION = 3;
 
   private final NodeInfo self;
   private final Application application;
@@ -71,6 +77,13 @@ public final class NodeDirectory extends AbstractDirectory {
     gossip = new MapGossip(loop, control, this, copy);
     server.register(MapCopy.PULL_METHOD, this::handlePull);
     server.register(MapCopy.PUSH_METHOD, Role.ADMIN, this::handlePush);
+    server.register(
+        ATTEST_LOSS_METHOD,
+        Role.ADMIN,
+        (request, reply) -> {
+          gossip.addLostSite(request.readString());
+          reply.onSuccess(new WireWriter(0));
+        });
     WireReader saved = file.read();
     if (saved != null) {
       restoreMap(saved);

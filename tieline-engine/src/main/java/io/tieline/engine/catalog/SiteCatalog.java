@@ -114,6 +114,19 @@ final class SiteCatalog implements SiteController.Catalog {
         });
   }
 
+  /** Implements {@link CatalogService#writeSeed}. */
+  void writeSeed(long pendingSeedId, ControlCallback reply, Consumer<WireWriter> handler) {
+    readCurrentSite(
+        reply,
+        site -> {
+          if (pendingSeedId == 0 || pendingSeedId == site.epoch().getPendingSeedId()) {
+            handler.accept(Objects.requireNonNull(catalog).getSeed());
+          } else {
+            reply.onFailure("the move of site " + siteName + " is not pending");
+          }
+        });
+  }
+
   /** Creates the state machine of the group with number 0. */
   StateMachine createStateMachine(Replica replica) {
     catalog = new CatalogStateMachine(loop, replica, directory);

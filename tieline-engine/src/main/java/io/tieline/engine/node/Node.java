@@ -119,7 +119,13 @@ public final class Node {
 
     standbyService =
         new StandbyService(
-            detourLoop, disk, directory, controlServer, partitionHost, replicationHost);
+            detourLoop,
+            disk,
+            directory,
+            controlServer,
+            partitionHost,
+            catalogService,
+            replicationHost);
     ingestService = new IngestService(loop, partitionHost);
     ingestRouter = new IngestRouter(loop, directory);
   }

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -62,13 +63,34 @@ public final class CheckpointClient {
   }
 
   /**
-   * Has each owner in the site create a checkpoint, {@code laneCount} at a time.
+   * Has each owner in the site create a checkpoint, {@code laneCount} at a time. The archive
+   * follows the partitions, so that it has the export of each actor that they have dropped.
    *
    * @param pendingSeedId 0, or the planned move for which the partitions must be suspended
    */
   public CompletableFuture<LocatedCopy> captureSite(
       int siteIndex, long pendingSeedId, int laneCount) {
-    return captureSite(
+    return capturePartitions(siteIndex, pendingSeedId, laneCount)
+        .thenCompose(located -> addArchive(siteIndex, pendingSeedId, located));
+  }
+
+  CompletableFuture<LocatedCopy> addArchive(
+      int siteIndex, long pendingSeedId, LocatedCopy located) {
+    SiteMap site = maps.get().getSites().get(siteIndex);
+    Map<Integer, Endpoint> endpoints = new HashMap<>(located.endpoints());
+    return admin
+        .retryStep(
+            "copy the change archive of site " + site.name(),
+            attempt ->
+                createCheckpoint(
+                    site.catalog().id(), located.copy().id(), pendingSeedId, endpoints))
+        .thenApply(archive ->
+            new LocatedCopy(located.copy().withArchive(Optional.of(archive)), endpoints));
+  }
+
+  CompletableFuture<LocatedCopy> capturePartitions(
+      int siteIndex, long pendingSeedId, int laneCount) {
+    return capturePartitions(
         siteIndex, loop.getRandom().nextLong() | 1, pendingSeedId, laneCount, MAX_CAPTURE_COUNT);
   }
 
@@ -77,7 +99,7 @@ public final class CheckpointClient {
    * committed. The checkpoints are therefore consistent if each edit that one has was published
    * before the first was created.
    */
-  private CompletableFuture<LocatedCopy> captureSite(
+  private CompletableFuture<LocatedCopy> capturePartitions(
       int siteIndex, long copyId, long pendingSeedId, int laneCount, int remainingCount) {
     ClusterMap map = maps.get();
     SiteMap site = map.getSites().get(siteIndex);
@@ -116,7 +138,8 @@ public final class CheckpointClient {
                     + MAX_CAPTURE_COUNT
                     + " attempts to copy it");
           }
-          return captureSite(siteIndex, copyId, 0, site.partitions().size(), remainingCount - 1);
+          return capturePartitions(
+              siteIndex, copyId, 0, site.partitions().size(), remainingCount - 1);
         });
   }
 

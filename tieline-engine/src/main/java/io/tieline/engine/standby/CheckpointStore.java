@@ -1,9 +1,11 @@
 package io.tieline.engine.standby;
 
+import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.admin.CheckpointInfo;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
@@ -36,7 +38,7 @@ import java.util.regex.Pattern;
  */
 final class CheckpointStore {
   /**
-   * Request: a partition id, a copy id, the pending move's seed id or 0. Reply: a {@link
+   * Request: a group id, a copy id, the pending move's seed id or 0. Reply: a {@link
    * CheckpointInfo}.
    */
   static final String CREATE_METHOD = "checkpoint.create";
@@ -62,6 +64,7 @@ final class CheckpointStore {
   private final EventLoop loop;
   private final Disk disk;
   private final PartitionHost partitions;
+  private final CatalogService catalogs;
   private final ReplicationHost replication;
   private final Timer expiryTimer;
   private final SequencedMap<String, Entry> entriesByName = new LinkedHashMap<>();
@@ -78,10 +81,12 @@ final class CheckpointStore {
       Disk disk,
       ControlServer server,
       PartitionHost partitions,
+      CatalogService catalogs,
       ReplicationHost replication) {
     this.loop = loop;
     this.disk = disk;
     this.partitions = partitions;
+    this.catalogs = catalogs;
     this.replication = replication;
     expiryTimer = loop.createTimer(this::removeExpiredEntries);
     for (String name : disk.getBlockingOperations().listFiles()) {
@@ -161,7 +166,12 @@ final class CheckpointStore {
 
   private void handleCreate(WireReader request, ControlCallback reply) {
     int partitionId = request.readVarInt();
-    String name = CheckpointInfo.getFileName(request.readLong(), partitionId);
+    long copyId = request.readLong();
+    if (PartitionInfo.isCatalog(partitionId)) {
+      createArchiveCheckpoint(partitionId, copyId, request.readLong(), reply);
+      return;
+    }
+    String name = CheckpointInfo.getFileName(copyId, partitionId);
     WireWriter bytes = takeBuffer(partitionId);
     PartitionState state = partitions.writeCheckpoint(partitionId, request.readLong(), bytes);
     if (state == null) {
@@ -183,6 +193,30 @@ final class CheckpointStore {
                     : state.getChange().getVersions().editVersion(),
                 partitions.isChanging(partitionId))
             .write(new WireWriter()));
+  }
+
+  private void createArchiveCheckpoint(
+      int groupId, long copyId, long pendingSeedId, ControlCallback reply) {
+    catalogs.writeSeed(
+        groupId,
+        pendingSeedId,
+        reply,
+        bytes -> {
+          CheckpointInfo checkpoint =
+              new CheckpointInfo(
+                  groupId,
+                  0,
+                  bytes.getLength(),
+                  CheckpointInfo.computeChecksum(bytes.getArray(), bytes.getLength()),
+                  0,
+                  false);
+          putEntry(
+              checkpoint.getFileNameIn(copyId),
+              bytes.getArray(),
+              bytes.getLength(),
+              UNREAD_TIMEOUT_NS);
+          reply.onSuccess(checkpoint.write(new WireWriter()));
+        });
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

@@ -81,7 +81,7 @@ final class PacedDownloader {
       CheckpointClient.verifyChecksum(source, checkpoint, (int) checksum.getValue());
       return CompletableFuture.completedFuture(true);
     }
-    long copyId = located.copy().id();
+    long copyId = checkpoint.getFileIdIn(located.copy().id());
     long startNs = loop.getNowNs();
     return client
         .readChunk(

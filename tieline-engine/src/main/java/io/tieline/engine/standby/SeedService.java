@@ -166,7 +166,10 @@ final class SeedService implements EpochPolicy {
   private CompletableFuture<Boolean> stageSeed(Seed seed, long copyId, Endpoint source) {
     return client
         .downloadCheckpoint(source, copyId, seed.checkpoint())
-        .thenApply(bytes -> seed.trial() && bytes.length > 0 ? runTrial(seed, bytes) : bytes)
+        .thenApply(bytes ->
+            seed.trial() && bytes.length > 0 && !seed.checkpoint().isArchive()
+                ? runTrial(seed, bytes)
+                : bytes)
         .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes))
         .thenCompose(ignored -> {
           seeds.add(seed);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +33,18 @@ import org.jspecify.annotations.Nullable;
 final class StandbyHolder {
   static final String FILE_PREFIX = "standby-";
 
-  private static final int FILE_VERSION = 1;
+  private static final int FILE_VERSION = 2;
   private static final long CHECK_INTERVAL_NS = 1_000_000_000;
+  private static final long NEVER_NS = Long.MIN_VALUE / 2;
 
   /** After a cut, links get the network for this long before copying resumes. */
   private static final long RESUME_DELAY_NS = 2_000_000_000L;
+
+  /** After this long, a preparation that no move has followed ends. */
+  private static final long PREPARATION_TIMEOUT_NS = 120_000_000_000L;
+
+  /** The candidates after a planned move, which apply until the map's sum of epochs is higher. */
+  private record Preparation(long epochSum, List<NodeInfo> candidates, long expiryNs) {}
 
   private final EventLoop loop;
   private final NodeDirectory directory;
@@ -55,8 +63,8 @@ final class StandbyHolder {
    */
   private long completeNs;
 
-  private long incomingCopyId;
-  private long lastCaptureNs = Long.MIN_VALUE / 2;
+  private @Nullable SiteCopy incomingCopy;
+  private long lastCaptureNs = NEVER_NS;
 
   /** The value of {@link #lastCaptureNs} at the last warning, so that an outage is logged once. */
   private long warnedCaptureNs = Long.MIN_VALUE;
@@ -64,6 +72,8 @@ final class StandbyHolder {
   private long resumeNs;
   private boolean failing;
   private boolean needed;
+  private boolean checking;
+  private @Nullable Preparation preparation;
 
   /** Reads the disk, so create it while the node starts, or else with {@code hasFile} false. */
   StandbyHolder(
@@ -89,9 +99,15 @@ final class StandbyHolder {
                 ? 0
                 : Math.max(0, loop.getWallClockMs() - copy.completeUnixMs()) * 1_000_000);
     resumeNs = loop.getNowNs();
-    store.addRetainer(id -> id == incomingCopyId || (copy != null && copy.id() == id));
+    store.addRetainer(id -> hasFile(incomingCopy, id) || hasFile(copy, id));
     timer = loop.createTimer(this::checkCopy);
     timer.scheduleBy(loop.getNowNs() + CHECK_INTERVAL_NS);
+  }
+
+  private static boolean hasFile(@Nullable SiteCopy held, long fileId) {
+    return held != null
+        && held.checkpoints().stream()
+            .anyMatch(checkpoint -> checkpoint.getFileIdIn(held.id()) == fileId);
   }
 
   StandbyReport createReport() {
@@ -109,7 +125,7 @@ final class StandbyHolder {
             verified.checkpoints().iterator(),
             1,
             checkpoint -> {
-              String name = CheckpointInfo.getFileName(verified.id(), checkpoint.groupId());
+              String name = checkpoint.getFileNameIn(verified.id());
               return store
                   .readFile(name)
                   .thenAccept(bytes -> {
@@ -127,6 +143,27 @@ final class StandbyHolder {
         .thenApply(ignored -> createReport());
   }
 
+  /** Implements {@link StandbyService#PREPARE_METHOD}. */
+  boolean prepareCopy(long epochSum, List<NodeInfo> candidates, long maxLagMs) {
+    preparation = new Preparation(epochSum, candidates, loop.getNowNs() + PREPARATION_TIMEOUT_NS);
+    if (copy != null && createReport().lagMs() <= maxLagMs) {
+      return true;
+    }
+    if (!checking) {
+      lastCaptureNs = NEVER_NS;
+      timer.scheduleBy(loop.getNowNs());
+    }
+    return false;
+  }
+
+  private @Nullable Preparation findPreparation(ClusterMap map) {
+    return preparation != null
+            && map.sumEpochs() <= preparation.epochSum()
+            && loop.getNowNs() < preparation.expiryNs()
+        ? preparation
+        : null;
+  }
+
   /** Returns whether this node is one of those that must keep a copy. */
   boolean isNeeded() {
     return needed;
@@ -142,7 +179,10 @@ final class StandbyHolder {
       return;
     }
     SiteMap site = map.getSites().get(siteIndex);
-    List<NodeInfo> candidates = StandbyLayout.listCandidates(map, site);
+    checking = true;
+    Preparation prepared = findPreparation(map);
+    List<NodeInfo> candidates =
+        prepared == null ? StandbyLayout.listCandidates(map, site) : prepared.candidates();
     List<NodeInfo> predecessors =
         candidates.stream()
             .takeWhile(node -> !node.name().equals(directory.getSelf().name()))
@@ -154,10 +194,20 @@ final class StandbyHolder {
           needed =
               predecessors.size() < candidates.size()
                   && reports.size() < StandbyLayout.HOLDER_COUNT;
-          return needed ? renewCopy(map, site, reports, requestNs) : discardIfSuperseded(reports);
+          if (!needed) {
+            return discardIfSuperseded(reports, predecessors.size());
+          }
+          // Once the site is lost, only another candidate can replace a lost copy.
+          List<NodeInfo> successors =
+              copy == null
+                  ? candidates.subList(predecessors.size() + 1, candidates.size())
+                  : List.of();
+          return StandbyReport.collectReports(admin, successors, site)
+              .thenCompose(others -> renewCopy(map, site, reports, others, requestNs));
         })
         .whenComplete((result, failure) -> {
-          incomingCopyId = 0;
+          checking = false;
+          incomingCopy = null;
           store.deleteUnusedFiles();
           // Whole intervals keep the checks of a node in one wake-up.
           timer.scheduleBy((loop.getNowNs() / CHECK_INTERVAL_NS + 1) * CHECK_INTERVAL_NS);
@@ -165,9 +215,15 @@ final class StandbyHolder {
   }
 
   private CompletableFuture<Boolean> renewCopy(
-      ClusterMap map, SiteMap site, List<StandbyReport> reports, long requestNs) {
+      ClusterMap map,
+      SiteMap site,
+      List<StandbyReport> reports,
+      List<StandbyReport> successorReports,
+      long requestNs) {
     Optional<StandbyReport> newer =
-        StandbyReport.findNewest(reports).filter(report -> report.hasNewerCopyThan(createReport()));
+        StandbyReport.findNewest(
+                Stream.concat(reports.stream(), successorReports.stream()).toList())
+            .filter(report -> report.hasNewerCopyThan(createReport()));
     if (newer.isPresent()) {
       return downloadCopy(
           CheckpointClient.LocatedCopy.create(newer.get()),
@@ -176,7 +232,10 @@ final class StandbyHolder {
     long nowNs = loop.getNowNs();
     if (!reports.stream().allMatch(StandbyReport::failing)
         || nowNs < resumeNs
-        || nowNs - lastCaptureNs < map.getStandbyIntervalMs() * 1_000_000 - CHECK_INTERVAL_NS / 2) {
+        || (copy != null
+            && copy.epoch() >= site.epoch().number()
+            && nowNs - lastCaptureNs
+                < map.getStandbyIntervalMs() * 1_000_000 - CHECK_INTERVAL_NS / 2)) {
       return CompletableFuture.completedFuture(true);
     }
     if (failing) {
@@ -189,10 +248,11 @@ final class StandbyHolder {
           });
     }
     return client
-        .captureSite(
+        .capturePartitions(
             siteIndex,
             0,
             Math.ceilDiv(site.partitions().size(), PacedDownloader.PARTITIONS_PER_LANE))
+        .thenCompose(this::addArchive)
         .thenCompose(
             located -> downloadCopy(located, nowNs - map.getSettings().staleAfterMs() * 1_000_000))
         .whenComplete((result, failure) -> {
@@ -211,25 +271,62 @@ final class StandbyHolder {
         });
   }
 
+  /**
+   * Partitions save events while their catalog is down, so the copy then keeps the last archive.
+   */
+  private CompletableFuture<CheckpointClient.LocatedCopy> addArchive(
+      CheckpointClient.LocatedCopy located) {
+    return client
+        .addArchive(siteIndex, 0, located)
+        .exceptionallyCompose(failure ->
+            findIntactArchive()
+                .thenApply(archive ->
+                    new CheckpointClient.LocatedCopy(
+                        located.copy().withArchive(archive), located.endpoints())));
+  }
+
+  private CompletableFuture<Optional<CheckpointInfo>> findIntactArchive() {
+    SiteCopy held = copy;
+    Optional<CheckpointInfo> archive = held == null ? Optional.empty() : held.findArchive();
+    return held == null || archive.isEmpty()
+        ? CompletableFuture.completedFuture(archive)
+        : store
+            .readFile(archive.get().getFileNameIn(held.id()))
+            .thenApply(bytes -> archive.filter(checkpoint -> checkpoint.matchesBytes(bytes)));
+  }
+
   private CompletableFuture<Boolean> downloadCopy(
       CheckpointClient.LocatedCopy located, long newCompleteNs) {
     SiteCopy incoming = located.copy();
-    incomingCopyId = incoming.id();
-    return downloader
-        .downloadCopy(located)
+    incomingCopy = incoming;
+    return findIntactArchive()
+        .thenCompose(archive ->
+            downloader.downloadCopy(
+                archive.equals(incoming.findArchive())
+                    ? new CheckpointClient.LocatedCopy(
+                        incoming.withArchive(Optional.empty()), located.endpoints())
+                    : located))
         .thenCompose(ignored -> replaceCopy(incoming, newCompleteNs));
   }
 
-  private CompletableFuture<Boolean> discardIfSuperseded(List<StandbyReport> reports) {
+  private CompletableFuture<Boolean> discardIfSuperseded(
+      List<StandbyReport> reports, int candidateCount) {
     if (copy == null) {
       completeNs = loop.getNowNs();
     }
     long successorCount =
         reports.stream().filter(report -> !createReport().hasNewerCopyThan(report)).count();
     return copy == null
-            || successorCount < Math.clamp(reports.size(), 1, StandbyLayout.HOLDER_COUNT)
+            || isMoveExpected()
+            || successorCount < Math.clamp(candidateCount, 1, StandbyLayout.HOLDER_COUNT)
         ? CompletableFuture.completedFuture(true)
         : replaceCopy(null, loop.getNowNs());
+  }
+
+  private boolean isMoveExpected() {
+    ClusterMap map = Objects.requireNonNull(directory.getMap());
+    return findPreparation(map) != null
+        || map.getSites().get(siteIndex).epoch().pendingMove() != null;
   }
 
   private CompletableFuture<Boolean> replaceCopy(@Nullable SiteCopy newCopy, long newCompleteNs) {

@@ -1,11 +1,13 @@
 package io.tieline.engine.standby;
 
+import io.tieline.engine.catalog.CatalogService;
 import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.partition.PartitionHost;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.admin.StandbyReport;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.EventLoop;
@@ -33,6 +35,13 @@ public final class StandbyService {
    */
   public static final String PROBE_METHOD = "standby.probe-site";
 
+  /**
+   * Makes a node keep a copy ahead of a planned move. Request: a site index, the map's sum of
+   * epochs, the next candidates and the highest acceptable lag. Reply: whether its copy is within
+   * that lag.
+   */
+  public static final String PREPARE_METHOD = "standby.prepare";
+
   /** Outlasts a change of owner. */
   private static final long RETRY_TIMEOUT_NS = 1_000_000_000;
 
@@ -51,11 +60,12 @@ public final class StandbyService {
       NodeDirectory directory,
       ControlServer server,
       PartitionHost partitions,
+      CatalogService catalogs,
       ReplicationHost replication) {
     this.disk = disk;
     this.directory = directory;
     admin = new AdminClient(loop, new ControlClient(loop), RETRY_TIMEOUT_NS);
-    store = new CheckpointStore(loop, disk, server, partitions, replication);
+    store = new CheckpointStore(loop, disk, server, partitions, catalogs, replication);
     new SeedService(disk, directory, admin, server, store, partitions, replication);
     for (String name : disk.getBlockingOperations().listFiles()) {
       if (name.matches(StandbyHolder.FILE_PREFIX + "[0-9]{1,4}")) {
@@ -74,6 +84,23 @@ public final class StandbyService {
         });
     server.register(StandbyReport.VERIFY_METHOD, Role.ADMIN, this::handleVerify);
     server.register(PROBE_METHOD, Role.ADMIN, this::handleProbe);
+    server.register(PREPARE_METHOD, Role.ADMIN, this::handlePrepare);
+  }
+
+  private void handlePrepare(WireReader request, ControlCallback reply) {
+    ClusterMap map = directory.getMap();
+    if (map == null) {
+      reply.onFailure("node " + directory.getSelf().name() + " has no cluster map");
+      return;
+    }
+    StandbyHolder holder = addHolder(request.readIndex(map.getSites().size()), false);
+    reply.onSuccess(
+        new WireWriter()
+            .writeBoolean(
+                holder.prepareCopy(
+                    request.readVarLong(),
+                    request.readList(MapCodec::readNode),
+                    request.readVarLong())));
   }
 
   private StandbyReport createEmptyReport() {
@@ -140,8 +167,8 @@ public final class StandbyService {
     }
   }
 
-  private void addHolder(int siteIndex, boolean hasFile) {
-    holdersBySite.computeIfAbsent(
+  private StandbyHolder addHolder(int siteIndex, boolean hasFile) {
+    return holdersBySite.computeIfAbsent(
         siteIndex, _ -> new StandbyHolder(disk, directory, admin, store, siteIndex, hasFile));
   }
 }

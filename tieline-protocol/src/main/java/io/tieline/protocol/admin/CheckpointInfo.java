@@ -1,5 +1,6 @@
 package io.tieline.protocol.admin;
 
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.HexFormat;
@@ -8,7 +9,7 @@ import java.util.zip.CRC32C;
 /**
  * Describes the checkpoint of one group.
  *
- * @param index the log index of its last entry
+ * @param index the log index of its last entry; 0 for an archive
  * @param length 0 for a group that starts in its initial state
  * @param checksum the CRC-32C of its bytes
  * @param editVersion the last topology change that had edited or sealed the partition
@@ -25,6 +26,22 @@ public record CheckpointInfo(
   /** Returns the name of a checkpoint's file, in a data directory and in a backup. */
   public static String getFileName(long copyId, int groupId) {
     return "checkpoint-" + HexFormat.of().toHexDigits(copyId) + "-" + groupId;
+  }
+
+  /** Returns the name of this checkpoint's file in the copy {@code copyId}. */
+  public String getFileNameIn(long copyId) {
+    return getFileName(getFileIdIn(copyId), groupId);
+  }
+
+  /**
+   * An archive rarely changes, so its content names its file, which successive copies then share.
+   */
+  public long getFileIdIn(long copyId) {
+    return isArchive() ? (long) length << Integer.SIZE | Integer.toUnsignedLong(checksum) : copyId;
+  }
+
+  public boolean isArchive() {
+    return PartitionInfo.isCatalog(groupId);
   }
 
   public boolean matchesBytes(byte[] bytes) {

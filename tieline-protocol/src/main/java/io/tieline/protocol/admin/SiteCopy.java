@@ -3,15 +3,37 @@ package io.tieline.protocol.admin;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One checkpoint of each partition of a site. Every actor that was moving within the site is in at
- * least one of them.
+ * least one of them. One further checkpoint, under the catalog's id, has its archive of topology
+ * changes.
  *
  * @param id a random number that names the checkpoints
  * @param completeUnixMs every event that was acknowledged before this time is included
  */
 public record SiteCopy(long id, long epoch, long completeUnixMs, List<CheckpointInfo> checkpoints) {
+  /** Returns the checkpoints without that of the archive. */
+  public List<CheckpointInfo> listPartitionCheckpoints() {
+    return checkpoints.stream().filter(checkpoint -> !checkpoint.isArchive()).toList();
+  }
+
+  /** A copy of format version 1 has no archive. */
+  public Optional<CheckpointInfo> findArchive() {
+    return checkpoints.stream().filter(CheckpointInfo::isArchive).findFirst();
+  }
+
+  /** Returns this copy with {@code archive} in place of its own. */
+  public SiteCopy withArchive(Optional<CheckpointInfo> archive) {
+    return new SiteCopy(
+        id,
+        epoch,
+        completeUnixMs,
+        Stream.concat(listPartitionCheckpoints().stream(), archive.stream()).toList());
+  }
+
   public long countBytes() {
     return checkpoints.stream().mapToLong(CheckpointInfo::length).sum();
   }

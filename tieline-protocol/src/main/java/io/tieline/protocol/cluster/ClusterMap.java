@@ -55,6 +55,11 @@ public final class ClusterMap {
     return getSites().stream().mapToLong(SiteMap::topologyVersion).sum();
   }
 
+  /** Returns a number that increases whenever a site starts an epoch. */
+  public long sumEpochs() {
+    return sites.stream().mapToLong(site -> site.epoch().number()).sum();
+  }
+
   /** Returns a number that increases with each change of a setting in any site. */
   public long getSettingsRevision() {
     return settingsRevision;

@@ -127,6 +127,20 @@ public record SiteEpoch(
         loss);
   }
 
+  /** Returns the loss with which this epoch began; null if it began without one. */
+  public @Nullable Loss findInitialLoss() {
+    // A loss of withFormerService starts at the end of an earlier one.
+    return number % 2 == 1
+        ? null
+        : losses.stream()
+            .filter(loss ->
+                losses.stream()
+                    .noneMatch(
+                        other -> !other.equals(loss) && other.endUnixMs() == loss.startUnixMs()))
+            .reduce((first, second) -> second)
+            .orElse(null);
+  }
+
   public SiteEpoch withAcknowledgedLoss() {
     return new SiteEpoch(
         number, seedId, hostSite, idleNodes, minNodeEpoch, losses, pendingMove, null);

@@ -25,7 +25,7 @@ public record Backup(Storage storage, ClusterMap map, List<SiteCopy> copies) {
   /** It is written last, so a backup that has it is complete. */
   public static final String MANIFEST_NAME = "manifest";
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /**
    * Reads the manifest and checks every file. Throws {@link IllegalArgumentException} if one is
@@ -41,11 +41,11 @@ public record Backup(Storage storage, ClusterMap map, List<SiteCopy> copies) {
     }
     WireReader input = new WireReader(bytes, 0, length);
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IllegalArgumentException(
           "the backup has format version "
               + version
-              + "; this release reads version "
+              + "; this release reads 1 to "
               + FORMAT_VERSION);
     }
     Backup backup = new Backup(storage, MapCodec.readMap(input), input.readList(SiteCopy::read));
@@ -76,12 +76,15 @@ public record Backup(Storage storage, ClusterMap map, List<SiteCopy> copies) {
     return (checkpoint, firstVoter) ->
         client
             .uploadCheckpoint(
-                firstVoter, copy.id(), checkpoint.groupId(), readCheckpoint(copy, checkpoint))
+                firstVoter,
+                checkpoint.getFileIdIn(copy.id()),
+                checkpoint.groupId(),
+                readCheckpoint(copy, checkpoint))
             .thenApply(ignored -> firstVoter);
   }
 
   private byte[] readCheckpoint(SiteCopy copy, CheckpointInfo checkpoint) {
-    String name = CheckpointInfo.getFileName(copy.id(), checkpoint.groupId());
+    String name = checkpoint.getFileNameIn(copy.id());
     byte[] bytes = storage.readFile(name);
     if (!checkpoint.matchesBytes(bytes)) {
       throw createCorruptionException(name);

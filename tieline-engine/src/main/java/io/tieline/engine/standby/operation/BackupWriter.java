@@ -4,7 +4,6 @@ import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.engine.standby.CheckpointClient.LocatedCopy;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
-import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.SiteCopy;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
@@ -65,12 +64,14 @@ public final class BackupWriter {
     return Math.ceilDiv(site.nodes().size(), NODES_PER_LANE);
   }
 
-  /** A restored cluster has no archive of changes, so it could not reconcile its partitions. */
+  /**
+   * The sites are copied at different times, so a change in progress would leave them inconsistent.
+   */
   private CompletableFuture<List<LocatedCopy>> checkTopology(List<LocatedCopy> copies) {
     boolean unchanged =
         map.getSites().stream().allMatch(SiteMap::topologyStable)
             && copies.stream()
-                .flatMap(located -> located.copy().checkpoints().stream())
+                .flatMap(located -> located.copy().listPartitionCheckpoints().stream())
                 .allMatch(checkpoint ->
                     !checkpoint.changing()
                         && checkpoint.editVersion()
@@ -87,10 +88,12 @@ public final class BackupWriter {
             laneCount,
             checkpoint ->
                 client
-                    .downloadCheckpoint(located.getEndpoint(checkpoint), copy.id(), checkpoint)
-                    .thenAccept(bytes ->
-                        storage.writeFile(
-                            CheckpointInfo.getFileName(copy.id(), checkpoint.groupId()), bytes)))
+                    .downloadCheckpoint(
+                        located.getEndpoint(checkpoint),
+                        checkpoint.getFileIdIn(copy.id()),
+                        checkpoint)
+                    .thenAccept(
+                        bytes -> storage.writeFile(checkpoint.getFileNameIn(copy.id()), bytes)))
         .thenApply(ignored -> copy);
   }
 }

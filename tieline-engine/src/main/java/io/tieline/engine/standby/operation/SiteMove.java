@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a running site to the nodes of another site, or back to its own, without a loss.
  *
  * <ol>
+ *   <li>The site's next standby copies it, so that a takeover is possible from the commit on.
  *   <li>Trials copy the running site to the destination. The first builds its tables there, and the
  *       last shows how long a copy takes.
  *   <li>The site's catalog records the move as pending. Each partition logs that and stops serving.
@@ -37,6 +39,9 @@ public final class SiteMove {
   /** Outlasts a failover. */
   private static final long STEP_TIMEOUT_NS = 3_000_000_000L;
 
+  /** The copy of another site delays the move by at most this long, since that site may be down. */
+  private static final long OTHER_SITE_TIMEOUT_NS = 15_000_000_000L;
+
   private final AdminClient admin;
   private final String siteName;
   private final String destinationName;
@@ -44,6 +49,7 @@ public final class SiteMove {
   private final CheckpointClient client;
   private ClusterMap map;
   private List<NodeInfo> usableNodes = List.of();
+  private @Nullable StandbyPreparer nextStandby;
 
   public SiteMove(AdminClient admin, ClusterMap map, String siteName, String destinationName) {
     this.admin = admin;
@@ -82,11 +88,39 @@ public final class SiteMove {
     }
     usableNodes = survey.listUsableNodes(ClusterSurvey.getSite(map, destinationName));
     checkDestination();
-    CompletableFuture<?> result = notifyStandby().thenCompose(ignored -> buildTables());
+    CompletableFuture<?> result =
+        notifyStandby()
+            .thenCompose(ignored ->
+                prepareStandbys(survey).thenCombine(buildTables(), (prepared, built) -> true));
     for (int count = 0; count < WARM_UP_TRIAL_COUNT; count++) {
       result = result.thenCompose(ignored -> measureTrial());
     }
     return result.thenCompose(ignored -> measureTrial());
+  }
+
+  /** The move also changes the standby of the sites whose copies the moving site keeps. */
+  private CompletableFuture<?> prepareStandbys(ClusterSurvey survey) {
+    ClusterMap movedMap = map.withSite(placeSite(getSite(), seeder.createSeedId()));
+    nextStandby = new StandbyPreparer(admin, map, movedMap, getSite().getIndex());
+    List<SiteMap> otherSites =
+        map.getSites().stream()
+            .filter(other ->
+                StandbyLayout.findStandbySite(map, other).equals(Optional.of(getSite()))
+                    && !survey.listReachableNodes(other.getHostName()).isEmpty())
+            .toList();
+    return nextStandby
+        .waitForCopies()
+        .thenCombine(
+            AdminClient.collectResults(
+                otherSites,
+                other ->
+                    new StandbyPreparer(
+                            admin.withRetryTimeout(OTHER_SITE_TIMEOUT_NS),
+                            map,
+                            movedMap,
+                            other.getIndex())
+                        .waitForCopies()),
+            (own, others) -> true);
   }
 
   /** The first restore blocks a destination's loop, so each set of replicas does one at a time. */
@@ -225,6 +259,9 @@ public final class SiteMove {
           SiteMap placed = placeSite(suspended, move.seedId());
           return copySite(placed, move.seedId())
               .thenCombine(notifyStandby(), (copied, notified) -> true)
+              .thenCombine(
+                  Objects.requireNonNull(nextStandby).confirmCopy(map),
+                  (notified, confirmed) -> true)
               .thenCompose(
                   ignored -> admin.updateKnownSite(suspended, site -> commitEpoch(site, placed)));
         })

@@ -98,7 +98,8 @@ final class SiteSeeder {
           return (checkpoint.length() == 0
                   ? CompletableFuture.completedFuture(first)
                   : source.provideCheckpoint(checkpoint, first))
-              .thenCompose(endpoint -> seed.stageOn(admin, first, copy.id(), endpoint))
+              .thenCompose(endpoint ->
+                  seed.stageOn(admin, first, checkpoint.getFileIdIn(copy.id()), endpoint))
               .thenCompose(ignored ->
                   AdminClient.runForEach(
                       voters.subList(1, voters.size()),

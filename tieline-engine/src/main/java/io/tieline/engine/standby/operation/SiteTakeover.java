@@ -1,5 +1,6 @@
 package io.tieline.engine.standby.operation;
 
+import io.tieline.engine.catalog.NodeDirectory;
 import io.tieline.engine.standby.StandbyService;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
@@ -19,7 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +39,20 @@ public final class SiteTakeover {
    * @param completeUnixMs the events that the site acknowledged from this time on may be lost
    * @param unreachableSites the other sites that could not be asked whether they hear the site
    * @param map the newest map; after a takeover it has the new epoch
+   * @param repeated whether an earlier command had committed the takeover, so that this one changed
+   *     nothing
    */
   public record Result(
       String site,
       String hostSite,
       long completeUnixMs,
       List<String> unreachableSites,
-      ClusterMap map) {}
+      ClusterMap map,
+      boolean repeated) {}
 
+  /** {@code staging} stores the seeds. */
   private record Plan(
-      Result result, SiteMap placed, SiteCopy copy, SiteSeeder.CheckpointSource source) {}
+      Result result, SiteMap placed, Supplier<CompletableFuture<Boolean>> staging) {}
 
   /** The nodes of each site that probe the lost one. */
   private static final int PROBING_NODE_COUNT = 3;
@@ -77,7 +84,7 @@ public final class SiteTakeover {
   /** Changes nothing. Fails with {@link IllegalStateException} if the takeover is refused. */
   public CompletableFuture<Result> describeTakeover() {
     return admin
-        .retryStep("plan the takeover of site " + knownSite.name(), attempt -> createPlan())
+        .retryStep("plan the takeover of site " + knownSite.name(), attempt -> createPlan(false))
         .thenApply(Plan::result);
   }
 
@@ -87,16 +94,18 @@ public final class SiteTakeover {
         .retryStep(
             "take over site " + knownSite.name(),
             attempt ->
-                createPlan()
-                    .thenCompose(plan ->
-                        seeder
-                            .stageSeeds(plan.placed(), plan.copy(), false, plan.source())
-                            .thenApply(ignored -> plan)))
+                createPlan(true)
+                    .thenCompose(plan -> plan.staging().get().thenApply(ignored -> plan)))
         .thenCompose(this::commitPlan);
   }
 
   private CompletableFuture<Result> commitPlan(Plan plan) {
     Result result = plan.result();
+    if (result.repeated()) {
+      return seeder
+          .activateSites(result.map(), List.of(plan.placed()))
+          .thenApply(ignored -> result);
+    }
     SiteMap host = ClusterSurvey.getSite(result.map(), result.hostSite());
     return admin
         .callCatalog(
@@ -116,16 +125,25 @@ public final class SiteTakeover {
                 result.hostSite(),
                 result.completeUnixMs(),
                 result.unreachableSites(),
-                map));
+                map,
+                false));
   }
 
-  private CompletableFuture<Plan> createPlan() {
-    return ClusterSurvey.collectSurvey(admin, knownMap, node -> !knownSite.nodes().contains(node))
+  private CompletableFuture<Plan> createPlan(boolean confirmed) {
+    return ClusterSurvey.collectSurvey(
+            admin, knownMap, node -> knownSite.isHosted() || !knownSite.nodes().contains(node))
         .thenCompose(survey -> {
           SiteMap site = ClusterSurvey.getSite(survey.map(), knownSite.name());
           List<NodeInfo> reachableNodes = survey.statuses().stream().map(NodeStatus::node).toList();
-          return checkSilence(survey, site)
-              .thenCompose(ignored -> {
+          return findContact(survey, site)
+              .thenCompose(contact -> {
+                if (contact.isPresent()) {
+                  return CompletableFuture.completedFuture(
+                      planRepetition(survey.map(), site, contact.get()));
+                }
+                if (confirmed && !site.isHosted()) {
+                  attestLoss(survey, site);
+                }
                 long requestUnixMs = admin.getLoop().getWallClockMs();
                 return StandbyReport.collectVerifiedReports(admin, reachableNodes, site)
                     .thenApply(reports -> selectCopy(survey, site, reports, requestUnixMs));
@@ -133,7 +151,41 @@ public final class SiteTakeover {
         });
   }
 
-  private CompletableFuture<?> checkSilence(ClusterSurvey survey, SiteMap site) {
+  /** The host's elections may wait for the lost site, if that is the host's own standby. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void attestLoss(ClusterSurvey survey, SiteMap site) {
+    StandbyLayout.findStandbySite(survey.map(), site).stream()
+        .flatMap(host -> survey.listReachableNodes(host.name()).stream())
+        .forEach(node ->
+            admin
+                .pushMap(node.endpoint(), survey.map())
+                .thenCompose(ignored ->
+                    admin.call(
+                        node.endpoint(),
+                        NodeDirectory.ATTEST_LOSS_METHOD,
+                        new WireWriter().writeString(site.name()))));
+  }
+
+  /** Refuses the takeover of a running site, unless a takeover has placed it where it runs. */
+  private Plan planRepetition(ClusterMap map, SiteMap site, String contact) {
+    SiteEpoch.Loss loss = site.isHosted() ? site.epoch().findInitialLoss() : null;
+    if (loss == null) {
+      throw new IllegalStateException(
+          "site "
+              + site.name()
+              + " is not lost: "
+              + contact
+              + (site.isHosted() ? ", which host it. Use" : ". Stop them for good first, or use")
+              + " 'cluster move-site' or 'cluster force-recover'");
+    }
+    return new Plan(
+        new Result(site.name(), site.getHostName(), loss.startUnixMs(), List.of(), map, true),
+        site,
+        () -> CompletableFuture.completedFuture(true));
+  }
+
+  /** Returns who reaches which nodes of {@code site}, if anyone does. */
+  private CompletableFuture<Optional<String>> findContact(ClusterSurvey survey, SiteMap site) {
     Map<String, CompletableFuture<List<String>>> probes = new LinkedHashMap<>();
     probes.put("this command", StandbyService.probeSite(admin, survey.map(), site));
     for (String siteName : survey.map().listSiteNames()) {
@@ -149,24 +201,17 @@ public final class SiteTakeover {
                       PROBE_ALLOWANCE_BYTES,
                       reply -> reply.readList(WireReader::readString))));
     }
+    CompletableFuture<Optional<String>> contact = new CompletableFuture<>();
     return AdminClient.runForEach(
-        List.copyOf(probes.entrySet()),
-        probe ->
-            probe
-                .getValue()
-                .thenApply(names -> {
-                  if (!names.isEmpty()) {
-                    throw new IllegalStateException(
-                        "site "
-                            + site.name()
-                            + " is not lost: "
-                            + probe.getKey()
-                            + " reaches "
-                            + names
-                            + ". Stop them for good first, or use 'cluster move-site' or 'cluster force-recover'");
-                  }
-                  return true;
-                }));
+            List.copyOf(probes.entrySet()),
+            probe ->
+                probe
+                    .getValue()
+                    .thenApply(names ->
+                        !names.isEmpty()
+                            && contact.complete(Optional.of(probe.getKey() + " reaches " + names))))
+        .thenApply(ignored -> contact.getNow(Optional.empty()))
+        .applyToEither(contact, found -> found);
   }
 
   private Plan selectCopy(
@@ -179,7 +224,13 @@ public final class SiteTakeover {
         StandbyReport.findNewest(reports)
             .orElseThrow(() ->
                 new IllegalStateException(
-                    "no reachable node has a copy of site " + site.name() + "; pass --backup"));
+                    "no reachable node has a copy of site "
+                        + site.name()
+                        + "; start those of "
+                        + StandbyLayout.listCandidates(survey.map(), site).stream()
+                            .map(NodeInfo::name)
+                            .toList()
+                        + " that are down, or pass --backup"));
     SiteCopy copy = Objects.requireNonNull(holder.copy());
     // The earlier time is right if either this machine's clock or the holder's is.
     return placeSite(
@@ -206,7 +257,9 @@ public final class SiteTakeover {
             .map(SiteMap::name)
             .toList();
     SiteMap host =
+        // The host itself may have lost the site's replicas, as when its disks were rolled back.
         StandbyLayout.findStandbySite(map, site)
+            .or(() -> Optional.ofNullable(map.findSite(site.epoch().hostSite())))
             .orElseThrow(() ->
                 new IllegalStateException(
                     "no other site can host site " + site.name() + "; use 'cluster restore'"));
@@ -244,9 +297,8 @@ public final class SiteTakeover {
         SiteSeeder.placeGroups(site, epoch, host.nodes(), usableNodes)
             .withVersion(site.version() + VERSION_MARGIN);
     return new Plan(
-        new Result(site.name(), host.name(), completeUnixMs, unreachableSites, map),
+        new Result(site.name(), host.name(), completeUnixMs, unreachableSites, map, false),
         placed,
-        copy,
-        source);
+        () -> seeder.stageSeeds(placed, copy, false, source));
   }
 }

@@ -1,0 +1,106 @@
+package io.tieline.engine.standby.operation;
+
+import io.tieline.engine.standby.StandbyService;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.StandbyLayout;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.MapCodec;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.runtime.wire.WireWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the standby that a site gets through a planned move copy it, before that move is committed.
+ */
+final class StandbyPreparer {
+  private final AdminClient admin;
+  private final SiteMap site;
+  private final long epochSum;
+  private final long staleAfterMs;
+  private final long startNs;
+  private final List<NodeInfo> candidates;
+
+  /** The candidates that had a copy when {@link #waitForCopies} completed. */
+  private List<NodeInfo> holders = List.of();
+
+  /** {@code movedMap} is what the move makes of {@code map}. */
+  StandbyPreparer(AdminClient admin, ClusterMap map, ClusterMap movedMap, int siteIndex) {
+    this.admin = admin;
+    site = movedMap.getSites().get(siteIndex);
+    epochSum = map.sumEpochs();
+    staleAfterMs = map.getSettings().staleAfterMs();
+    startNs = admin.getLoop().getNowNs();
+    candidates = StandbyLayout.listCandidates(movedMap, site);
+  }
+
+  /**
+   * Completes once two nodes have a copy that is not older than this object, or if the site will
+   * have no standby.
+   */
+  CompletableFuture<?> waitForCopies() {
+    return admin.retryStep(
+        "copy site " + site.name() + " to its next standby",
+        attempt ->
+            collectHolders(
+                    candidates, Math.min(StandbyLayout.HOLDER_COUNT, candidates.size()), null)
+                .thenAccept(found -> holders = found));
+  }
+
+  /**
+   * Fails unless one of those nodes still has its copy, and has got {@code pendingMap}, for which
+   * it keeps it.
+   */
+  CompletableFuture<?> confirmCopy(ClusterMap pendingMap) {
+    return collectHolders(holders, Math.min(1, holders.size()), pendingMap);
+  }
+
+  private CompletableFuture<List<NodeInfo>> collectHolders(
+      List<NodeInfo> nodes, int requiredCount, @Nullable ClusterMap pushedMap) {
+    return AdminClient.collectResults(
+            nodes,
+            node ->
+                pushedMap == null
+                    ? prepareCopy(node)
+                    : admin
+                        .pushMap(node.endpoint(), pushedMap)
+                        .thenCompose(ignored -> prepareCopy(node)))
+        .thenApply(found -> {
+          if (found.size() < requiredCount) {
+            throw new AdminException(
+                "site "
+                    + candidates.getFirst().site()
+                    + ", the next standby of site "
+                    + site.name()
+                    + ", has a current copy on "
+                    + found.size()
+                    + " reachable nodes, and the move needs "
+                    + requiredCount);
+          }
+          return found;
+        });
+  }
+
+  /** Fails unless {@code node} has a current copy. */
+  private CompletableFuture<NodeInfo> prepareCopy(NodeInfo node) {
+    // A copy's lag starts at staleAfterMs, and the request is allowed as long again.
+    long maxLagMs = (admin.getLoop().getNowNs() - startNs) / 1_000_000 + 2 * staleAfterMs;
+    return admin.call(
+        node.endpoint(),
+        StandbyService.PREPARE_METHOD,
+        new WireWriter()
+            .writeVarLong(site.getIndex())
+            .writeVarLong(epochSum)
+            .writeList(candidates, MapCodec::writeNode)
+            .writeVarLong(maxLagMs),
+        reply -> {
+          if (!reply.readBoolean()) {
+            throw new AdminException("node " + node.name() + " has no current copy");
+          }
+          return node;
+        });
+  }
+}
