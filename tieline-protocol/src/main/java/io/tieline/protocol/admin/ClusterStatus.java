@@ -5,7 +5,6 @@ import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -253,10 +252,10 @@ public record ClusterStatus(
         PartitionInfo.isCatalog(group.id()) ? site.epoch().unacknowledgedLoss() : null;
     if (lateLoss != null) {
       problems.add(
-          "lost acknowledged writes: former nodes of the site served after its takeover, between "
-              + Instant.ofEpochMilli(lateLoss.startUnixMs())
+          "lost acknowledged writes: former nodes of the site served after its takeover, between the Unix times "
+              + lateLoss.startUnixMs() / 1000
               + " and "
-              + Instant.ofEpochMilli(lateLoss.endUnixMs())
+              + (lateLoss.endUnixMs() / 1000 + 1)
               + ". Send the events of that time again, then run 'tieline cluster acknowledge-loss'");
     }
     for (String name : group.replicas()) {
