@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.RemoveNode.class,
       ClusterCommand.SetValues.class,
       ClusterCommand.AcknowledgeLoss.class,
+      ClusterCommand.SkipVerification.class,
       SplitCommand.class,
       ForceRecoverCommand.class,
       TakeOverSiteCommand.class,
@@ -118,6 +119,24 @@ public final class ClusterCommand {
       session
           .runOperation(admin -> LossAcknowledgement.acknowledgeLosses(admin, map))
           .forEach(id -> printProgress("acknowledged the loss in partition " + id));
+      return map;
+    }
+  }
+
+  @Command(
+      name = "skip-verification",
+      description = {
+        "Let a recovered site serve although it cannot compare its topology with every other site's.",
+        "Events for sources that had moved to an unreachable site are discarded when that site returns, and reported as a loss."
+      })
+  static final class SkipVerification extends ClusterSubcommand {
+    @Parameters(paramLabel = "SITE", description = "The site whose partitions are unverified.")
+    String siteName;
+
+    @Override
+    ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
+      ClusterMap map = session.fetchMap(connection.getUrls());
+      session.runOperation(admin -> LossAcknowledgement.skipVerification(admin, map, siteName));
       return map;
     }
   }

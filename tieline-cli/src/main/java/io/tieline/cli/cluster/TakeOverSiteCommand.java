@@ -82,7 +82,9 @@ final class TakeOverSiteCommand extends SessionSubcommand {
       lines.add(
           "The sites "
               + result.unreachableSites()
-              + " could not be asked whether they still hear it.");
+              + " could not be asked whether they still hear it. It serves nothing until they answer, are taken over too, or you run 'cluster skip-verification "
+              + siteName
+              + "'.");
     }
     if (!confirmed) {
       lines.add(

@@ -38,8 +38,15 @@ final class ChangeArchive {
     }
   }
 
+  /** Writes the keys, and the version below which a missing record may have been evicted. */
   WireWriter writeKeys(WireWriter output) {
-    return output.writeList(records.keySet(), (writer, key) -> key.write(writer));
+    boolean nearlyFull =
+        byteCount > MAX_BYTES / 10 * 9
+            || records.size() > MAX_RECORD_COUNT / 10 * 9
+            || partitionIdCount > MAX_PARTITION_ID_COUNT / 10 * 9;
+    return output
+        .writeList(records.keySet(), (writer, key) -> key.write(writer))
+        .writeVarLong(nearlyFull ? records.firstEntry().getKey().version() : 0);
   }
 
   byte @Nullable [] findRecord(ArchiveKey key) {

@@ -17,6 +17,7 @@ import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Describes this node to operators and to the catalog.
@@ -144,7 +145,10 @@ final class StatusReporter {
         status.leading() && problem.isEmpty(),
         status.joined(),
         status.voters(),
-        problem.isEmpty() ? status.waitReason() : problem,
+        Stream.of(problem, status.waitReason(), partitions.findTopologyProblem(status.groupId()))
+            .filter(reason -> !reason.isEmpty())
+            .findFirst()
+            .orElse(""),
         partitions.findActiveVersion(status.groupId()),
         index == null ? 0 : index.getSourceCount(),
         index == null ? 0 : index.getAppliedEventCount(),

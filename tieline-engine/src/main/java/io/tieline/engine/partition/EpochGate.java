@@ -2,6 +2,7 @@ package io.tieline.engine.partition;
 
 import io.tieline.engine.partition.change.ChangeCommands;
 import io.tieline.engine.partition.change.EpochState;
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.state.PartitionState;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.SiteEpoch;
@@ -94,7 +95,11 @@ final class EpochGate {
             ? Discontinuity.create(loop.getRandom(), replica)
             : null;
     long topologyVersion = host.topologyVersionSupplier.getAsLong() + TOPOLOGY_VERSION_MARGIN;
-    if (proposer.test(ChangeCommands.encodeEpoch(next, loss, topologyVersion))) {
+    // A partition without actors has none that can be obsolete, and a split creates one during a
+    // cut.
+    boolean needsVerification = loss != null && state.getGraph().getViews().getCount() > 0;
+    if ((!needsVerification || proposer.test(Verification.RESTORED.encodeEntry()))
+        && proposer.test(ChangeCommands.encodeEpoch(next, loss, topologyVersion))) {
       proposed = next;
     }
     return false;

@@ -1,5 +1,6 @@
 package io.tieline.engine.partition;
 
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.owner.PartitionOwner;
 import io.tieline.engine.partition.state.ActorGraph;
 import io.tieline.engine.partition.state.EntryType;
@@ -42,6 +43,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   private long activationIndex;
 
   private boolean inPlaceEditPending;
+  private boolean lossEntryPending;
 
   /** Whether this leader closed its owner for an activation, and so knows the owner time. */
   private boolean resuming;
@@ -59,7 +61,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     commands = new PendingCommands(replica.getGroupId(), this::proposeSubmittedCommand);
     heldVersions = new HeldVersionReporter(loop, replica, state);
     ownerTime = new OwnerTimeEstimator(loop, replica);
-    fence = new WriteFence(loop, replica.getGroupId(), state.getChange(), host::getMap);
+    fence = new WriteFence(replica.getGroupId(), state.getChange(), host::getMap);
     epochGate = new EpochGate(loop, replica, state, host, command -> proposeCommand(command) >= 0);
     runner = new ApplicationRunner(host, loop, replica, state, this);
   }
@@ -124,7 +126,17 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   }
 
   boolean isChanging() {
-    return state.getChange().getStatus().isInProgress() || fence.isBehind();
+    return state.getChange().getStatus().isInProgress()
+        || state.getChange().getVersions().abandonedVersion() > 0
+        || fence.withholdsState();
+  }
+
+  boolean refusesEvents() {
+    return fence.refusesEvents();
+  }
+
+  boolean withholdsState() {
+    return fence.withholdsState();
   }
 
   @Nullable PartitionState findOwnedState() {
@@ -215,7 +227,8 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     if (type == EntryType.RULE_HOLDS) {
       return;
     }
-    if (type == EntryType.CHANGE_STEP && leading) {
+    lossEntryPending &= type != EntryType.VERIFICATION;
+    if ((type == EntryType.CHANGE_STEP || type == EntryType.VERIFICATION) && leading) {
       host.notifyChangeListener();
     }
     boolean ruleEntry = PartitionState.isRuleEntry(type);
@@ -291,6 +304,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
       state
           .getRules()
           .forgetActions(index, graph.getHistory().getId(), replica.getMedianWallClockMs());
+      state.getChange().requestVerification(Verification.RESTORED);
     }
   }
 
@@ -334,16 +348,31 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
         host.tokenExchange.fetchFormerRanges(replica, owner);
       }
     }
-    owner.setTopologyObsolete(fence.hasObsoleteTopology(), fence.refusesEvents());
+    owner.setWithheld(fence.withholdsState());
     owner.onProgress();
-    if (!serving && owner.isReady()) {
-      serving = true;
-      RuleContext context =
-          new RuleContext(loop, replica, owner, host::getScanService, host::getWebhookSender);
-      runner.guard.runTask(() -> rules = new RuleEvaluator(context, state.getRules(), closedRules));
-      closedRules = null;
+    if (!owner.isReady()) {
+      return;
+    }
+    if (!lossEntryPending && fence.hasUnloggedLoss()) {
+      lossEntryPending = proposeCommand(Verification.BEHIND.encodeEntry()) >= 0;
+    }
+    boolean wasServing = serving;
+    serving = true;
+    updateRuleEvaluator(owner);
+    if (!wasServing) {
       host.notifyOwnershipListeners(replica.getGroupId());
     }
+  }
+
+  private void updateRuleEvaluator(PartitionOwner readyOwner) {
+    if (fence.withholdsState()) {
+      closeRuleEvaluator();
+    } else if (rules == null) {
+      RuleContext context =
+          new RuleContext(loop, replica, readyOwner, host::getScanService, host::getWebhookSender);
+      runner.guard.runTask(() -> rules = new RuleEvaluator(context, state.getRules(), closedRules));
+    }
+    closedRules = null;
   }
 
   @Override
@@ -351,11 +380,15 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     return ownerTime.estimateElapsedMs(graph, resuming || serving);
   }
 
-  private void closeOwner() {
+  private void closeRuleEvaluator() {
     if (rules != null) {
       rules.close();
       rules = null;
     }
+  }
+
+  private void closeOwner() {
+    closeRuleEvaluator();
     PartitionOwner formerOwner = owner;
     owner = null;
     if (serving) {
@@ -382,6 +415,7 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
     activationIndex = 0;
     resuming = false;
     inPlaceEditPending = false;
+    lossEntryPending = false;
     heldVersions.endReport();
     closedOwner = null;
     closedRules = null;

@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   private @Nullable VoterVersions voterVersions;
   private Supplier<@Nullable ClusterMap> mapSupplier = () -> null;
   private Runnable changeListener = () -> {};
+  private IntFunction<String> topologyProblemFinder = partitionId -> "";
   private WebhookSender webhookSender =
       (rule, command, callback) -> {
         throw new IllegalStateException("setWebhookSender must be called before a rule is armed");
@@ -218,6 +220,27 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return owner != null && owner.hasCurrentProof();
   }
 
+  /**
+   * Returns whether this node's replica may have lost a topology change, and must answer no read.
+   */
+  public boolean withholdsState(int partitionId) {
+    Partition partition = partitions.get(partitionId);
+    return partition != null && partition.withholdsState();
+  }
+
+  /** Sets what describes the topology problem of an owned partition. */
+  public void setTopologyProblemFinder(IntFunction<String> finder) {
+    topologyProblemFinder = finder;
+  }
+
+  /**
+   * Returns why the topology of a partition that this node owns needs an operator's attention;
+   * otherwise an empty string.
+   */
+  public String findTopologyProblem(int partitionId) {
+    return findOwnedState(partitionId) == null ? "" : topologyProblemFinder.apply(partitionId);
+  }
+
   /** Returns the state of a partition that this node owns; otherwise null. */
   public @Nullable PartitionState findOwnedState(int partitionId) {
     Partition partition = partitions.get(partitionId);
@@ -336,10 +359,13 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
     return partition == null ? null : partition.getReplica();
   }
 
-  /** Like {@link #findActorIndex}, but null for a lagging replica, whose actors may have moved. */
+  /**
+   * Like {@link #findActorIndex}, but null for a lagging or unverified replica, whose actors may
+   * have moved.
+   */
   public @Nullable ActorIndex findRecentActorIndex(int partitionId) {
     Partition partition = partitions.get(partitionId);
-    return partition == null || partition.getReplica().isLagging()
+    return partition == null || partition.getReplica().isLagging() || partition.refusesEvents()
         ? null
         : findActorIndex(partitionId);
   }

@@ -112,7 +112,7 @@ public final class ParentService {
     int partitionId = request.readVarInt();
     ActorAddress address = MapCodec.readAddress(request);
     PartitionState state = host.findOwnedState(partitionId);
-    if (state == null || state.getGraph() == null) {
+    if (state == null || state.getGraph() == null || host.withholdsState(partitionId)) {
       reply.onFailure("not the owner");
       return;
     }

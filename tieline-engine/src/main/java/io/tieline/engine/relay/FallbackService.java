@@ -113,7 +113,10 @@ public final class FallbackService implements FallbackSource {
     ActorIndex index = partitions.findActorIndex(partitionId);
     FallbackPages pages = pagesByPartition.get(partitionId);
     FallbackRows page = pages == null ? null : pages.findPage(pageIndex);
-    if (table != null && index != null && table.tryPrepareSweep()) {
+    if (table != null
+        && index != null
+        && !partitions.withholdsState(partitionId)
+        && table.tryPrepareSweep()) {
       recentPages.removeIf(
           recent -> recent.rows().getAgeNs(nowNs) > FallbackPages.MAX_REUSE_AGE_NS);
       OwnedPage owned =

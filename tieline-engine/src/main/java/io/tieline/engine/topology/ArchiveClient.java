@@ -8,16 +8,18 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
-import io.tieline.runtime.wire.MalformedDataException;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.zip.DataFormatException;
@@ -30,6 +32,9 @@ import java.util.zip.Inflater;
  */
 final class ArchiveClient {
   private static final int MAX_INFLATED_BYTES = 1 << 30;
+
+  /** A record below {@code minVersion} that {@code keys} lacks may have been evicted. */
+  private record Listing(Set<ArchiveKey> keys, long minVersion) {}
 
   private final AdminClient admin;
 
@@ -112,16 +117,41 @@ final class ArchiveClient {
     return AdminClient.runForEach(
         sites,
         site ->
-            admin.callCatalog(
-                site,
-                AdminMethods.LIST_ARCHIVE,
-                new WireWriter(0),
-                reply -> {
-                  reply
-                      .readList(ArchiveKey::read)
-                      .forEach(key -> sitesByKey.putIfAbsent(key, site));
-                  return true;
-                }));
+            readListing(site)
+                .thenAccept(
+                    listing -> listing.keys().forEach(key -> sitesByKey.putIfAbsent(key, site))));
+  }
+
+  private CompletableFuture<Listing> readListing(SiteMap site) {
+    return admin.callCatalog(
+        site,
+        AdminMethods.LIST_ARCHIVE,
+        new WireWriter(0),
+        reply ->
+            new Listing(
+                new LinkedHashSet<>(reply.readList(ArchiveKey::read)), reply.readVarLong()));
+  }
+
+  /**
+   * Copies the edits that {@code destination} lacks and has not evicted, in their order in {@code
+   * source}.
+   */
+  CompletableFuture<Boolean> copyEdits(SiteMap source, SiteMap destination) {
+    return readListing(source)
+        .thenCompose(offered ->
+            readListing(destination)
+                .thenCompose(stored ->
+                    AdminClient.runInLanes(
+                        offered.keys().stream()
+                            .filter(key ->
+                                key.kind() == ArchiveKey.Kind.EDITS
+                                    && key.version() >= stored.minVersion()
+                                    && !stored.keys().contains(key))
+                            .iterator(),
+                        1,
+                        key ->
+                            readRecord(source, key)
+                                .thenCompose(bytes -> writeRecord(destination, key, bytes)))));
   }
 
   /**
@@ -138,10 +168,12 @@ final class ArchiveClient {
         .toList();
   }
 
-  CompletableFuture<PartitionEdit> readEdit(ArchiveKey change, int partitionId) {
+  /** The result is empty if a part of the change has been evicted. */
+  CompletableFuture<Optional<PartitionEdit>> readEdit(ArchiveKey change, int partitionId) {
     return editsByKey
         .computeIfAbsent(change, this::readEdits)
-        .thenApply(edits -> edits.get(change.partitionIds().indexOf(partitionId)));
+        .thenApply(
+            edits -> edits.stream().filter(edit -> edit.partitionId() == partitionId).findFirst());
   }
 
   private CompletableFuture<List<PartitionEdit>> readEdits(ArchiveKey change) {
@@ -149,8 +181,11 @@ final class ArchiveClient {
         .thenApply(chunks -> {
           WireWriter joined = new WireWriter();
           chunks.forEach(chunk -> joined.writeRaw(chunk, 0, chunk.length));
-          return new WireReader(inflateBytes(joined.toByteArray()))
-              .readList(reader -> PartitionEdit.read(new WireReader(reader.readBytes())));
+          return inflateBytes(joined.toByteArray())
+              .map(bytes ->
+                  new WireReader(bytes)
+                      .readList(reader -> PartitionEdit.read(new WireReader(reader.readBytes()))))
+              .orElse(List.of());
         });
   }
 
@@ -164,7 +199,8 @@ final class ArchiveClient {
             key.isSameChange(change)
                 && key.kind() == kind
                 && key.partitionIds().indexOf(partitionId) == 0)
-        .thenApply(records -> records.stream().map(ArchiveClient::inflateBytes).toList());
+        .thenApply(records ->
+            records.stream().map(ArchiveClient::inflateBytes).flatMap(Optional::stream).toList());
   }
 
   private CompletableFuture<List<byte[]>> readRecords(Predicate<ArchiveKey> filter) {
@@ -173,12 +209,12 @@ final class ArchiveClient {
             .filter(filter)
             .sorted(Comparator.comparingInt(ArchiveKey::position))
             .toList(),
-        key ->
-            admin.callCatalog(
-                Objects.requireNonNull(sitesByKey.get(key)),
-                AdminMethods.READ_ARCHIVE,
-                key.write(new WireWriter()),
-                WireReader::readBytes));
+        key -> readRecord(Objects.requireNonNull(sitesByKey.get(key)), key));
+  }
+
+  private CompletableFuture<byte[]> readRecord(SiteMap site, ArchiveKey key) {
+    return admin.callCatalog(
+        site, AdminMethods.READ_ARCHIVE, key.write(new WireWriter()), WireReader::readBytes);
   }
 
   private static byte[] deflateBytes(byte[] bytes) {
@@ -194,19 +230,16 @@ final class ArchiveClient {
     return output.toByteArray();
   }
 
-  private static byte[] inflateBytes(byte[] deflated) {
+  /** The result is empty if {@code deflated} is truncated. */
+  private static Optional<byte[]> inflateBytes(byte[] deflated) {
     WireReader input = new WireReader(deflated);
     byte[] bytes = new byte[input.readIndex(MAX_INFLATED_BYTES)];
     try (Inflater inflater = new Inflater()) {
       inflater.setInput(deflated, input.getPosition(), input.getRemaining());
-      if (inflater.inflate(bytes) < bytes.length) {
-        throw new MalformedDataException(
-            "an archived record has fewer than " + bytes.length + " bytes");
-      }
+      return inflater.inflate(bytes) < bytes.length ? Optional.empty() : Optional.of(bytes);
     } catch (DataFormatException exception) {
       throw new IllegalArgumentException(
           "an archived record is not in the deflate format", exception);
     }
-    return bytes;
   }
 }

@@ -6,6 +6,7 @@ import io.tieline.api.ViewDefinition;
 import io.tieline.engine.partition.change.ChangeStatus;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -58,6 +59,39 @@ public record ClusterTopology(
         .toList();
   }
 
+  /** Returns the partitions that have lost entries of a change, and have not yet logged that. */
+  List<Integer> listPartitionsWithUnloggedLoss() {
+    return partitions.entrySet().stream()
+        .filter(entry ->
+            entry.getValue().topology().verification() == Verification.VERIFIED
+                && entry
+                    .getValue()
+                    .status()
+                    .hasLostEdit(
+                        entry.getValue().topology().versions(),
+                        EditVersions.findPublished(map, entry.getKey()),
+                        ChangeStatus.Phase.FROZEN))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Throws {@link AdminException} if a partition may have lost a change that no reachable site
+   * knows.
+   */
+  void requireVerified() {
+    List<Integer> partitionIds =
+        partitions.keySet().stream()
+            .filter(id -> getTopology(id).verification().blocksServing())
+            .toList();
+    if (!partitionIds.isEmpty()) {
+      throw new AdminException(
+          "waiting for the verification of the partitions "
+              + partitionIds
+              + ", which may have lost a topology change; 'cluster status' names the cause");
+    }
+  }
+
   /** Throws {@link AdminException} unless this is the newest committed topology. */
   void requireReconciled() {
     List<Integer> partitionIds = listPartitionsBehind();
@@ -67,6 +101,7 @@ public record ClusterTopology(
               + partitionIds
               + ", which have lost a topology change");
     }
+    requireVerified();
   }
 
   PartitionTopology getTopology(int partitionId) {

@@ -86,6 +86,11 @@ final class EditBuilder {
     addDeparture(address, Move.REMOVED);
   }
 
+  /** Prevents an edit in place, which keeps the state of every view. */
+  void requireRebuild() {
+    rebuilds = true;
+  }
+
   void markChanged() {
     changed = true;
   }

@@ -1,16 +1,32 @@
 package io.tieline.engine.topology;
 
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.state.HistoryEntries;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.ClusterStatus;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Clears the data losses that {@link ClusterStatus} reports. */
+/** An operator's answers to the losses and possible losses that {@link ClusterStatus} reports. */
 public final class LossAcknowledgement {
   private LossAcknowledgement() {}
+
+  /** Lets the unverified partitions of a site serve; see {@link Verification#SKIPPED}. */
+  public static CompletableFuture<?> skipVerification(
+      AdminClient admin, ClusterMap map, String siteName) {
+    SiteMap site = map.findSite(siteName);
+    if (site == null) {
+      throw new IllegalArgumentException(
+          "unknown site '" + siteName + "'; the sites are " + map.listSiteNames());
+    }
+    PartitionClient partitions = new PartitionClient(admin, () -> map);
+    return AdminClient.runForEach(
+        site.partitions(),
+        partition -> partitions.submitCommand(partition.id(), Verification.SKIPPED.encodeEntry()));
+  }
 
   /** Returns the ids of the partitions that reported a loss. */
   public static CompletableFuture<List<Integer>> acknowledgeLosses(

@@ -1,6 +1,7 @@
 package io.tieline.engine.topology;
 
 import io.tieline.engine.partition.change.ArchiveKey;
+import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.EditVersions;
@@ -29,6 +30,9 @@ final class MissedEdits {
   private final Set<Long> followedEdits = new HashSet<>();
   private final Set<Long> followedTransfers = new HashSet<>();
   private final List<Export> exports = new ArrayList<>();
+  private Set<ArchiveKey> brokenChanges = Set.of();
+  private boolean complete = true;
+  private long missingTransferVersion;
 
   MissedEdits(ArchiveClient archive, int partitionId, EditVersions applied) {
     this.archive = archive;
@@ -38,11 +42,11 @@ final class MissedEdits {
 
   /**
    * Reads the edits up to {@code published} and those of {@code brokenChanges}, with their imports.
-   * Fails with {@link IllegalArgumentException} if a move between sites is no longer archived.
-   * Other edits that are missing are skipped, since they did not change which actors the site
-   * shares with others.
+   * An edit that is not archived is skipped; see {@link #isComplete} and {@link
+   * #getMissingTransferVersion}.
    */
   CompletableFuture<Boolean> readEdits(EditVersions published, Set<ArchiveKey> brokenChanges) {
+    this.brokenChanges = brokenChanges;
     return followVersions(published)
         .thenCompose(ignored ->
             AdminClient.runForEach(
@@ -59,13 +63,36 @@ final class MissedEdits {
     return entriesByVersion.values().stream().map(Entry::edit).toList();
   }
 
+  /** Returns whether every edit that the partition lacks was found. */
+  boolean isComplete() {
+    return complete;
+  }
+
+  /** Returns the version of a move between sites that was not found; otherwise 0. */
+  long getMissingTransferVersion() {
+    return missingTransferVersion;
+  }
+
   boolean hasTransfers() {
     return listEdits().stream()
         .anyMatch(edit -> edit.versions().transferVersion() > applied.transferVersion());
   }
 
+  /** Includes the exports that a missed reconciliation had taken from the archives. */
   List<Export> listExports() {
-    return exports;
+    List<Export> allExports = new ArrayList<>(exports);
+    entriesByVersion.forEach((version, entry) -> {
+      EditRecovery recovery = entry.edit().recovery();
+      if (recovery != null) {
+        recovery
+            .states()
+            .forEach(bytes -> allExports.add(new Export(version, ArchiveKey.Kind.STATES, bytes)));
+        recovery
+            .rules()
+            .forEach(bytes -> allExports.add(new Export(version, ArchiveKey.Kind.RULES, bytes)));
+      }
+    });
+    return allExports;
   }
 
   private CompletableFuture<Boolean> followVersions(EditVersions versions) {
@@ -97,27 +124,40 @@ final class MissedEdits {
     }
     return readEntry(version, edit -> edit.versions().transferVersion() == version)
         .thenCompose(entry -> {
-          Entry found =
-              entry.orElseThrow(() ->
-                  new IllegalArgumentException(
-                      "no reachable site has a record of topology change "
-                          + version
-                          + ", which partition "
-                          + partitionId
-                          + " has lost"));
+          if (entry.isEmpty()) {
+            missingTransferVersion = version;
+            return CompletableFuture.completedFuture(true);
+          }
+          Entry found = entry.get();
           entriesByVersion.put(version, found);
           return followTransfer(found.edit().baseVersions().transferVersion());
         });
   }
 
+  /**
+   * Edits are archived before their commit, and a version can repeat after a loss. If several
+   * changes match and none is known to be the committed one, the result is empty.
+   */
   private CompletableFuture<Optional<Entry>> readEntry(
       long version, Predicate<PartitionEdit> filter) {
+    List<ArchiveKey> changes = archive.findChanges(partitionId, version);
+    Entry known = entriesByVersion.get(version);
+    List<ArchiveKey> committedChanges =
+        changes.stream()
+            .filter(change ->
+                brokenChanges.contains(change) || (known != null && known.change().equals(change)))
+            .toList();
     return AdminClient.runForEach(
-            archive.findChanges(partitionId, version),
+            committedChanges.isEmpty() ? changes : committedChanges,
             change ->
-                archive.readEdit(change, partitionId).thenApply(edit -> new Entry(change, edit)))
-        .thenApply(
-            entries -> entries.stream().filter(entry -> filter.test(entry.edit())).findFirst());
+                archive
+                    .readEdit(change, partitionId)
+                    .thenApply(edit -> edit.filter(filter).map(found -> new Entry(change, found))))
+        .thenApply(candidates -> {
+          List<Entry> entries = candidates.stream().flatMap(Optional::stream).toList();
+          complete &= entries.size() == 1;
+          return entries.size() == 1 ? Optional.of(entries.getFirst()) : Optional.empty();
+        });
   }
 
   private CompletableFuture<Boolean> readExports(ArchiveKey.Kind kind) {

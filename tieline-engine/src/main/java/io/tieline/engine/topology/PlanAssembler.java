@@ -77,16 +77,21 @@ final class PlanAssembler {
         : current.getTopology(partitionId).versions().editVersion();
   }
 
+  /**
+   * Stays as low as it can, so that a later move which only an unreachable site knows still shows.
+   */
   private long getTransferVersion(int partitionId) {
     long appliedVersion = current.getTopology(partitionId).versions().transferVersion();
-    return appliedVersion < EditVersions.findPublished(current.map(), partitionId).transferVersion()
+    long publishedVersion =
+        EditVersions.findPublished(current.map(), partitionId).transferVersion();
+    return (appliedVersion < publishedVersion && current.unreachableSites().isEmpty())
             || abandonedVersions.containsKey(partitionId)
             || current.getTopology(partitionId).versions().abandonedVersion() > 0
             || transfers.stream()
                 .anyMatch(
                     transfer -> transfer.crossesSites() && transfer.hasEndIn(List.of(partitionId)))
         ? version
-        : appliedVersion;
+        : Math.max(appliedVersion, publishedVersion);
   }
 
   /** For a plan that moves no view, and may not list them all. */

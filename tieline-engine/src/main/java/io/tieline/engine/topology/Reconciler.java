@@ -9,6 +9,7 @@ import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.EditVersions;
+import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.EventLoop;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.Timer;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * while a change makes no progress. The owner of its site's first partition runs one at a time.
  */
 final class Reconciler {
-  /** Request: the id of a site's first partition. Reply: empty. */
+  /** Request: the id of a site's first partition. Reply: why the last attempt failed. */
   private static final String RECONCILE_METHOD = "topology.reconcile";
 
   private static final long CHECK_INTERVAL_NS = 250_000_000;
@@ -51,9 +52,13 @@ final class Reconciler {
   private final PartitionClient partitions;
   private final Timer checkTimer;
   private final Map<Integer, Stall> stallsByPartition = new HashMap<>();
+  private final ExclusiveRun run = new ExclusiveRun();
+
+  /** By site index: the last reply to {@link #RECONCILE_METHOD}. */
+  private final Map<Integer, String> failuresBySite = new HashMap<>();
+
   private long nextRequestNs;
   private long nextRunNs;
-  private boolean running;
   private String lastFailure = "";
 
   Reconciler(
@@ -87,9 +92,20 @@ final class Reconciler {
     }
     if (!firstIds.isEmpty() && loop.getNowNs() >= nextRequestNs) {
       nextRequestNs = loop.getNowNs() + CHECK_INTERVAL_NS;
-      firstIds.forEach(
-          id -> partitions.callOwnerOnce(id, RECONCILE_METHOD, new WireWriter(0), reply -> true));
+      firstIds.forEach(id ->
+          partitions
+              .callOwnerOnce(id, RECONCILE_METHOD, new WireWriter(0), WireReader::readString)
+              .thenAccept(failure -> failuresBySite.put(PartitionInfo.getSiteIndex(id), failure)));
+    } else if (stallsByPartition.isEmpty()) {
+      failuresBySite.clear();
     }
+  }
+
+  /**
+   * Returns why the last reconciliation of the partition's site failed; otherwise an empty string.
+   */
+  String findFailure(int partitionId) {
+    return failuresBySite.getOrDefault(PartitionInfo.getSiteIndex(partitionId), "");
   }
 
   private boolean needsReconciliation(ClusterMap map, int partitionId, ChangeState change) {
@@ -120,31 +136,32 @@ final class Reconciler {
       reply.onFailure("this node does not own partition " + partitionId);
       return;
     }
-    reply.onSuccess(new WireWriter(0));
-    if (!running && loop.getNowNs() >= nextRunNs) {
-      running = true;
-      new Reconciliation(admin, map, map.getHomeSite(partitionId).name())
-          .reconcilePartitions()
-          .whenComplete(this::finishRun);
+    reply.onSuccess(new WireWriter().writeString(lastFailure));
+    if (loop.getNowNs() >= nextRunNs) {
+      run.startIfIdle(
+          map,
+          () ->
+              new Reconciliation(admin, map, map.getHomeSite(partitionId).name())
+                  .reconcilePartitions()
+                  .whenComplete(this::finishRun));
     }
   }
 
   private void finishRun(@Nullable Set<Integer> partitionIds, @Nullable Throwable failure) {
-    running = false;
     nextRunNs = loop.getNowNs() + loop.getRandom().nextLong(TopologyEditor.MAX_BACKOFF_NS);
+    String message =
+        failure == null ? "" : String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
     if (partitionIds != null && !partitionIds.isEmpty()) {
       loop.getLog()
           .logWarning(
               "reconciling the partitions " + partitionIds + " with the newest committed topology");
     } else if (failure != null && !(AdminClient.unwrapFailure(failure) instanceof AdminException)) {
       nextRunNs += FAILURE_BACKOFF_NS;
-      String message = String.valueOf(AdminClient.unwrapFailure(failure).getMessage());
+      message = "could not reconcile the topology: " + message + "; apply the whole topology file";
       if (!message.equals(lastFailure)) {
-        lastFailure = message;
-        loop.getLog()
-            .logWarning(
-                "could not reconcile the topology: " + message + "; apply the whole topology file");
+        loop.getLog().logWarning(message);
       }
     }
+    lastFailure = message;
   }
 }

@@ -4,7 +4,9 @@ import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.partition.change.ChangeProgress;
 import io.tieline.engine.partition.change.ChangeStatus;
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.change.ViewEntry;
+import io.tieline.engine.partition.state.HistoryEntries;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.cluster.ClusterMap;
@@ -53,6 +55,7 @@ final class Reconciliation {
    */
   CompletableFuture<Set<Integer>> reconcilePartitions() {
     return AdminClient.runForEach(listPartitionIds(map.getSites()), this::readProgress)
+        .thenCompose(ignored -> new LostPartitions(admin, map, progress).recreatePartitions())
         .thenCompose(ignored ->
             needsChange() ? planAndCommit() : CompletableFuture.completedFuture(Set.of()));
   }
@@ -104,15 +107,61 @@ final class Reconciliation {
           brokenChanges = UnfinishedChanges.listBrokenChanges(progress, archive);
           return reader.readTopology(homeSite);
         })
+        .thenCompose(this::requireEverySite)
         .thenCompose(
             current -> readMissedEdits(current).thenCompose(ignored -> readNamedSources(current)))
-        .thenCompose(actual -> {
-          TopologyPlan plan =
-              new ReconciliationPlanner(actual, missedEdits).createPlan(brokenChanges);
+        .thenApply(actual -> new ReconciliationPlanner(actual, missedEdits))
+        .thenCompose(planner ->
+            reportMissingEdits(planner).thenApply(ignored -> planner.createPlan(brokenChanges)))
+        .thenCompose(plan -> {
           return new TopologyEditor(admin, map, homeSite)
               .commitPlan(plan)
               .thenApply(change -> plan.edits().keySet());
         });
+  }
+
+  /**
+   * An unreachable site may have a later edit or an exported state, so a partition that has lost
+   * entries is reconciled without it only if an operator has skipped its verification.
+   */
+  private CompletableFuture<ClusterTopology> requireEverySite(ClusterTopology current) {
+    List<Integer> unloggedIds = current.listPartitionsWithUnloggedLoss();
+    return AdminClient.runForEach(
+            unloggedIds, id -> partitions.submitCommand(id, Verification.BEHIND.encodeEntry()))
+        .thenApply(ignored -> {
+          if (!current.unreachableSites().isEmpty()) {
+            current.requireVerified();
+            if (!unloggedIds.isEmpty()) {
+              current.requireReconciled();
+            }
+          }
+          return current;
+        });
+  }
+
+  /**
+   * A missing edit that moved no actor between sites is skipped, since it leaves one owner per
+   * actor.
+   */
+  private CompletableFuture<?> reportMissingEdits(ReconciliationPlanner planner) {
+    boolean consistent = planner.findConflict().isEmpty();
+    return AdminClient.runForEach(
+            missedEdits.entrySet().stream()
+                .filter(entry -> !consistent || !entry.getValue().isComplete())
+                .map(Map.Entry::getKey)
+                .toList(),
+            id -> partitions.submitCommand(id, HistoryEntries.encodeLossReport()))
+        .thenRun(() ->
+            missedEdits.forEach((id, missed) -> {
+              if (missed.getMissingTransferVersion() > 0) {
+                throw new IllegalArgumentException(
+                    "no reachable site has a record of topology change "
+                        + missed.getMissingTransferVersion()
+                        + ", which partition "
+                        + id
+                        + " has lost");
+              }
+            }));
   }
 
   private CompletableFuture<?> readMissedEdits(ClusterTopology current) {

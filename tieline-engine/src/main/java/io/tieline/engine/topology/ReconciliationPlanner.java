@@ -6,7 +6,6 @@ import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionTopology;
 import io.tieline.engine.partition.change.ViewEntry;
-import io.tieline.engine.partition.state.ExportedStates;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
 import io.tieline.protocol.cluster.PartitionVersions;
@@ -18,18 +17,17 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Plans the change that gives partitions the edits which they have missed. Views get the topology
  * versions of those edits, which their parents in other partitions already expect.
  *
  * <p>An actor that only its former owner has is moved. One that both have is removed from the
- * former owner. One that neither has is added, with its archived state if there is one.
+ * former owner. One that neither has is added, with its archived state; without one, its partition
+ * reports a loss. A copy that a later state has superseded does not count.
  */
 final class ReconciliationPlanner {
   /** {@code view} is the source's view, or the view itself. */
@@ -42,6 +40,8 @@ final class ReconciliationPlanner {
   private final Map<ActorAddress, Location> expectedLocations = new LinkedHashMap<>();
   private final Map<Integer, List<ActorAddress>> removedActorsByPartition = new TreeMap<>();
   private final Map<Integer, List<byte[]>> addedStatesByPartition = new HashMap<>();
+  private final Map<Integer, List<ActorAddress>> replacedActorsByPartition = new HashMap<>();
+  private final Map<Integer, List<ActorAddress>> unarchivedActorsByPartition = new HashMap<>();
   private List<PartitionEdit> edits;
   private ClusterTopology expected;
 
@@ -88,9 +88,16 @@ final class ReconciliationPlanner {
       throw new IllegalArgumentException(conflict);
     }
     selectLocations();
+    ActorHistories histories =
+        new ActorHistories(
+            edits,
+            listExports(ArchiveKey.Kind.STATES),
+            (actor, id) -> listCopies(actor).stream().anyMatch(copy -> copy.partitionId() == id));
+    dropSupersededCopies(histories);
     dropReplacedCopies();
     expected.partitions().forEach((id, part) -> planViews(id, part.topology()));
-    planAdditions();
+    expectedLocations.forEach(
+        (actor, location) -> planAddition(actor, location.partitionId(), histories));
     actualLocations.forEach(this::planDepartures);
     for (PartitionEdit edit : edits) {
       EditBuilder builder = assembler.getBuilder(edit.partitionId());
@@ -111,19 +118,17 @@ final class ReconciliationPlanner {
         .partitions()
         .forEach((id, part) -> {
           for (ViewEntry view : part.topology().views()) {
-            if (!view.isRemote()) {
-              Location location = new Location(id, view.address());
-              Stream.concat(Stream.of(view.address()), view.listSources().stream())
-                  .forEach(actor ->
-                      locations.computeIfAbsent(actor, _ -> new ArrayList<>(1)).add(location));
-            }
+            Location location = new Location(id, view.address());
+            view.listOwnedActors()
+                .forEach(actor ->
+                    locations.computeIfAbsent(actor, _ -> new ArrayList<>(1)).add(location));
           }
         });
     return locations;
   }
 
   /** Returns why {@link #expected} is invalid; otherwise an empty string. */
-  private String findConflict() {
+  String findConflict() {
     Set<ActorAddress> ownedViews = new HashSet<>();
     List<ActorAddress> linkedViews = new ArrayList<>();
     for (ClusterTopology.Part part : expected.partitions().values()) {
@@ -172,7 +177,7 @@ final class ReconciliationPlanner {
       for (PartitionEdit.Move departure : edit.departures()) {
         ActorAddress actor = departure.address();
         Location destination = expectedLocations.get(actor);
-        List<Location> copies = actualLocations.getOrDefault(actor, List.of());
+        List<Location> copies = listCopies(actor);
         if (destination != null
             && destination.partitionId() == partitionId
             && !destination.view().equals(actor)
@@ -182,10 +187,42 @@ final class ReconciliationPlanner {
                         && actual.getTopology(copy.partitionId()).versions().editVersion()
                             >= edit.versions().editVersion())
             && copies.removeIf(copy -> copy.partitionId() == partitionId)) {
-          removedActorsByPartition.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(actor);
+          addToList(removedActorsByPartition, partitionId, actor);
         }
       }
     }
+  }
+
+  /**
+   * A view's fields follow from its inputs, so its copy is dropped only if the view was removed.
+   */
+  private void dropSupersededCopies(ActorHistories histories) {
+    actualLocations.forEach((actor, copies) -> {
+      Location destination = expectedLocations.get(actor);
+      for (Location copy : List.copyOf(copies)) {
+        int partitionId = copy.partitionId();
+        if (copy.view().equals(actor)
+            ? histories.isRecreated(actor, partitionId)
+            : histories.isSuperseded(actor, partitionId)) {
+          copies.remove(copy);
+          addToList(removedActorsByPartition, partitionId, actor);
+          if (destination == null || destination.partitionId() != partitionId) {
+            assembler.getBuilder(partitionId).addDeparture(actor, PartitionEdit.Move.REMOVED);
+          } else if (copy.view().equals(actor)) {
+            assembler.getBuilder(partitionId).requireRebuild();
+          }
+        }
+      }
+    });
+    actualLocations.values().removeIf(List::isEmpty);
+  }
+
+  private List<Location> listCopies(ActorAddress actor) {
+    return actualLocations.getOrDefault(actor, List.of());
+  }
+
+  private static <T> void addToList(Map<Integer, List<T>> lists, int partitionId, T element) {
+    lists.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(element);
   }
 
   private void planViews(int partitionId, PartitionTopology topology) {
@@ -198,7 +235,7 @@ final class ReconciliationPlanner {
               view.listSources().stream()
                   .filter(source ->
                       location.equals(expectedLocations.get(source))
-                          && !actualLocations.getOrDefault(source, List.of()).contains(location))
+                          && !listCopies(source).contains(location))
                   .toList()));
     }
   }
@@ -207,29 +244,30 @@ final class ReconciliationPlanner {
    * An actor may have moved on within its site, so the state can be from another partition's
    * import.
    */
-  private void planAdditions() {
-    Map<ActorAddress, byte[]> states = new HashMap<>();
-    listExports(ArchiveKey.Kind.STATES)
-        .forEach(chunk -> ExportedStates.forEachState(chunk, states::put));
-    expectedLocations.forEach((actor, location) -> {
-      if (!actualLocations.containsKey(actor)) {
-        assembler.getBuilder(location.partitionId()).markActorGained();
-        Optional.ofNullable(states.get(actor))
-            .ifPresent(
-                addedStatesByPartition.computeIfAbsent(
-                        location.partitionId(), _ -> new ArrayList<>())
-                    ::add);
-      }
-    });
+  private void planAddition(ActorAddress actor, int partitionId, ActorHistories histories) {
+    if (actualLocations.containsKey(actor)) {
+      return;
+    }
+    assembler.getBuilder(partitionId).markActorGained();
+    ActorHistories.BaseState base = histories.findBaseState(actor);
+    if (base == null) {
+      addToList(unarchivedActorsByPartition, partitionId, actor);
+      return;
+    }
+    if (!base.isEmpty()) {
+      addToList(addedStatesByPartition, partitionId, base.bytes());
+    }
+    if (histories.hasLeft(actor, partitionId)) {
+      addToList(replacedActorsByPartition, partitionId, actor);
+    }
   }
 
   /** Returns the archived chunks of all missed edits, oldest first. */
-  private List<byte[]> listExports(ArchiveKey.Kind kind) {
+  private List<MissedEdits.Export> listExports(ArchiveKey.Kind kind) {
     return missedEdits.values().stream()
         .flatMap(missed -> missed.listExports().stream())
         .filter(export -> export.kind() == kind)
         .sorted(Comparator.comparingLong(MissedEdits.Export::version))
-        .map(MissedEdits.Export::bytes)
         .toList();
   }
 
@@ -248,7 +286,7 @@ final class ReconciliationPlanner {
     }
     for (int originId : originIds) {
       assembler.getBuilder(originId).addDeparture(actor, PartitionEdit.Move.REMOVED);
-      removedActorsByPartition.computeIfAbsent(originId, _ -> new ArrayList<>()).add(actor);
+      addToList(removedActorsByPartition, originId, actor);
     }
   }
 
@@ -273,11 +311,15 @@ final class ReconciliationPlanner {
               new EditRecovery(
                   heldSources,
                   addedStatesByPartition.getOrDefault(partitionId, List.of()),
-                  listExports(ArchiveKey.Kind.RULES)));
+                  listExports(ArchiveKey.Kind.RULES).stream()
+                      .map(MissedEdits.Export::bytes)
+                      .toList(),
+                  replacedActorsByPartition.getOrDefault(partitionId, List.of()),
+                  unarchivedActorsByPartition.getOrDefault(partitionId, List.of())));
     } else if (!heldSources.isEmpty()) {
       assembler
           .getBuilder(partitionId)
-          .setRecovery(new EditRecovery(heldSources, List.of(), List.of()));
+          .setRecovery(new EditRecovery(heldSources, List.of(), List.of(), List.of(), List.of()));
     }
   }
 

@@ -83,6 +83,7 @@ public final class TopologyEditor {
    */
   private CompletableFuture<ClusterTopology> reconcileFirst(ClusterTopology current) {
     if (current.listPartitionsBehind().isEmpty()) {
+      current.requireVerified();
       return CompletableFuture.completedFuture(current);
     }
     return new Reconciliation(probingAdmin, map, homeSite)

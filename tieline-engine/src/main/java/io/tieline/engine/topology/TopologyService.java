@@ -81,6 +81,8 @@ public final class TopologyService {
   private final Timer checkTimer;
   private final LinkRepairer repairer;
   private final Reconciler reconciler;
+  private final PartitionVerifier verifier;
+  private final ArchiveCopier archiveCopier;
   private final PhaseWaiter phaseWaiter;
 
   // The ids of the changes for which a coordinator is running.
@@ -105,6 +107,11 @@ public final class TopologyService {
         new LinkRepairer(
             loop, directory, host, admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
     reconciler = new Reconciler(loop, directory, server, host, partitions);
+    verifier = new PartitionVerifier(loop, directory, host, admin);
+    archiveCopier =
+        new ArchiveCopier(
+            loop, directory, host, admin.withRetryTimeout(TopologyEditor.PROBE_TIMEOUT_NS));
+    host.setTopologyProblemFinder(this::findProblem);
     checkTimer = loop.createTimer(this::checkPartitions);
     Runnable requestCheck = () -> checkTimer.scheduleBy(loop.getNowNs());
     directory.addMapListener(requestCheck);
@@ -128,6 +135,23 @@ public final class TopologyService {
 
   private ClusterMap getMap() {
     return Objects.requireNonNull(directory.getMap());
+  }
+
+  private String findProblem(int partitionId) {
+    if (!host.withholdsState(partitionId)) {
+      return "";
+    }
+    String cause = reconciler.findFailure(partitionId);
+    if (!verifier.listUnreachableSites().isEmpty()) {
+      cause =
+          "waiting for the sites "
+              + verifier.listUnreachableSites()
+              + ". Reconnect them, take them over, or run 'tieline cluster skip-verification "
+              + getMap().getHomeSite(partitionId).name()
+              + "'";
+    }
+    return "unverified: it may have lost a topology change, and does not serve"
+        + (cause.isEmpty() ? "" : "; " + cause);
   }
 
   private void handleProbe(WireReader request, ControlCallback reply) {
@@ -264,6 +288,8 @@ public final class TopologyService {
   private void checkPartitions() {
     repairer.requestProbe();
     reconciler.checkPartitions();
+    verifier.checkPartitions();
+    archiveCopier.checkSites();
     phaseWaiter.checkRequests();
 
     for (int partitionId : host.listPartitionIds()) {

@@ -33,7 +33,7 @@ final class RolledBackChangeTest {
   @CsvSource({"a, false", "b, false", "a, true", "b, true"})
   void theNodesRestoreTheNewestTopologyAndNoViewMixesTwo(String site, boolean movesTransformer) {
     Map<ActorAddress, Long> oldMasks = GridDraft.computeMasks(fixture.buildDraft());
-    Runnable rollback = captureDisks(site);
+    Runnable rollback = fixture.captureDisks(site);
     fixture.draft.transformers[0] = 4;
     fixture.draft.sites[1] = movesTransformer ? "b" : "a";
     long countBeforeMove = fixture.getSnapshot("c", "meter/M0").getField("reading_count");
@@ -66,7 +66,7 @@ final class RolledBackChangeTest {
    */
   @Test
   void aGatewayThatWritesToTheObsoleteCopyDoesNotKeepTheOtherFresh() {
-    Runnable rollback = captureDisks("a");
+    Runnable rollback = fixture.captureDisks("a");
     fixture.draft.transformers[0] = 4;
     fixture.applyDraft();
     fixture.world.runFor(1_000 * MS);
@@ -101,7 +101,7 @@ final class RolledBackChangeTest {
 
   @Test
   void aMeterThatIsMovingBackReplacesItsObsoleteCopy() {
-    Runnable rollback = captureDisks("a");
+    Runnable rollback = fixture.captureDisks("a");
     int transformer = fixture.draft.transformers[0];
     fixture.draft.transformers[0] = 4;
     fixture.applyDraft();
@@ -120,7 +120,7 @@ final class RolledBackChangeTest {
   /** The gateway keeps the handles that site b gave M0 and M2, which followed that of M1. */
   @Test
   void aLostHandleNamesNoOtherMeter() {
-    Runnable rollback = captureDisks("b");
+    Runnable rollback = fixture.captureDisks("b");
     fixture.draft.transformers[1] = 4;
     fixture.applyDraft();
     fixture.draft.transformers[0] = 4;
@@ -138,7 +138,7 @@ final class RolledBackChangeTest {
   @ParameterizedTest
   @CsvSource({"a, FROZEN", "a, DELEGATED", "b, FROZEN", "b, SEALED", "b, SITE_RELEASED"})
   void aRollbackDuringAChangeDoesNotBlockIt(String site, Phase phase) {
-    Runnable rollback = captureDisks(site);
+    Runnable rollback = fixture.captureDisks(site);
     startChange(site.equals("a") ? 1 : 0, phase);
     rollback.run();
     waitUntilFresh();
@@ -149,7 +149,7 @@ final class RolledBackChangeTest {
   @CsvSource({"a, FROZEN", "a, SEALED", "b, PREPARED", "b, FROZEN", "b, SITE_RELEASED"})
   void aSiteThatReturnsToTheMiddleOfAChangeFinishesIt(String site, Phase phase) {
     startChange(GridDraft.SITES.indexOf(site), phase);
-    Runnable rollback = captureDisks(site);
+    Runnable rollback = fixture.captureDisks(site);
     fixture.world.runFor(3_000 * MS);
     fixture.draft.transformers[0] = 6;
     fixture.applyDraft();
@@ -180,20 +180,6 @@ final class RolledBackChangeTest {
             .findFirst()
             .orElseThrow(),
         phase);
-  }
-
-  /** Returns the action that restarts the site from its present disks. */
-  private Runnable captureDisks(String site) {
-    List<SimulatedNode> nodes = fixture.cluster.listNodes(site);
-    List<Map<String, byte[]>> images =
-        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
-    return () -> {
-      for (int index = 0; index < nodes.size(); index++) {
-        nodes.get(index).losePower();
-        nodes.get(index).getDisk().restoreImage(images.get(index));
-      }
-      nodes.forEach(SimulatedNode::start);
-    };
   }
 
   /**

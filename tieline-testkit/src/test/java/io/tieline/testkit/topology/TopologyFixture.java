@@ -208,6 +208,20 @@ final class TopologyFixture {
     return state == null ? null : state.getChange().getStatus();
   }
 
+  /** Returns the action that restarts the site from its present disks. */
+  Runnable captureDisks(String site) {
+    List<SimulatedNode> nodes = cluster.listNodes(site);
+    List<Map<String, byte[]>> images =
+        nodes.stream().map(node -> node.getDisk().captureImage()).toList();
+    return () -> {
+      for (int index = 0; index < nodes.size(); index++) {
+        nodes.get(index).losePower();
+        nodes.get(index).getDisk().restoreImage(images.get(index));
+      }
+      nodes.forEach(SimulatedNode::start);
+    };
+  }
+
   /** Applies the draft to the sites that {@code site} can reach. */
   TopologyPlan applyDraftFrom(String site) {
     Graph graph = recordDraft();

@@ -62,6 +62,36 @@ public final class PartitionCreator {
         });
   }
 
+  /**
+   * Creates those of {@code partitionIds} that the site does not list, on the replicas of its first
+   * partition. No node may have a replica of them.
+   */
+  public CompletableFuture<Result> recreatePartitions(SiteMap known, List<Integer> partitionIds) {
+    return admin
+        .updateSite(known, site -> reserveIds(site, partitionIds))
+        .thenCompose(site ->
+            activatePartitions(
+                site,
+                site.reservedPartitions().stream()
+                    .filter(reserved -> partitionIds.contains(reserved.id()))
+                    .toList(),
+                site.topologyVersion()));
+  }
+
+  private static SiteMap reserveIds(SiteMap site, List<Integer> partitionIds) {
+    List<Integer> usedIds =
+        Stream.concat(site.partitions().stream(), site.reservedPartitions().stream())
+            .map(PartitionInfo::id)
+            .toList();
+    return site.withReservedPartitions(
+        Stream.concat(
+                site.reservedPartitions().stream(),
+                partitionIds.stream()
+                    .filter(id -> !usedIds.contains(id))
+                    .map(id -> new PartitionInfo(id, site.partitions().getFirst().replicas())))
+            .toList());
+  }
+
   /** A new epoch of the site drops the reservations, so the creation then starts again. */
   private CompletableFuture<Result> completeReservations(
       SiteMap site, List<PartitionInfo> partitions, long topologyVersion) {

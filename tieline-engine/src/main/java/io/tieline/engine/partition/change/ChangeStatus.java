@@ -4,6 +4,7 @@ import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.protocol.cluster.SiteVersions;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.function.LongPredicate;
 
 /**
  * A partition's part in the latest topology change that locked it.
@@ -65,22 +66,24 @@ public record ChangeStatus(
 
   /** Returns whether a partition with this status and {@code versions} must be reconciled. */
   public boolean isBehind(EditVersions versions, EditVersions published) {
-    return versions.abandonedVersion() > 0
-        || hasLost(versions.editVersion(), published.editVersion())
-        || hasLostTransfer(versions, published);
+    return versions.abandonedVersion() > 0 || hasLostEdit(versions, published, Phase.FROZEN);
   }
 
-  /** Returns whether such a partition may own actors that another site owns too. */
-  public boolean hasLostTransfer(EditVersions versions, EditVersions published) {
-    // No site publishes a change before every partition has frozen its sources.
-    return phase == Phase.COMMITTED
-        ? versions.transferVersion() < published.transferVersion()
-        : hasLost(versions.transferVersion(), published.transferVersion());
-  }
-
-  /** A site publishes a change before its partitions activate it. */
-  private boolean hasLost(long appliedVersion, long publishedVersion) {
-    return appliedVersion < publishedVersion && !(version == publishedVersion && isInProgress());
+  /**
+   * Returns whether such a partition has lost entries of a published change.
+   *
+   * @param reachedPhase the phase of that change which the partition is known to have committed. No
+   *     site publishes a change before {@link Phase#FROZEN}
+   */
+  public boolean hasLostEdit(EditVersions versions, EditVersions published, Phase reachedPhase) {
+    long pendingVersion = isInProgress() && !phase.isBefore(reachedPhase) ? version : 0;
+    LongPredicate isUnknown =
+        publishedVersion ->
+            publishedVersion > versions.abandonedVersion() && publishedVersion != pendingVersion;
+    return (versions.editVersion() < published.editVersion()
+            && isUnknown.test(published.editVersion()))
+        || (versions.transferVersion() < published.transferVersion()
+            && isUnknown.test(published.transferVersion()));
   }
 
   public ChangeStatus withPhase(Phase newPhase) {

@@ -13,20 +13,32 @@ import java.util.List;
  * @param heldSources sources whose newest events may have gone to an obsolete copy
  * @param states exports of the lost changes, oldest first, for the actors that the edit adds
  * @param rules the rules that were exported with {@code states}
+ * @param replacedActors actors that left the partition and came back, or were removed and added
+ *     again. The state that the partition has of them is discarded
+ * @param unarchivedActors added actors that had a state which no archive has
  */
 public record EditRecovery(
-    List<ActorAddress> heldSources, List<byte[]> states, List<byte[]> rules) {
+    List<ActorAddress> heldSources,
+    List<byte[]> states,
+    List<byte[]> rules,
+    List<ActorAddress> replacedActors,
+    List<ActorAddress> unarchivedActors) {
   WireWriter write(WireWriter output) {
     return output
         .writeList(heldSources, MapCodec::writeAddress)
         .writeList(states, WireWriter::writeBytes)
-        .writeList(rules, WireWriter::writeBytes);
+        .writeList(rules, WireWriter::writeBytes)
+        .writeList(replacedActors, MapCodec::writeAddress)
+        .writeList(unarchivedActors, MapCodec::writeAddress);
   }
 
   static EditRecovery read(WireReader input) {
     return new EditRecovery(
         input.readList(MapCodec::readAddress),
         input.readList(WireReader::readBytes),
-        input.readList(WireReader::readBytes));
+        input.readList(WireReader::readBytes),
+        // Format 2 ends here.
+        input.hasRemaining() ? input.readList(MapCodec::readAddress) : List.of(),
+        input.hasRemaining() ? input.readList(MapCodec::readAddress) : List.of());
   }
 }

@@ -6,6 +6,7 @@ import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -75,6 +76,11 @@ public record PartitionEdit(
   /** Returns the actors that must have no rule, because an operator's change removes them. */
   public Set<ActorAddress> listDeletedActors() {
     return recovery == null ? listRemovedActors() : Set.of();
+  }
+
+  /** See {@link EditRecovery#replacedActors}. */
+  public Set<ActorAddress> listReplacedActors() {
+    return recovery == null ? Set.of() : new HashSet<>(recovery.replacedActors());
   }
 
   public Set<ActorAddress> listArrivingActors() {

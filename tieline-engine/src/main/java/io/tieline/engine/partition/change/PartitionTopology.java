@@ -20,9 +20,11 @@ public record PartitionTopology(
     List<SiteLink> siteLinks,
     Map<String, ActorAddress> rules,
     int sourceCount,
-    EditVersions versions) {
+    EditVersions versions,
+    Verification verification) {
   public PartitionTopology withViews(List<ViewEntry> newViews, List<SiteLink> newSiteLinks) {
-    return new PartitionTopology(newViews, newSiteLinks, rules, sourceCount, versions);
+    return new PartitionTopology(
+        newViews, newSiteLinks, rules, sourceCount, versions, verification);
   }
 
   public WireWriter write(WireWriter output) {
@@ -34,7 +36,7 @@ public record PartitionTopology(
             (writer, rule) ->
                 MapCodec.writeAddress(writer.writeString(rule.getKey()), rule.getValue()))
         .writeVarLong(sourceCount);
-    return versions.write(output);
+    return versions.write(output).writeVarLong(verification.ordinal());
   }
 
   public static PartitionTopology read(WireReader input) {
@@ -45,6 +47,11 @@ public record PartitionTopology(
       rules.put(input.readString(), MapCodec.readAddress(input));
     }
     return new PartitionTopology(
-        views, siteLinks, rules, input.readVarInt(), EditVersions.read(input));
+        views,
+        siteLinks,
+        rules,
+        input.readVarInt(),
+        EditVersions.read(input),
+        input.readEnum(Verification.values()));
   }
 }

@@ -6,6 +6,7 @@ import io.tieline.protocol.cluster.MapCodec;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A view of a partition, or a remote input of one.
@@ -53,6 +54,13 @@ public record ViewEntry(
 
   public List<ActorAddress> listSources() {
     return sourceIds.stream().map(id -> new ActorAddress(sourceType, id)).toList();
+  }
+
+  /** Returns the view and its sources; nothing for a remote input. */
+  public List<ActorAddress> listOwnedActors() {
+    return isRemote()
+        ? List.of()
+        : Stream.concat(Stream.of(address), listSources().stream()).toList();
   }
 
   static void write(WireWriter output, ViewEntry view) {

@@ -63,8 +63,7 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
   /** Whether a partial may lack members of its version, or a view its new proof group. */
   private boolean partlyPublished;
 
-  private boolean topologyObsolete;
-  private boolean fenced;
+  private boolean withheld;
 
   OwnedRowTable(ActorGraph graph, OwnerLog log, ProofGroups groups, FeedMonitor feeds) {
     this.feeds = feeds;
@@ -148,6 +147,9 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
 
   @Override
   public State getState(int number) {
+    if (withheld) {
+      return State.PENDING;
+    }
     int view = viewsBySlot.getInt(number);
     if (view != NONE) {
       return withheldViews.containsView(view) ? State.PENDING : State.PRESENT;
@@ -156,24 +158,22 @@ final class OwnedRowTable extends ObservableRowTable implements GraphObserver {
     if (partial != null) {
       return partial.updateState(withheldViews, log);
     }
-    Slot slot = getSlot(number);
-    if (!slot.source) {
-      return State.GONE;
-    }
-    return fenced || (topologyObsolete && graph.getSources().isFrozen(slot.handle))
-        ? State.PENDING
-        : State.PRESENT;
+    return getSlot(number).source ? State.PRESENT : State.GONE;
   }
 
-  /**
-   * Withholds the frozen sources while {@code obsolete}, and all while {@code refusesEvents}, since
-   * their readers may come from a newer copy.
-   */
-  void setTopologyObsolete(boolean obsolete, boolean refusesEvents) {
-    if (obsolete != topologyObsolete || refusesEvents != fenced) {
-      fenced = refusesEvents;
-      topologyObsolete = obsolete;
-      slotsBySource.forEachInt((handle, number) -> notifySlotChanged(number));
+  boolean isWithheld() {
+    return withheld;
+  }
+
+  /** Implements {@link PartitionOwner#setWithheld}. */
+  void setWithheld(boolean withheld) {
+    if (withheld != this.withheld) {
+      this.withheld = withheld;
+      for (int number = 0; number < slots.size(); number++) {
+        if (slots.get(number) != null) {
+          notifySlotChanged(number);
+        }
+      }
     }
   }
 

@@ -88,7 +88,6 @@ public final class PartitionOwner implements IngestTarget {
   private long tickIndex;
 
   private boolean ready;
-  private boolean topologyObsolete;
 
   /**
    * When publishing stops waiting for the backlog; {@link Long#MAX_VALUE} while it does not wait.
@@ -342,17 +341,13 @@ public final class PartitionOwner implements IngestTarget {
     table.notifyUpdate();
   }
 
-  /**
-   * While set, no row gets a proof, because it may lack events that another partition has
-   * acknowledged.
-   */
-  public void setTopologyObsolete(boolean obsolete, boolean refusesEvents) {
-    topologyObsolete = obsolete;
-    table.setTopologyObsolete(obsolete, refusesEvents);
+  /** While set, readers get no row and no proof, because another partition may own the actor. */
+  public void setWithheld(boolean withheld) {
+    table.setWithheld(withheld);
   }
 
   private Proof createOwnerProof() {
-    if (topologyObsolete) {
+    if (table.isWithheld()) {
       return new Proof(Proof.NO_TIME, 0, StaleReason.TOPOLOGY_CHANGING);
     }
     long timeNs = replica.getProofNs();

@@ -10,6 +10,7 @@ import io.tieline.engine.partition.change.EpochState;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.partition.change.PartitionEdit.Move;
 import io.tieline.engine.partition.change.SiteLink;
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.rule.RuleBook;
 import io.tieline.protocol.cluster.EditVersions;
 import io.tieline.raft.Discontinuity;
@@ -38,6 +39,7 @@ public final class ChangeState {
   private EditVersions versions = EditVersions.INITIAL;
   private EpochState epoch = EpochState.INITIAL;
   private ChangeStatus status = ChangeStatus.INITIAL;
+  private Verification verification = Verification.VERIFIED;
   private byte[] editBytes = new byte[0];
 
   /** Decoded from {@link #editBytes}, from {@link Phase#PREPARED} until the change is finished. */
@@ -57,6 +59,15 @@ public final class ChangeState {
 
   public ChangeStatus getStatus() {
     return status;
+  }
+
+  public Verification getVerification() {
+    return verification;
+  }
+
+  /** Changes replicated state, so call it only for a log entry or a forced recovery. */
+  public void requestVerification(Verification target) {
+    verification = verification.getSuccessor(target);
   }
 
   public EpochState getEpoch() {
@@ -99,10 +110,6 @@ public final class ChangeState {
   /** Returns the partitions from which the prepared edit imports actors. */
   public Set<Integer> listOriginIds() {
     return getEdit().arrivals().stream().map(Move::peerId).collect(Collectors.toSet());
-  }
-
-  public boolean isReconciling() {
-    return edit != null && edit.recovery() != null;
   }
 
   public boolean isEditInPlace() {
@@ -256,6 +263,9 @@ public final class ChangeState {
       case COMMITTED -> requirePhase(Phase.PREPARED, Phase.PREPARED);
       case FROZEN -> {
         requirePhase(Phase.PREPARED, Phase.COMMITTED);
+        if (verification.mayHaveServedObsoleteActors()) {
+          RecoverySteps.reportDiscardedEvents(graph, getEdit());
+        }
         SourceEditor.freezeSources(
             graph, getEdit().selectActors(getEdit().departures(), true), startsTransit);
         RecoverySteps.freezeAndHoldSources(graph, getEdit());
@@ -318,6 +328,7 @@ public final class ChangeState {
     RecoverySteps.importArchivedRules(graph, getEdit(), rules);
     SourceEditor.reserveHandles(graph, getEdit().baseVersions().handleCount());
     Map<ActorAddress, ActorState> states = imports.takeStates(graph, getEdit());
+    RecoverySteps.reportMissingStates(graph, getEdit(), states.keySet());
     if (getEdit().inPlace()) {
       new InPlaceEditor(graph, getEdit()).applyEdit(states, index);
     } else {
@@ -384,6 +395,7 @@ public final class ChangeState {
     status.write(output).writeBytes(editBytes).writeBoolean(edit != null);
     imports.writeSnapshot(output);
     epoch.write(versions.write(output.writeList(siteLinks, SiteLink::write)));
+    output.writeVarLong(verification.ordinal());
   }
 
   void restoreSnapshot(WireReader input, int formatVersion) {
@@ -395,5 +407,7 @@ public final class ChangeState {
     readSiteLinks(input);
     versions = formatVersion > 1 ? EditVersions.read(input) : EditVersions.INITIAL;
     epoch = formatVersion > 1 ? EpochState.read(input) : EpochState.INITIAL;
+    verification =
+        formatVersion > 2 ? input.readEnum(Verification.values()) : Verification.VERIFIED;
   }
 }

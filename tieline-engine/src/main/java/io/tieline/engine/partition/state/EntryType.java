@@ -52,7 +52,11 @@ public enum EntryType {
   /** The time, and the feeds that were lost, restored or retired. */
   TICK,
   /** The time, a feed name, whether the events are backfill, and a batch of events. */
-  EVENTS;
+  EVENTS,
+  /** Changes whether the partition is known to have every committed topology change. */
+  VERIFICATION,
+  /** Records the loss of a topology change that no site has archived. */
+  LOSS_REPORT;
 
   @SuppressWarnings("MutablePublicArray")
   public static final EntryType[] VALUES = values();

@@ -86,10 +86,12 @@ final class GraphEditor {
     }
     BitSet relinkedViews = edited.getPartials().continueFrom(graph.getPartials());
     Set<ActorAddress> unprovenViews = new HashSet<>(edit.unprovenViews());
+    Set<ActorAddress> replacedActors = edit.listReplacedActors();
     for (int view = 0; view < views.getCount(); view++) {
       ViewNode node = views.getNode(view);
       if (!node.isRemote()) {
-        copyDerivedFields(view, imports.get(node.address()));
+        copyDerivedFields(
+            view, imports.get(node.address()), replacedActors.contains(node.address()));
         views.silenceDeadlinesMs[view] = 0;
         // The inputs of a view that arrives may be older here than its readers have seen.
         boolean arrivesWithInputs = imports.containsKey(node.address()) && !node.inputs().isEmpty();
@@ -175,10 +177,10 @@ final class GraphEditor {
         .collect(Collectors.toSet());
   }
 
-  private void copyDerivedFields(int view, @Nullable ActorState imported) {
+  private void copyDerivedFields(int view, @Nullable ActorState imported, boolean replaced) {
     int oldView = graph.getViews().findOwnedView(views.getNode(view).address());
     long[] fields =
-        oldView >= 0
+        oldView >= 0 && !replaced
             ? graph.getViews().copyFields(oldView)
             : imported == null ? null : imported.values;
     for (long mask = views.getLayout(view).derivedMask();

@@ -33,6 +33,10 @@ public final class HistoryEntries {
     return new byte[] {(byte) EntryType.LOSS_ACKNOWLEDGEMENT.ordinal()};
   }
 
+  public static byte[] encodeLossReport() {
+    return new byte[] {(byte) EntryType.LOSS_REPORT.ordinal()};
+  }
+
   private static WireWriter startEntry(EntryType type, Discontinuity discontinuity) {
     return discontinuity.write(new WireWriter().writeByte(type.ordinal()));
   }

@@ -3,6 +3,7 @@ package io.tieline.engine.partition.state;
 import io.tieline.api.ActorAddress;
 import io.tieline.api.Application;
 import io.tieline.engine.partition.change.PartitionTopology;
+import io.tieline.engine.partition.change.Verification;
 import io.tieline.engine.partition.change.ViewEntry;
 import io.tieline.engine.rule.RuleBook;
 import io.tieline.runtime.wire.MalformedDataException;
@@ -70,7 +71,8 @@ public final class PartitionState {
         change.getSiteLinks(),
         rules.listRuleActors(),
         graph.getSourceCount(),
-        change.getVersions().withHandleCount(graph.getSources().getCount()));
+        change.getVersions().withHandleCount(graph.getSources().getCount()),
+        change.getVerification());
   }
 
   /**
@@ -85,7 +87,8 @@ public final class PartitionState {
         change.getSiteLinks().stream().filter(link -> addresses.contains(link.input())).toList(),
         rules.listRuleActors(),
         graph.getSourceCount(),
-        change.getVersions().withHandleCount(graph.getSources().getCount()));
+        change.getVersions().withHandleCount(graph.getSources().getCount()),
+        change.getVerification());
   }
 
   public RuleBook getRules() {
@@ -103,6 +106,8 @@ public final class PartitionState {
     return isTopologyCommand(type)
         || type == EntryType.RULE_EDIT
         || type == EntryType.LOSS_ACKNOWLEDGEMENT
+        || type == EntryType.LOSS_REPORT
+        || type == EntryType.VERIFICATION
         || type == EntryType.CHANGE_STEP;
   }
 
@@ -139,6 +144,10 @@ public final class PartitionState {
           return REFUSAL_PREFIX + "the partition has no topology yet";
         } else if (type == EntryType.LOSS_ACKNOWLEDGEMENT) {
           graph.getHistory().acknowledgeLoss();
+        } else if (type == EntryType.LOSS_REPORT) {
+          graph.getHistory().recordLoss(graph.getWallClockMs());
+        } else if (type == EntryType.VERIFICATION) {
+          change.requestVerification(input.readEnum(Verification.values()));
         } else if (type == EntryType.RULES_V1) {
           rules.editRules(index, input, 1, graph, change.listDepartingActors(), Set.of());
         } else if (type == EntryType.RULE_EDIT) {

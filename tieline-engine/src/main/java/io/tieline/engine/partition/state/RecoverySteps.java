@@ -1,9 +1,11 @@
 package io.tieline.engine.partition.state;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.EditRecovery;
 import io.tieline.engine.partition.change.PartitionEdit;
 import io.tieline.engine.rule.RuleBook;
 import io.tieline.runtime.wire.WireReader;
+import java.util.Set;
 
 /** The steps of a change that depend on its edit's {@link EditRecovery}. */
 final class RecoverySteps {
@@ -23,6 +25,26 @@ final class RecoverySteps {
     if (recovery != null) {
       SourceEditor.freezeSources(graph, SourceEditor.listObsoleteActors(graph, edit), true);
       SourceEditor.holdSources(graph, recovery.heldSources());
+    }
+  }
+
+  /** Records a loss if {@code edit} discards a source that has accepted events until now. */
+  static void reportDiscardedEvents(ActorGraph graph, PartitionEdit edit) {
+    if (edit.recovery() != null
+        && SourceEditor.listObsoleteActors(graph, edit).stream()
+            .anyMatch(actor ->
+                graph.getViews().findOwnedView(actor) < 0
+                    && !graph.getSources().isFrozen(graph.findHandle(actor)))) {
+      graph.getHistory().recordLoss(graph.getWallClockMs());
+    }
+  }
+
+  /** Records a loss if {@code edit} adds an actor whose state is neither archived nor imported. */
+  static void reportMissingStates(
+      ActorGraph graph, PartitionEdit edit, Set<ActorAddress> importedActors) {
+    EditRecovery recovery = edit.recovery();
+    if (recovery != null && !importedActors.containsAll(recovery.unarchivedActors())) {
+      graph.getHistory().recordLoss(graph.getWallClockMs());
     }
   }
 

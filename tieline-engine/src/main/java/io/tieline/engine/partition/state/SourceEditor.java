@@ -80,11 +80,14 @@ final class SourceEditor {
 
   private static Stream<ActorAddress> listReplacedSources(
       ActorGraph graph, PartitionEdit edit, Set<ActorAddress> importedActors) {
+    Set<ActorAddress> replacedActors = edit.listReplacedActors();
     return edit.recovery() == null
         ? Stream.empty()
         : edit.views().stream()
             .flatMap(view -> view.listSources().stream())
-            .filter(source -> importedActors.contains(source) && graph.findHandle(source) >= 0);
+            .filter(source ->
+                (importedActors.contains(source) || replacedActors.contains(source))
+                    && graph.findHandle(source) >= 0);
   }
 
   /**

@@ -102,8 +102,12 @@ final class StagedImports {
       readArchivedStates(recovery, graph).forEach(state -> states.put(state.address, state));
       states.values().forEach(ActorState::markSilent);
     }
+    Set<ActorAddress> replacedActors = edit.listReplacedActors();
+    retainedStates.keySet().removeAll(replacedActors);
     states.putAll(retainedStates);
-    states.keySet().removeIf(address -> graph.findHandle(address) >= 0);
+    states
+        .keySet()
+        .removeIf(address -> graph.findHandle(address) >= 0 && !replacedActors.contains(address));
     states.values().forEach(ActorState::markOutdated);
     states.putAll(imports);
     retainedStates.clear();

@@ -92,6 +92,10 @@ public final class VersionHistory {
 
   void recordLoss(HeldVersion held, long wallClockMs) {
     addFormerHistory(held.historyId(), Long.MAX_VALUE);
+    recordLoss(wallClockMs);
+  }
+
+  void recordLoss(long wallClockMs) {
     lossWallClockMs = Math.max(1, wallClockMs);
   }
 

@@ -1,0 +1,311 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.api.ActorAddress;
+import io.tieline.engine.partition.change.ArchiveKey;
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.engine.standby.operation.SiteTakeover;
+import io.tieline.engine.topology.LossAcknowledgement;
+import io.tieline.engine.topology.PartitionSplitter;
+import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.admin.ClusterStatus;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.runtime.wire.WireWriter;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Site a is set back to before topology changes, with a further fault or a gap in the archives. */
+final class ReconciliationTest {
+  private final SiteLossFixture fixture = new SiteLossFixture(1);
+  private final TopologyFixture topology = fixture.topology;
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final Backup backup = fixture.writeBackup(new HashMap<>());
+
+  @Test
+  void aRestoredSiteServesNothingUntilEverySiteHasAnswered() {
+    topology.draft.transformers[0] = 4;
+    topology.draft.sites[1] = "b";
+    topology.applyDraft();
+    fixture.destroySite("a");
+    cluster.getNetwork().isolate("c");
+    fixture.world.runFor(1_000 * MS);
+    long version = topology.getSnapshot("b", "transformer/T0").getVersion();
+    int acknowledgedCount = countAcknowledged(1);
+
+    SiteTakeover.Result result = takeOverSite();
+    fixture.world.runFor(15_000 * MS);
+
+    assertThat(countAcknowledged(1)).isEqualTo(acknowledgedCount);
+    assertThat(topology.getSnapshot("b", "transformer/T0").getVersion()).isEqualTo(version);
+    assertThat(listProblems()).anyMatch(problem -> problem.contains("waiting for the sites [c]"));
+    topology.checkSaving(0, 3, 12);
+    cluster.getNetwork().heal();
+    checkExactAndHealthy(result);
+  }
+
+  @Test
+  void aMeterKeepsTheStateThatOnlyAnUnreachableSiteHasArchived() {
+    topology.draft.transformers[21] = 1;
+    topology.applyDraft();
+    fixture.destroySite("a");
+    cluster.getNetwork().isolate("c");
+
+    SiteTakeover.Result result = takeOverSite();
+    fixture.world.runFor(15_000 * MS);
+    cluster.getNetwork().heal();
+
+    checkExactAndHealthy(result);
+  }
+
+  @Test
+  void aSiteServesAfterItsVerificationIsSkippedAndReportsTheReadingsThatItDiscards() {
+    cluster.getNetwork().isolate("b");
+    topology.draft.transformers[0] = 6;
+    topology.applyDraftFrom("a");
+    fixture.destroySite("a");
+    cluster.getNetwork().heal();
+    cluster.getNetwork().isolate("c");
+    SiteTakeover.Result result = takeOverSite();
+
+    cluster.waitForResult(
+        LossAcknowledgement.skipVerification(cluster.createAdminClient("b"), result.map(), "a"));
+    fixture.world.runFor(5_000 * MS);
+
+    topology.checkSaving(0, 1, 9);
+    cluster.getNetwork().heal();
+    fixture.waitUntilFresh(15_000);
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).containsExactly(locateTransformer(0));
+  }
+
+  @Test
+  void aRolledBackSiteReportsTheReadingsThatItsReconciliationDiscards() {
+    topology.checksUpdates = false;
+    topology.stopRepeatedReadings();
+    Runnable rollback = topology.captureDisks("a");
+    topology.draft.transformers[0] = 4;
+    topology.applyDraft();
+    cluster.getNetwork().isolate("a");
+    rollback.run();
+    fixture.world.runFor(5_000 * MS);
+    // The restart discards every row that could reveal the rollback by its version.
+    for (String site : List.of("b", "c")) {
+      topology.captureDisks(site).run();
+    }
+
+    cluster.getNetwork().heal();
+
+    fixture.waitUntilFresh(20_000);
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).contains(locateTransformer(0));
+  }
+
+  @Test
+  void aChangeDuringACutIsArchivedAfterTheHeal() {
+    cluster.getNetwork().isolate("a");
+    topology.draft.transformers[0] = 1;
+    topology.applyDraftFrom("a");
+    topology.healAndWaitForRepair();
+    fixture.destroySite("a");
+
+    checkExactAndHealthy(takeOverSite());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aMeterThatWasRemovedAndAddedAgainStartsEmpty(int transformer) {
+    topology.checksUpdates = false;
+    topology.getGateway("a").stop();
+    topology.draft.transformers[0] = -1;
+    topology.applyDraft();
+    topology.draft.transformers[0] = transformer;
+    topology.applyDraft();
+    fixture.destroySite("a");
+
+    takeOverSite();
+    fixture.world.runFor(8_000 * MS);
+
+    assertThat(topology.getFreshness("c", "meter/M0").ageMs()).isBetween(0L, 1_000L);
+    assertThat(topology.getSnapshot("c", "meter/M0").getField("reading_count")).isZero();
+    assertThat(topology.getSnapshot("c", "meter/M1").getField("reading_count")).isPositive();
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void aTransformerThatWasRemovedAndAddedAgainStartsEmpty() {
+    topology.checksUpdates = false;
+    topology.draft.ratingsVa[1] = 1;
+    topology.applyDraft();
+    topology.getGateway("a").stop();
+    fixture.world.runFor(1_000 * MS);
+    assertThat(topology.getSnapshot("c", "transformer/T1").getField("overload_count")).isOne();
+    Backup overloadedBackup = fixture.writeBackup(new HashMap<>());
+    topology.draft.removeTransformer(1);
+    topology.applyDraft();
+    topology.draft.transformers[3] = 1;
+    topology.applyDraft();
+    fixture.destroySite("a");
+
+    takeOverSite("a", overloadedBackup, "b");
+    fixture.world.runFor(8_000 * MS);
+
+    assertThat(topology.getFreshness("c", "transformer/T1").ageMs()).isBetween(0L, 1_000L);
+    assertThat(topology.getSnapshot("c", "transformer/T1").getField("overload_count")).isZero();
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void aSecondTakeoverFromOneBackupKeepsTheStateOfAMovedMeter() {
+    topology.draft.transformers[21] = 1;
+    topology.applyDraft();
+    fixture.destroySite("a");
+    takeOverSite();
+    fixture.waitUntilFresh(15_000);
+    fixture.destroySite("b");
+
+    cluster.waitForResult(fixture.startTakeover("b"));
+    takeOverSite("a", backup, "c");
+
+    fixture.waitUntilFresh(15_000);
+    fixture.checkExactAfterReplay(backup.getCompleteUnixMs());
+  }
+
+  @Test
+  void aTakeoverRecreatesAPartitionThatOnlyAnUnreachableSiteKnew() {
+    cluster.getNetwork().isolate("b");
+    splitPartition();
+    topology.draft.transformers[0] = 6;
+    topology.draft.transformers[18] = 1;
+    topology.applyDraftFrom("a");
+    fixture.destroySite("a");
+
+    SiteTakeover.Result result = takeOverSite();
+    cluster.getNetwork().heal();
+
+    checkExactAndHealthy(result);
+  }
+
+  @Test
+  void aRollbackToBeforeASplitRecreatesTheNewPartition() {
+    topology.checksUpdates = false;
+    topology.stopRepeatedReadings();
+    long readingCount = topology.getSnapshot("c", "substation/S0").getField("reading_count");
+    Runnable rollback = topology.captureDisks("a");
+    splitPartition();
+    fixture.world.runFor(1_000 * MS);
+    int sentCount = topology.getGateway("a").getSentCount(0);
+
+    rollback.run();
+    fixture.world.runFor(3_000 * MS);
+
+    fixture.waitUntilFresh(20_000);
+    int laterCount = topology.getGateway("a").getSentCount(0) - sentCount;
+    topology.checkSaving(0, 3, 6, 9);
+    assertThat(topology.getSnapshot("c", "substation/S0").getField("reading_count"))
+        .isGreaterThanOrEqualTo(readingCount + 6L * laterCount);
+    assertThat(topology.planDraft(topology.createEditor("c")).edits()).isEmpty();
+  }
+
+  @Test
+  void anEvictedStateIsReportedAsALoss() {
+    topology.draft.transformers[21] = 1;
+    topology.applyDraft();
+    fixture.destroySite("a");
+    evictArchive("c");
+
+    takeOverSite();
+
+    fixture.waitUntilFresh(15_000);
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).containsExactly(locateTransformer(1));
+  }
+
+  @Test
+  void anEvictedMoveIsReportedAndRepairedByTheWholeFile() {
+    topology.draft.transformers[0] = 4;
+    topology.applyDraft();
+    fixture.world.runFor(1_000 * MS);
+    fixture.destroySite("a");
+    evictArchive("b");
+    evictArchive("c");
+    int acknowledgedCount = countAcknowledged(1);
+
+    takeOverSite();
+    fixture.world.runFor(10_000 * MS);
+
+    assertThat(listProblems())
+        .anyMatch(problem -> problem.contains("apply the whole topology file"));
+    assertThat(countAcknowledged(1)).isEqualTo(acknowledgedCount);
+    assertThat(topology.applyDraftFrom("c").diff().isPreliminary()).isTrue();
+    topology.applyDraftFrom("c");
+    fixture.waitUntilFresh(15_000);
+    assertThat(fixture.getStatus().listPartitionsWithLoss()).contains(locateTransformer(0));
+  }
+
+  private SiteTakeover.Result takeOverSite() {
+    return takeOverSite("a", backup, "b");
+  }
+
+  private SiteTakeover.Result takeOverSite(String site, Backup source, String operatorSite) {
+    return cluster.waitForResult(
+        new SiteTakeover(
+                cluster.createAdminClient(operatorSite), getMap(operatorSite), site, source)
+            .takeOverSite());
+  }
+
+  private ClusterMap getMap(String site) {
+    return Objects.requireNonNull(
+        cluster.listNodes(site).getFirst().getNode().getDirectory().getMap());
+  }
+
+  private void splitPartition() {
+    cluster.waitForResult(
+        new PartitionSplitter(cluster.createAdminClient("a"), getMap("a"), message -> {})
+            .splitPartition(locateTransformer(0), 2));
+  }
+
+  /** Writes a record that exceeds the archive's limit on partition ids, and so evicts all. */
+  private void evictArchive(String site) {
+    ArchiveKey key =
+        new ArchiveKey(0, 0, ArchiveKey.Kind.STATES, Collections.nCopies(200_001, 0), 0);
+    cluster.waitForResult(
+        cluster
+            .createAdminClient(site)
+            .callCatalog(
+                Objects.requireNonNull(getMap(site).findSite(site)),
+                AdminMethods.WRITE_ARCHIVE,
+                key.write(new WireWriter()).writeBytes(new byte[0]),
+                reply -> true));
+  }
+
+  private int locateTransformer(int number) {
+    return cluster.locatePartition(ActorAddress.parse("transformer/T" + number));
+  }
+
+  private int countAcknowledged(int meter) {
+    return topology.getGateway("a").countAcknowledged(meter, fixture.world.getTimeNs());
+  }
+
+  /** Returns the problems of the groups of site a. */
+  private List<String> listProblems() {
+    return cluster
+        .waitForResult(
+            ClusterStatus.collectSite(
+                cluster.createAdminClient("b"), getMap("b").getSites().getFirst()))
+        .groups()
+        .stream()
+        .flatMap(group -> group.problems().stream())
+        .toList();
+  }
+
+  private void checkExactAndHealthy(SiteTakeover.Result result) {
+    fixture.waitUntilFresh(20_000);
+    fixture.checkExactAfterReplay(result.completeUnixMs());
+    assertThat(listProblems()).isEmpty();
+  }
+}
