@@ -319,7 +319,8 @@ final class Election {
         && (group.log.getLastIndex() > 0 || getRank(context.nodeName) == 0)
         && pendingVoteSyncCount == 0
         && !group.snapshots.isInstalling()
-        && !context.isDiskStalled();
+        && !context.network.isSuspended()
+&& !context.isDiskStalled();
   }
 
   private void startPreVote() {

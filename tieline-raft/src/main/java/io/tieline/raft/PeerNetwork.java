@@ -31,7 +31,9 @@ final class PeerNetwork {
   private final Runnable flushScheduler;
   private final Map<String, PeerChannel> channels = new LinkedHashMap<>();
   private final ArrayDeque<PeerChannel> unflushedChannels = new ArrayDeque<>();
-  private long diskSlowUntilNs;
+  private final long processId;
+private boolean suspended;
+private long diskSlowUntilNs;
 
   /** {@code flushScheduler} must cause a call of {@link #flush} in the current cycle. */
   PeerNetwork(
@@ -47,6 +49,7 @@ final class PeerNetwork {
     this.resolver = resolver;
     this.listener = listener;
     this.flushScheduler = flushScheduler;
+processId = loop.getRandom().nextLong() | 1;
   }
 
   void listen() {
@@ -58,7 +61,18 @@ final class PeerNetwork {
                 : new RefusingListener());
   }
 
-  PeerChannel getChannel(String peerName) {
+  /** Follows a change of the resolver's results. A suspended node exchanges no messages. */
+void updateAddresses(boolean newSuspended) {
+  boolean changed = suspended != newSuspended;
+  suspended = newSuspended;
+  List.copyOf(channels.values()).forEach(changed ? PeerChannel::disconnect : PeerChannel::checkAddress);
+}
+
+boolean isSuspended() { return suspended; }
+
+long getProcessId() { return processId; }
+
+PeerChannel getChannel(String peerName) {
     return channels.computeIfAbsent(peerName, name -> new PeerChannel(this, clock, name));
   }
 

@@ -111,7 +111,20 @@ public final class ReplicationHost {
     }
   }
 
-  /** Returns whether this node has lost leadership for being slow, and should not get any yet. */
+  /**
+ * Call it whenever the resolver's results may have changed. While the resolver gives another
+ * address than {@code ownEndpoint} for this node, the member is the process at that address, so
+ * this one neither votes nor leads.
+ */
+public void updateAddresses(Endpoint ownEndpoint) {
+  Endpoint memberEndpoint = context.network.findEndpoint(context.nodeName);
+  context.network.updateAddresses(memberEndpoint != null && !memberEndpoint.equals(ownEndpoint));
+  if (context.network.isSuspended()) {
+    groups.forEach(group -> group.stepDown("the cluster knows this node at " + memberEndpoint));
+  }
+}
+
+/** Returns whether this node has lost leadership for being slow, and should not get any yet. */
   public boolean isSlow() {
     return context.health.slowPeriod.isActive(context.clock.getTimeNs());
   }

@@ -12,7 +12,9 @@ final class WaitReasons {
     if (group.isElected()) {
       return group.isLeader() ? "" : "elected, and waits for a quorum to store its first entry";
     }
-    String leaderName = group.getLeaderName();
+    if (group.context.network.isSuspended()) {
+return "takes no part in the group, because the cluster knows this node at another address"; }
+String leaderName = group.getLeaderName();
     if (leaderName.isEmpty()) {
       return "no leader: " + describeElection(group);
     }

@@ -69,16 +69,10 @@ public final class ClusterCommand {
     @Override
     ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
       ClusterMap map = session.fetchMap(connection.getUrls());
-      for (NodeInfo node :
-          session.fetchNodes(nodeUrls.stream().map(ConnectionOptions::checkUrl).toList())) {
-        ClusterMap known = map;
-        map =
-            map.withSite(
-                session.runOperation(admin ->
-                    new MembershipEditor(admin, known, this::printProgress).addNode(node)));
-        printProgress("added node " + node.name() + " to site " + node.site());
-      }
-      return map;
+List<NodeInfo> nodes = session.fetchNodes(nodeUrls.stream().map(ConnectionOptions::checkUrl).toList());
+ClusterMap updated = session.runOperation(admin -> new MembershipEditor(admin, map, this::printProgress).addNodes(nodes));
+nodes.forEach(node -> printProgress("added node " + node.name() + " to site " + node.site()));
+return updated;
     }
   }
 

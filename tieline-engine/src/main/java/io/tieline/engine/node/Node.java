@@ -92,9 +92,8 @@ public final class Node {
         new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
     partitionHost.setTopologyVersionSupplier(this::getNewestTopologyVersion);
     logStore = new WriteAheadLog(loop, disk);
-    replicationHost =
-        new ReplicationHost(
-            loop, self.name(), logStore, directory::findEndpoint, this::createStateMachine, limits);
+    ReplicationAddresses addresses = new ReplicationAddresses(loop, directory, controlServer, this::updateAddresses);
+replicationHost = new ReplicationHost( loop, self.name(), logStore, addresses::findEndpoint, this::createStateMachine, limits);
     replicationHost.registerControlMethods(controlServer);
     TopologyService topologyService =
         new TopologyService(loop, directory, controlServer, controlClient, partitionHost);
@@ -144,7 +143,9 @@ public final class Node {
     }
   }
 
-  private StateMachine createStateMachine(Replica replica) {
+  private void updateAddresses() { replicationHost.updateAddresses(directory.getSelf().endpoint()); }
+
+private StateMachine createStateMachine(Replica replica) {
     return PartitionInfo.isCatalog(replica.getGroupId())
         ? catalogService.createStateMachine(replica)
         : partitionHost.createStateMachine(replica);

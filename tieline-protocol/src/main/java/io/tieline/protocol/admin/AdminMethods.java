@@ -8,7 +8,10 @@ public final class AdminMethods {
   /** Creates the node's replicas of the reserved groups, or of all while the site is not loaded. */
   public static final String CREATE_GROUPS = "node.create-groups";
 
-  /** Returns the current map of the site, from the leader of its catalog. */
+  /** Request: the cluster id, a list of {@link AddressChange}. Replication uses them for a time. */
+public static final String ANNOUNCE_ADDRESSES = "node.announce-addresses";
+
+/** Returns the current map of the site, from the leader of its catalog. */
   public static final String READ_CATALOG = "catalog.read";
 
   /** Applies a delta to the site's map if the map still has the delta's base version. */

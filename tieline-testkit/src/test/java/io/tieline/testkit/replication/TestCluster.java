@@ -67,7 +67,7 @@ final class TestCluster {
   }
 
   void block(TestNode from, TestNode to) {
-    blockedPaths.add(from.name + to.name);
+    blockedPaths.add(from.hostName + to.hostName);
   }
 
   void isolate(TestNode node) {

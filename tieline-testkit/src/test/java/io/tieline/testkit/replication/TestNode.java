@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** A machine whose process runs the production replication and write-ahead log. */
 final class TestNode {
   final String name;
+
+/** Differs from {@link #name} for a second machine under the same name. */
+final String hostName;
+
   final SimulatedDisk disk;
 
   /** The state machines of the running process, by group id. */
@@ -28,14 +32,16 @@ final class TestNode {
   private @Nullable SimulatedLoop loop;
   private @Nullable ReplicationHost host;
 
-  TestNode(TestCluster cluster, String name) {
+  TestNode(TestCluster cluster, String name) { this(cluster, name, name); }
+
+TestNode(TestCluster cluster, String name, String hostName) { this.hostName = hostName;
     this.cluster = cluster;
     this.name = name;
     disk = new SimulatedDisk(cluster.world);
   }
 
   void start() {
-    SimulatedLoop process = cluster.world.startProcess(name, new Peer(name, "site", Role.NODE));
+    SimulatedLoop process = cluster.world.startProcess(hostName, new Peer(name, "site", Role.NODE));
     loop = process;
     host =
         new ReplicationHost(

@@ -4,7 +4,7 @@ import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.ClusterStatus;
-import io.tieline.protocol.admin.NodeStatus;
+import java.util.Objects;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
@@ -32,46 +32,17 @@ public final class MembershipEditor {
     this.progressListener = progressListener;
   }
 
+  /** Like {@link #addNodes} for one node; returns the map of its site. */
+  public CompletableFuture<SiteMap> addNode(NodeInfo node) {
+    return addNodes(List.of(node)).thenApply(updated -> Objects.requireNonNull(updated.findSite(node.site())));
+  }
+
   /**
-   * Adds a started node to its site, and completes once it is ready. For a member, this ends its
+   * Adds started nodes to their sites, and completes once they are ready. For a member, this ends its
    * drain and records its present addresses.
    */
-  public CompletableFuture<SiteMap> addNode(NodeInfo node) {
-    SiteMap site = map.findSite(node.site());
-    if (site == null) {
-      throw new IllegalArgumentException(
-          "node "
-              + node.name()
-              + " is in the site '"
-              + node.site()
-              + "'; the cluster's sites are "
-              + map.listSiteNames());
-    }
-    return admin
-        .retryStep("reach node " + node.name(), attempt -> admin.getStatus(node.endpoint()))
-        .thenCompose(status -> checkCandidate(node, status))
-        .thenCompose(ignored ->
-            admin.updateSite(
-                site,
-                current ->
-                    current.isHosted()
-                        ? replaceIdleNode(current, node.name(), Stream.of(node))
-                        : checkLoaded(current)
-                            .withNodes(
-                                Stream.concat(
-                                        listOtherNodes(current, node.name()).stream(),
-                                        Stream.of(node))
-                                    .toList(),
-                                current.drainingNodes().stream()
-                                    .filter(name -> !name.equals(node.name()))
-                                    .toList())))
-        .thenCompose(updated ->
-            admin
-                .retryStep(
-                    "send the map to node " + node.name(),
-                    attempt -> admin.pushMap(node.endpoint(), map.withSite(updated)))
-                .thenCompose(ignored -> admin.waitUntilReady(node))
-                .thenApply(ignored -> updated));
+  public CompletableFuture<ClusterMap> addNodes(List<NodeInfo> nodes) {
+    return new NodeAddition(admin, map, nodes.stream().distinct().toList()).start();
   }
 
   /** Completes once the node, which may be down, is a member of no group. It stays in the map. */
@@ -121,45 +92,12 @@ public final class MembershipEditor {
                 }));
   }
 
-  private CompletableFuture<Boolean> checkCandidate(NodeInfo node, NodeStatus status) {
-    status.checkIdentity(node, map.getSettings().application());
-    long clusterId = status.mapVersions().clusterId();
-    if (clusterId != 0 && clusterId != map.getSettings().clusterId()) {
-      throw new IllegalArgumentException(
-          "node " + node.name() + " belongs to another cluster; empty its data directory first");
-    }
-    for (NodeInfo member : map.listNodes()) {
-      boolean sameName = member.name().equals(node.name());
-      if (sameName
-          ? !member.site().equals(node.site())
-          : member.endpoint().equals(node.endpoint())) {
-        throw new IllegalArgumentException(
-            "node "
-                + node.name()
-                + " has the "
-                + (sameName ? "name" : "address")
-                + " of the member "
-                + member.name()
-                + " in site "
-                + member.site()
-                + "; remove that member first");
-      }
-    }
-    NodeInfo existing = map.findNode(node.name());
-    if (existing == null || existing.endpoint().equals(node.endpoint())) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return admin
-        .getStatus(existing.endpoint())
-        .handle((other, failure) -> {
-          if (failure == null
-              && other.node().name().equals(node.name())
-              && !other.node().equals(status.node())) {
-            throw new IllegalArgumentException(
-                "a node named " + node.name() + " is still running at " + existing.endpoint());
-          }
-          return true;
-        });
+  /** Returns {@code site} with {@code node} as a member that is not draining. */
+  static SiteMap putNode(SiteMap site, NodeInfo node) {
+    return site.isHosted() ? replaceIdleNode(site, node.name(), Stream.of(node))
+        : checkLoaded(site).withNodes(
+            Stream.concat(listOtherNodes(site, node.name()).stream(), Stream.of(node)).toList(),
+            site.drainingNodes().stream().filter(name -> !name.equals(node.name())).toList());
   }
 
   private static UnaryOperator<SiteMap> markDraining(String nodeName) {

@@ -1,0 +1,72 @@
+package io.tieline.testkit.catalog;
+
+import static io.tieline.testkit.catalog.GridFixture.HOME;
+import static io.tieline.testkit.catalog.GridFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.raft.GroupStatus;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class AddressChangeTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nodeAtAnUnrecordedAddressJoinsNoGroup(int nodeCount) {
+    GridFixture grid = new GridFixture(1, 1, nodeCount, 24).initialize();
+    SimulatedNode node = grid.cluster.listNodes().getFirst();
+    restartAtNewAddress(grid, node);
+    grid.world.runFor(4 * SECOND);
+
+    assertThat(node.getNode().getReplicationHost().getStatuses()).isNotEmpty().noneMatch(GroupStatus::joined);
+    addNodesAndWaitUntilHealthy(grid, List.of(node));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 6})
+  void recordsTheAddressesOfAMajorityOrOfWholeSites(int movedCount) {
+    GridFixture grid = new GridFixture(2, 2, 3, 24).initialize();
+    List<SimulatedNode> moved = grid.cluster.listNodes().subList(0, movedCount);
+    moved.forEach(node -> restartAtNewAddress(grid, node));
+    grid.world.runFor(4 * SECOND);
+
+    addNodesAndWaitUntilHealthy(grid, moved);
+  }
+
+  @Test
+  void recordsSwappedAddresses() {
+    GridFixture grid = new GridFixture(3, 1, 3, 24).initialize();
+    List<SimulatedNode> pair = grid.cluster.listNodes().subList(0, 2);
+    Endpoint firstEndpoint = pair.getFirst().getInfo().endpoint();
+    restartAt(grid, pair.getFirst(), pair.getLast().getInfo().endpoint());
+    restartAt(grid, pair.getLast(), firstEndpoint);
+    grid.world.runFor(SECOND);
+
+    addNodesAndWaitUntilHealthy(grid, pair);
+  }
+
+  private static void restartAtNewAddress(GridFixture grid, SimulatedNode node) {
+    grid.world.addAlias(node.getInfo().endpoint(), "unassigned");
+    restartAt(grid, node, new Endpoint(node.getName(), 2));
+  }
+
+  private static void restartAt(GridFixture grid, SimulatedNode node, Endpoint endpoint) {
+    node.kill();
+    grid.world.addAlias(endpoint, node.getName());
+    node.setInfo(new NodeInfo(node.getName(), node.getSite(), endpoint, node.getInfo().httpUrl()));
+    node.start();
+  }
+
+  private static void addNodesAndWaitUntilHealthy(GridFixture grid, List<SimulatedNode> nodes) {
+    grid.cluster.waitForResult(grid.createEditor().addNodes(nodes.stream().map(SimulatedNode::getInfo).toList()));
+    grid.world.runFor(10 * SECOND);
+    assertThat(grid.collectStatus().healthy()).isTrue();
+    GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));
+    grid.world.runFor(SECOND);
+    traffic.stopAndCheckCounts();
+  }
+}
