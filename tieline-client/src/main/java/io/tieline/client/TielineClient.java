@@ -1,4 +1,5 @@
 package io.tieline.client;
+import io.tieline.protocol.cluster.NodeInfo;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.EventSchema;
@@ -44,7 +45,7 @@ public final class TielineClient implements AutoCloseable {
     this.directory = directory;
     map = Objects.requireNonNull(directory.getMap());
     directory.addMapListener(() -> map = Objects.requireNonNull(directory.getMap()));
-    loop.getLoop().setClusterId(map.getSettings().clusterId());
+    loop.getLoop().setClusterId(map.getSettings().clusterId()); loop.getLoop().setAddressResolver(name -> { NodeInfo node = map.findNode(name); return node == null ? null : node.endpoint(); });
     access = new AccessMonitor(loop.getLoop(), directory);
     router = new IngestRouter(loop.getLoop(), directory, options.routerOptions());
     links = new LinkClient(loop.getLoop(), directory, options.site());

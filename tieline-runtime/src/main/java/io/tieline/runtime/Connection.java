@@ -10,6 +10,9 @@ public interface Connection {
   /** The limit on the length of a frame. */
   int MAX_FRAME_BYTES = 4 << 20;
 
+  /** Ends the reason for which a connection between two clusters is closed. */
+  String CLUSTER_REFUSAL = "the two ends belong to different clusters";
+
   /**
    * Copies and queues a frame. Frames of one cycle share a system call. Frames sent before {@code
    * onOpen} wait for it; frames sent after the close are dropped.

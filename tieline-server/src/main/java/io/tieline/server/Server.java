@@ -74,7 +74,8 @@ public final class Server implements AutoCloseable {
               new Node(loop, openedDisk, configuration.self(), configuration.application());
           created.getPartitionHost().setWebhookSender(new HttpWebhookSender(loop));
           created.getDirectory().setStopHandler(failureHandler::accept);
-          created.getDirectory().addMapListener(() -> adoptClusterId(created));
+          loop.setAddressResolver(created.getDirectory()::findEndpoint);
+created.getDirectory().addMapListener(() -> adoptClusterId(created));
           adoptClusterId(created);
           return created;
         });

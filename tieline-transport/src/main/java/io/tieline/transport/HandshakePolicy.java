@@ -1,4 +1,7 @@
 package io.tieline.transport;
+import io.tieline.runtime.Connection;
+import io.tieline.protocol.runtime.Endpoint;
+import java.util.function.Function;
 
 import io.netty.channel.Channel;
 import io.tieline.runtime.EpochCheck;
@@ -24,6 +27,7 @@ final class HandshakePolicy {
   private final ClientConnections clients;
   private long clusterId;
   private EpochCheck epochCheck = EpochCheck.NONE;
+private Function<String, @Nullable Endpoint> addressResolver = nodeName -> null;
   private BiConsumer<String, String> tokenRefusalListener = (nodeName, cause) -> {};
 
   HandshakePolicy(TransportOptions options, ClientConnections clients) {
@@ -31,7 +35,26 @@ final class HandshakePolicy {
     this.clients = clients;
   }
 
-  void setClusterId(long clusterId) {
+  long getClusterId() { return clusterId; }
+
+void setAddressResolver(Function<String, @Nullable Endpoint> resolver) { addressResolver = resolver; }
+
+/** Returns false while only one end knows its cluster. They may then only exchange control calls. */
+boolean allowsService(Handshake handshake) {
+  return handshake.service() == Service.CONTROL || handshake.clusterId() == clusterId;
+}
+
+/**
+ * Returns whether the node that answered at {@code target} is listed at another address, and so is not the one that was dialled.
+ * Replication checks that by its own addresses, and a client may learn the map from any node.
+ */
+boolean isOtherNode(Handshake reply, Endpoint target) {
+  Endpoint listedEndpoint = addressResolver.apply(reply.nodeName());
+  return listedEndpoint != null && !listedEndpoint.equals(target) && reply.service() != Service.REPLICATION
+    && (reply.service() != Service.CONTROL || !options.nodeName().isEmpty());
+}
+
+void setClusterId(long clusterId) {
     this.clusterId = clusterId;
   }
 
@@ -110,7 +133,7 @@ final class HandshakePolicy {
       return "the node has reached its limit of " + maxConnectionCount + " client connections";
     }
     if (clusterId != 0 && handshake.clusterId() != 0 && clusterId != handshake.clusterId()) {
-      return "the two ends belong to different clusters";
+      return Connection.CLUSTER_REFUSAL;
     }
     if (epochCheck.isObsolete(handshake.site(), handshake.siteEpoch())) {
       if (!fromClient) {

@@ -1,4 +1,7 @@
 package io.tieline.transport;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Function;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandler;
@@ -62,7 +65,8 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private final TimerQueue timers = new TimerQueue();
   private final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
   private final ArrayDeque<SocketConnection> unflushedConnections = new ArrayDeque<>();
-  private volatile @Nullable Endpoint ownEndpoint;
+  private final Set<SocketConnection> openConnections = new HashSet<>();
+private volatile @Nullable Endpoint ownEndpoint;
   private volatile boolean stopped;
   private final ClientConnections clientConnections = new ClientConnections(this);
   private long nowNs = readClockNs();
@@ -108,10 +112,16 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     handshakePolicy.setEpochCheck(check);
   }
 
-  /** From now on, refuses handshakes that name another cluster. */
-  public void setClusterId(long clusterId) {
+  /** Closes the connections with other clusters, which calls their listeners, and refuses new ones. */
+public void setClusterId(long clusterId) {
+  if (handshakePolicy.getClusterId() != clusterId) {
     handshakePolicy.setClusterId(clusterId);
+    List.copyOf(openConnections).forEach(connection -> connection.checkCluster(clusterId));
   }
+}
+
+/** A dial fails if {@code resolver} gives another address for the node that answers; null means unknown. */
+public void setAddressResolver(Function<String, @Nullable Endpoint> resolver) { handshakePolicy.setAddressResolver(resolver); }
 
   /**
    * {@code listener} gets the node's name and the cause whenever a node refuses this loop's token.
@@ -242,7 +252,9 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
     acceptors.put(service, acceptor);
   }
 
-  SocketFactory getSocketFactory() {
+  Set<SocketConnection> getOpenConnections() { return openConnections; }
+
+SocketFactory getSocketFactory() {
     return socketFactory;
   }
 

@@ -1,4 +1,5 @@
 package io.tieline.testkit.bench;
+import io.tieline.protocol.cluster.ClusterMap;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.client.transport.Credentials;
@@ -48,8 +49,13 @@ public final class SubscriberGroup implements AutoCloseable {
                         .filter(node -> node.site().equals(site))
                         .map(NodeInfo::endpoint)
                         .toList(),
-                    site))
-            .join();
+                    site)) .join();
+loop.execute(() -> { directory.addMapListener(this::adoptClusterId); adoptClusterId(); });
+}
+
+private void adoptClusterId() {
+ClusterMap map = directory.getMap();
+if (map != null) { loop.setClusterId(map.getSettings().clusterId()); }
   }
 
   /** Adds one subscriber with a link to each of {@code addresses}, and returns those links. */

@@ -1,4 +1,5 @@
 package io.tieline.engine.catalog.operation;
+import io.tieline.runtime.Connection;
 
 import io.tieline.protocol.admin.AddressChange;
 import io.tieline.protocol.admin.AdminClient;
@@ -70,15 +71,15 @@ final class NodeAddition {
   }
 
   private CompletableFuture<Void> checkCandidate(NodeInfo node) {
-    return admin.retryStep("reach node " + node.name(), attempt -> admin.getStatus(node.endpoint()))
-        .thenAccept(status -> checkStatus(node, status));
+    return admin.retryStep("reach node " + node.name(), attempt -> admin.getStatus(node.endpoint()).exceptionallyCompose(failure ->
+ CompletableFuture.failedFuture(String.valueOf(failure.getMessage()).endsWith(Connection.CLUSTER_REFUSAL) ? createClusterConflict(node) : failure))).thenAccept(status -> checkStatus(node, status));
   }
 
   private void checkStatus(NodeInfo node, NodeStatus status) {
     status.checkIdentity(node, map.getSettings().application());
     long clusterId = status.mapVersions().clusterId();
     if (clusterId != 0 && clusterId != map.getSettings().clusterId()) {
-      throw new IllegalArgumentException("node " + node.name() + " belongs to another cluster; empty its data directory first");
+      throw createClusterConflict(node);
     }
     for (NodeInfo member : Stream.concat(map.listNodes().stream().map(this::getPresentInfo), nodes.stream()).toList()) {
       boolean sameName = member.name().equals(node.name());
@@ -90,7 +91,10 @@ final class NodeAddition {
     }
   }
 
-  private CompletableFuture<Boolean> checkFormerAddress(AddressChange change) {
+  private static IllegalArgumentException createClusterConflict(NodeInfo node) {
+return new IllegalArgumentException("node " + node.name() + " belongs to another cluster; empty its data directory first"); }
+
+private CompletableFuture<Boolean> checkFormerAddress(AddressChange change) {
     return admin.getStatus(change.mappedEndpoint()).handle((other, failure) -> {
       if (failure == null && other.node().name().equals(change.nodeName()) && !other.node().endpoint().equals(change.newEndpoint())) {
         throw new IllegalArgumentException("a node named " + change.nodeName() + " is still running at " + change.mappedEndpoint());
