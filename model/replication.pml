@@ -10,6 +10,10 @@
  *   response stays in the requester's tables after the responder restarts, which covers its delay.
  * - Timeouts and pre-votes only restrict when a step happens, so any step may happen at any time.
  * - An old disk is any entry up to the node's term, with that entry's term and no vote.
+ * - Only the order of terms matters, so a candidate takes the next one and never jumps to the clock.
+ * - A node is one process. The code's checks of addresses and of replaced incarnations, and the
+ *   votes that it needs from former voters, only remove quorums.
+ * - Forced recoveries and rollbacks of several disks are outside the fault assumption.
  *
  * Fault assumption: after an old or empty disk, no other node gets one until that node has joined.
  */

@@ -21,12 +21,13 @@ record Configuration(LogPosition position, List<Member> members) {
     LEARNER,
     VOTER,
     /** A voter that counts toward extended quorums only; see {@link MembershipChange}. */
-    LEAVING_VOTER
-  }
+    LEAVING_VOTER,
+/** A learner whose own log may still name it as a voter; see {@link BallotBox}. */
+FORMER_VOTER }
 
   record Member(String name, MemberRole role, long incarnation) {
     boolean isVoter() {
-      return role != MemberRole.LEARNER;
+      return role == MemberRole.VOTER || role == MemberRole.LEAVING_VOTER;
     }
   }
 
@@ -66,7 +67,9 @@ record Configuration(LogPosition position, List<Member> members) {
     return member != null && member.isVoter();
   }
 
-  boolean namesIncarnation(String name, long incarnation) {
+  long getIncarnation(String name) { Member member = findMember(name); return member == null ? NO_INCARNATION : member.incarnation(); }
+
+boolean namesIncarnation(String name, long incarnation) {
     Member member = findMember(name);
     return member != null && member.incarnation() == incarnation;
   }
@@ -80,7 +83,7 @@ record Configuration(LogPosition position, List<Member> members) {
   }
 
   List<String> getLearners() {
-    return getNames(MemberRole.LEARNER);
+    return members.stream().filter(member -> !member.isVoter()).map(Member::name).toList();
   }
 
   void write(WireWriter output) {

@@ -37,7 +37,10 @@ final class Election {
   /** The uptime after which the JIT compiler has compiled a node's frequent code. */
   private static final long WARM_UP_S = 120;
 
-  private static final int MIN_PREPARATION_UPTIME_S = 30;
+  /** The time in which a running member reaches a process that has started. */
+private static final long FIRST_CONTACT_NS = 1_000_000_000;
+
+private static final int MIN_PREPARATION_UPTIME_S = 30;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
   private enum Phase {
@@ -52,7 +55,8 @@ final class Election {
   final BallotBox ballots;
   private final RaftGroup group;
   private final HostContext context;
-  private @Nullable Rival rival;
+  private final long firstContactDeadlineNs;
+private @Nullable Rival rival;
   private Phase phase = Phase.IDLE;
   private @Nullable PeerChannel leader;
   private long leaderContactNs;
@@ -63,12 +67,13 @@ final class Election {
   /** A later configuration than the log's, which a tombstone named. */
   private Configuration successor = Configuration.NONE;
 
-  Election(RaftGroup group) {
+  Election(RaftGroup group, boolean startedFromDisk) {
     this.group = group;
     context = group.context;
     ballots = new BallotBox(group);
     leaderContactNs = context.clock.getTimeNs();
-    nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_NS;
+    firstContactDeadlineNs = leaderContactNs + (startedFromDisk ? FIRST_CONTACT_NS : 0);
+nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_NS;
   }
 
   String getLeaderName() {
@@ -182,8 +187,7 @@ final class Election {
   }
 
   void onTimeoutNow() {
-    if (!group.isElected() && canCampaign()) {
-      startVote();
+    if (!group.isElected() && canCampaign()) { startVote(group.getTerm() + 1);
     }
   }
 
@@ -222,7 +226,7 @@ final class Election {
   private void grantVote(PeerChannel peer, Header header) {
     phase = Phase.IDLE;
     group.saveMetadata(group.getMetadata().withVote(header.term(), header.incarnation()));
-    Header responseHeader = group.createHeader(header.round());
+    Header responseHeader = group.createHeader(peer, header.round());
     syncVote(() -> peer.send(responseHeader, new VoteResponse(header.incarnation(), false, true)));
   }
 
@@ -234,7 +238,7 @@ final class Election {
             header.barrierState(),
             response.granted(),
             header.round());
-    ballots.recordAnswer(ballot);
+    ballots.recordAnswer(ballot, header.configuration());
     if (group.round.recordResponse(peer.getName(), header) && phase == Phase.VOTE) {
       if (ballots.hasOwnBallot()) {
         ballots.addBallot(createOwnBallot());
@@ -344,10 +348,21 @@ final class Election {
     }
   }
 
-  private void startVote() {
-    group.enterTerm(group.getTerm() + 1, group.incarnation);
-    startPhase(Phase.VOTE);
-    long term = group.getTerm();
+  /**
+ * Starts the vote after a successful pre-vote. Without a joined majority, every disk may be an old copy. A
+ * member that knows better then gets the time to say so, and the new term must not repeat a forgotten one.
+ */
+private void finishPreVote() {
+  boolean alone = group.log.getConfiguration().members().size() == 1;
+  if (ballots.hasJoinedMajority() || group.log.getLastIndex() == 0) {
+    startVote(group.getTerm() + 1);
+  } else if (context.clock.getTimeNs() >= firstContactDeadlineNs || (!alone && ballots.hasBallotsOf(getElectors()))) {
+    // The image of a group's only member must not outrank the voters that were added since.
+    startVote(alone ? group.getTerm() + 1 : Discontinuity.create(context.loop.getRandom(), group).getTermAfter(group.getTerm()));
+  }
+}
+
+private void startVote(long term) { group.enterTerm(term, group.incarnation); startPhase(Phase.VOTE);
     syncVote(() -> {
       if (phase == Phase.VOTE && group.getTerm() == term) {
         addOwnBallot();
@@ -411,8 +426,7 @@ final class Election {
         || !(ballots.hasJoinedMajority() || ballots.hasExtendedQuorum(round))) {
       return;
     }
-    if (phase == Phase.PRE_VOTE) {
-      startVote();
+    if (phase == Phase.PRE_VOTE) { finishPreVote();
     } else {
       phase = Phase.IDLE;
       failedTermCount = 0;
@@ -423,10 +437,7 @@ final class Election {
   /** Returns the members whose votes may be needed. */
   List<String> getElectors() {
     Configuration configuration = group.log.getConfiguration();
-    return Stream.concat(
-            configuration.getVoters().stream(),
-            JoinBarrier.getRequiredLearners(configuration).stream())
-        .toList();
+    return Stream.of(configuration.getVoters(), JoinBarrier.getRequiredLearners(configuration), configuration.getNames(Configuration.MemberRole.FORMER_VOTER)).flatMap(List::stream).distinct().toList();
   }
 
   private void queryMembership(Configuration configuration) {

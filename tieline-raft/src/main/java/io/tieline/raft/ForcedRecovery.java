@@ -1,4 +1,7 @@
 package io.tieline.raft;
+import io.tieline.raft.Configuration.MemberRole;
+import io.tieline.raft.Configuration.Member;
+import java.util.stream.Stream;
 
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.wire.WireWriter;
@@ -10,16 +13,18 @@ import org.jspecify.annotations.Nullable;
  * becomes the only voter. It then adds the former voters again, as they return.
  *
  * <p>The other replicas may hold committed entries that this one lacks, and readers may have seen
- * them. The term and the index therefore jump beyond any that the group can have reached, and so do
- * the state machine's versions. A former member that returns needs this replica's vote to pass the
- * join barrier, is refused, and gets a snapshot instead.
+ * them. The index therefore jumps beyond any that the group can have reached, and so do the state machine's versions.
+ *
+ * <p>Each recovery has an id: its Unix time in ms, and above that of the recovery which it continues.
+ * Terms cannot order recoveries, because the replicas that were left out may still hold elections. Replicas
+ * with different ids exchange no votes or entries, and the one with the lower id is discarded once the other is in use.
  */
 final class ForcedRecovery {
   /** An ordinary election ends well within this time. */
   private static final long MIN_LEADERLESS_NS = 2_000_000_000;
 
   private static final long MIN_INDEX_JUMP = 1L << 32;
-  private static final long MIN_TERM_JUMP = 1L << 20;
+  
 
   private static final String STOPPED_MESSAGE =
       " was stopped by an exception; first restart its node with a corrected application";
@@ -46,11 +51,18 @@ final class ForcedRecovery {
     }
   }
 
-  private static void recoverGroup(RaftGroup group, ControlCallback reply) {
+  /** Returns whether {@code group} had a leader after the recovery {@code recoveryId}, which left it out. */
+static boolean wasLedAfter(RaftGroup group, long recoveryId) {
+  long proofNs = group.lastProofNs;
+return (proofNs != Replica.NO_TIME && group.getMedianWallClockMs() - (group.context.loop.getNowNs() - proofNs) / 1_000_000 > recoveryId)
+    || group.log.getLastPosition().term() > Discontinuity.getClockTerm(group.getEpoch(), recoveryId);
+}
+
+private static void recoverGroup(RaftGroup group, ControlCallback reply) {
     HostContext context = group.context;
     GroupLog log = group.log;
-    List<String> formerVoters = group.getVoters();
-    // The clock orders two recoveries whose replicas did not know of each other.
+    List<String> formerVoters = log.getConfiguration().members().stream().filter(member -> member.role() != MemberRole.LEARNER).map(Member::name).toList();
+    
     Discontinuity discontinuity = Discontinuity.create(context.loop.getRandom(), group);
     // A replica of a former epoch becomes one of the current epoch.
     long term =
@@ -59,7 +71,7 @@ final class ForcedRecovery {
             GroupEpoch.getFirstTerm(context.epochPolicy.getMinEpoch(group.getGroupId())));
     LogPosition position =
         new LogPosition(
-            Math.max(term + MIN_TERM_JUMP, discontinuity.getWallClockSeconds()),
+discontinuity.getTermAfter(term),
             Math.max(log.getLastIndex() + MIN_INDEX_JUMP, discontinuity.getClockFloor()));
     context
         .loop
@@ -84,7 +96,10 @@ final class ForcedRecovery {
       reply.onFailure("the replica of group " + group.getGroupId() + STOPPED_MESSAGE);
       return;
     }
-    Configuration configuration = Configuration.ofVoters(position, List.of(context.nodeName));
+    GroupMetadata metadata = group.getMetadata();
+group.saveMetadata(metadata.withRecoveryId(Math.max(metadata.recoveryId() + 1, discontinuity.wallClockMs())));
+Configuration configuration = new Configuration(position, Stream.concat(Stream.of(context.nodeName), formerVoters.stream()).distinct()
+  .map(name -> new Member(name, name.equals(context.nodeName) ? MemberRole.VOTER : MemberRole.FORMER_VOTER, Configuration.NO_INCARNATION)).toList());
     group.snapshots.replaceLog(
         group.snapshots.createSnapshot(position, configuration),
         state -> {

@@ -10,14 +10,15 @@ import java.util.List;
  * @param leading see {@link Replica#isLeader}
  * @param joined see {@link Replica#hasJoined}
  * @param leaderName empty if unknown
- * @param waitReason why the replica does not serve, for an operator; empty if it does
+ * @param recoveryId orders the forced recoveries of one epoch; 0 before the first
+* @param waitReason why the replica does not serve, for an operator; empty if it does
  */
 public record GroupStatus(
     int groupId,
     boolean leading,
     boolean joined,
     String leaderName,
-    long term,
+    long term, long recoveryId,
     List<String> voters,
     List<String> learners,
     long lastEntryTerm,
@@ -32,7 +33,7 @@ public record GroupStatus(
         .writeBoolean(leading)
         .writeBoolean(joined)
         .writeString(leaderName)
-        .writeVarLong(term)
+        .writeVarLong(term).writeVarLong(recoveryId)
         .writeList(voters, WireWriter::writeString)
         .writeList(learners, WireWriter::writeString)
         .writeVarLong(lastEntryTerm)
@@ -48,7 +49,7 @@ public record GroupStatus(
         input.readBoolean(),
         input.readBoolean(),
         input.readString(),
-        input.readVarLong(),
+        input.readVarLong(), input.readVarLong(),
         input.readList(WireReader::readString),
         input.readList(WireReader::readString),
         input.readVarLong(),

@@ -264,7 +264,7 @@ final class LogApplier {
       } else if (entry.kind() == GroupLog.DISCONTINUITY) {
         getStateMachine()
             .applyDiscontinuity(entry.index(), Discontinuity.read(entry.openPayload()));
-      }
+      } else if (entry.kind() == GroupLog.LOSS) { getStateMachine().applyLoss(entry.openPayload().readVarLong()); }
     }
   }
 

@@ -143,7 +143,7 @@ final class MembershipChange {
     if (voterCount == MIN_ORDINARY_VOTER_COUNT) {
       return MemberRole.LEAVING_VOTER;
     }
-    return targetLearners.contains(name) ? MemberRole.LEARNER : null;
+    return targetLearners.contains(name) ? MemberRole.FORMER_VOTER : null;
   }
 
   /** Returns the members with the role of {@code name} changed; a null role removes it. */

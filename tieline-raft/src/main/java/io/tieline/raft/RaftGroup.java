@@ -25,11 +25,13 @@ final class RaftGroup implements Replica {
   /** A replica that never got a configuration is dropped after this long without a message. */
   private static final long ABANDON_TIMEOUT_NS = 10_000_000_000L;
 
-  /** A leader with more to apply takes turns with the others; see {@link HostContext}. */
+  private static final long EARLIER_RECOVERY_REPORT_NS = 1_000_000_000;
+
+/** A leader with more to apply takes turns with the others; see {@link HostContext}. */
   private static final int MAX_IMMEDIATE_APPLY_BYTES = 256 << 10;
 
   final HostContext context;
-  final long incarnation;
+  long incarnation;
   final GroupLog log;
   final LogApplier applier;
   final SnapshotManager snapshots;
@@ -38,6 +40,9 @@ final class RaftGroup implements Replica {
   final LatencyMonitor latency;
   final TakeoverPreparation takeover = new TakeoverPreparation(this);
   final QuorumRound round = new QuorumRound();
+
+/** The latest proof that this replica had as a leader of any term. */
+long lastProofNs = NO_TIME;
 
   private final int groupId;
   private final Runnable syncListener = this::requestCycle;
@@ -48,6 +53,7 @@ final class RaftGroup implements Replica {
   private long previousLeaderContactNs = NO_TIME;
   private List<String> votersBeforeRecovery = List.of();
   private long lastMessageNs;
+private long earlierRecoveryReportEndNs;
   private boolean cycleRequested;
   private boolean stopped;
   private boolean recovering;
@@ -75,7 +81,7 @@ final class RaftGroup implements Replica {
     }
     barrierState =
         log.getConfiguration().isEmpty() ? JoinBarrier.State.EMPTY : JoinBarrier.State.STARTED;
-    election = new Election(this);
+    election = new Election(this, recovered != null);
     follower = new Follower(this);
     latency = new LatencyMonitor(this);
     lastMessageNs = context.clock.getTimeNs();
@@ -93,7 +99,12 @@ final class RaftGroup implements Replica {
     log.releaseEntries(log.getBaseIndex());
   }
 
-  boolean isStopped() {
+  /** Records an append from a leader that precedes this replica's forced recovery. */
+void onEarlierRecoveryLeader() { earlierRecoveryReportEndNs = context.clock.getTimeNs() + EARLIER_RECOVERY_REPORT_NS; }
+
+boolean isLedInEarlierRecovery() { return context.clock.getTimeNs() < earlierRecoveryReportEndNs; }
+
+boolean isStopped() {
     return stopped;
   }
 
@@ -121,9 +132,10 @@ final class RaftGroup implements Replica {
       }
       return;
     }
-    switch (message) {
+    checkOwnIncarnation(header);
+switch (message) {
       case Message.VoteRequest request -> election.onVoteRequest(peer, header, request);
-      case Message.VoteResponse response -> election.onVoteResponse(peer, header, response);
+      case Message.VoteResponse response -> { if (!response.granted() || !isReplaced(peer, header)) { election.onVoteResponse(peer, header, response); } }
       case Message.Append append -> follower.onAppend(peer, header, append);
       case Message.SnapshotChunk chunk -> follower.onSnapshotChunk(peer, header, chunk);
       case Message.TimeoutNow request -> {
@@ -142,14 +154,32 @@ final class RaftGroup implements Replica {
       case Message.TakeoverReady _ when leader != null -> leader.transfer.onTargetReady(peer);
       case Message.Resignation _ -> election.onLeaderFailure(peer);
       default -> {
-        if (leader != null) {
-          leader.onResponse(peer, header, message);
+        if (leader != null && !isReplaced(peer, header)) { leader.onResponse(peer, header, message);
         }
       }
     }
   }
 
-  void onPeerConnected(PeerChannel peer) {
+  /** Returns whether the sender has joined, but another process was since admitted under its name. */
+private boolean isReplaced(PeerChannel peer, Header header) {
+  long named = log.getConfiguration().getIncarnation(peer.getName());
+  return header.barrierState() == JoinBarrier.State.JOINED && named != Configuration.NO_INCARNATION && named != header.incarnation();
+}
+
+/** A replaced process does not know what its replacement has promised, so it must join again. */
+private void checkOwnIncarnation(Header header) {
+  if (barrierState == JoinBarrier.State.JOINED && leader == null
+      && header.recipientIncarnation() != Configuration.NO_INCARNATION && header.recipientIncarnation() != incarnation
+      && !log.getConfiguration().position().isAfter(header.configuration())) {
+    logInfo("joining again, because the group has admitted another incarnation of this member");
+    incarnation = context.loop.getRandom().nextLong() | 1;
+    barrierState = JoinBarrier.State.STARTED;
+    joinIndex = Long.MAX_VALUE;
+    election.onNewTerm();
+  }
+}
+
+void onPeerConnected(PeerChannel peer) {
     if (leader != null) {
       leader.onPeerConnected(peer);
     } else {
@@ -224,7 +254,7 @@ final class RaftGroup implements Replica {
         && log.getConfigurationAt(log.getCommitIndex())
             .namesIncarnation(context.nodeName, incarnation)) {
       barrierState = JoinBarrier.State.JOINED;
-      joinIndex = log.getCommitIndex();
+      joinIndex = log.getCommitIndex(); if (metadata.lostCommits()) { saveMetadata(metadata.withLostCommits(false)); }
       applier.requireCommittedEntries();
     }
   }
@@ -285,7 +315,10 @@ final class RaftGroup implements Replica {
     barrierState = JoinBarrier.State.JOINED;
   }
 
-  /** Returns whether this replica won its term's election, even if it cannot serve yet. */
+  /** Returns whether this process has made a forced recovery, and has not led since. */
+boolean isNewlyRecovered() { return !votersBeforeRecovery.isEmpty(); }
+
+/** Returns whether this replica won its term's election, even if it cannot serve yet. */
   boolean isElected() {
     return leader != null;
   }
@@ -313,23 +346,22 @@ final class RaftGroup implements Replica {
         : null;
   }
 
-  Header createHeader(long roundNumber) {
+  Header createHeader(PeerChannel peer, long roundNumber) {
     return new Header(
         groupId,
-        getTerm(),
-        incarnation,
-        barrierState,
+        getTerm(), metadata.recoveryId(), incarnation, barrierState, metadata.lostCommits(), log.getConfiguration().getIncarnation(peer.getName()),
         log.getConfiguration().position(),
         roundNumber);
   }
 
-  void send(PeerChannel peer, Message request) {
-    peer.send(createHeader(round.getNumber()), request);
-  }
+  void send(PeerChannel peer, Message request) { sendMessage(peer, round.getNumber(), request); }
 
   void respond(PeerChannel peer, long requestRound, Message.Response response) {
-    peer.send(createHeader(requestRound), response);
-  }
+    sendMessage(peer, requestRound, response); }
+
+private void sendMessage(PeerChannel peer, long roundNumber, Message message) {
+// A peer discards its log on seeing the recovery id, so the recovered log must be durable first.
+if (!recovering) { peer.send(createHeader(peer, roundNumber), message); } }
 
   void logInfo(String message) {
     context.loop.getLog().logInfo("group " + groupId + ": " + message);
@@ -353,8 +385,7 @@ final class RaftGroup implements Replica {
         isLeader(),
         hasJoined(),
         getLeaderName(),
-        getTerm(),
-        getVoters(),
+        getTerm(), metadata.recoveryId(), getVoters(),
         log.getConfiguration().getLearners(),
         log.getLastPosition().term(),
         log.getLastIndex(),

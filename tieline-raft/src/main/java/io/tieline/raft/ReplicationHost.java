@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * an older configuration, so that former members cannot revive a second group.
  */
 public final class ReplicationHost {
-  /** The control method that returns {@link #getStatuses}. */
+  /** The control method that returns the node's name and {@link #getStatuses}. */
   public static final String LIST_REPLICAS_METHOD = "replication.list-replicas";
 
   /** The control method of {@link #forceRecovery}. */
@@ -103,7 +103,7 @@ public final class ReplicationHost {
     }
     if (existing == null) {
       if (GroupEpoch.getEpoch(metadata.term()) < epoch) {
-        metadata = metadata.withVote(GroupEpoch.getFirstTerm(epoch), Configuration.NO_INCARNATION);
+        metadata = metadata.withVote(GroupEpoch.getFirstTerm(epoch), Configuration.NO_INCARNATION).withRecoveryId(0);
       }
       context.store.saveMetadata(groupId, metadata.withInitial(initial).encode());
       context.store.sync(() -> {});
@@ -224,8 +224,7 @@ public void updateAddresses(Endpoint ownEndpoint) {
         Role.ADMIN,
         (request, reply) ->
             reply.onSuccess(
-                new WireWriter()
-                    .writeList(getStatuses(), (output, status) -> status.write(output))));
+                new WireWriter().writeString(context.nodeName).writeList(getStatuses(), (output, status) -> status.write(output))));
     server.register(
         FORCE_RECOVERY_METHOD,
         Role.ADMIN,
@@ -319,13 +318,18 @@ public void updateAddresses(Endpoint ownEndpoint) {
         discardReplica(header.groupId());
         group = null;
       }
-      if (message instanceof Message.Response response) {
+      if (group != null) {
+  if (!admitHistory(group, peer, header, message)) { return; }
+  group = groupsById.get(header.groupId());
+}
+if (message instanceof Message.Response response) {
         if (group != null && response.requesterIncarnation() == group.incarnation) {
           handleResponse(group, peer, header, response);
         }
         return;
       }
-      GroupMetadata metadata = findMetadata(header.groupId(), group);
+      GroupMetadata metadata = findMetadata(header.groupId(), group).followRecovery(header);
+if (metadata.recoveryId() != header.recoveryId()) { return; }
       Configuration superseding =
           group == null ? null : group.findExcludingConfiguration(peer.getName(), header);
       if (superseding == null && metadata.isRemovedSince(header.configuration())) {
@@ -351,7 +355,42 @@ public void updateAddresses(Endpoint ownEndpoint) {
       groups.forEach(group -> group.election.onLeaderFailure(peer));
     }
 
-    private void handleResponse(
+    /**
+ * Returns whether the message may be handled. First discards the replica if the sender's history has replaced its own.
+ */
+private boolean admitHistory(RaftGroup group, PeerChannel peer, Header header, Message message) {
+  boolean joined = group.getBarrierState() == JoinBarrier.State.JOINED;
+  long recoveryId = group.getMetadata().recoveryId();
+  if (header.recoveryId() == recoveryId) {
+    if (group.follower.isContradictedBy(header, message)) { discardHistory(group, peer, header, true); }
+    return true;
+  }
+  if (header.recoveryId() < recoveryId) {
+    if (joined && !(message instanceof Message.Response)) {
+      group.respond(peer, QuorumRound.NONE, new Message.VoteResponse(header.incarnation(), true, false));
+    } else if (message instanceof Message.Append) { group.onEarlierRecoveryLeader(); }
+    return false;
+  }
+  // A sender that neither leads nor has joined may be the disk of a recovery that was rolled back.
+  if (header.barrierState() != JoinBarrier.State.JOINED && !(message instanceof Message.Append)) {
+    if (joined || !(message instanceof Message.VoteRequest request)) { return false; }
+    if (request.preVote()) {
+      sendWithoutReplica(peer, header, new Message.VoteResponse(header.incarnation(), true, true));
+      return false;
+    }
+  }
+  discardHistory(group, peer, header, ForcedRecovery.wasLedAfter(group, header.recoveryId()));
+  return true;
+}
+
+private void discardHistory(RaftGroup group, PeerChannel peer, Header header, boolean lostCommits) {
+  context.loop.getLog().logWarning("group " + group.getGroupId() + ": discarding the log up to index " + group.log.getLastIndex()
+     + ", because " + peer.getName() + " continues the group after a rollback or forced recovery");
+  GroupMetadata metadata = group.getMetadata().withInitial(Configuration.NONE).followRecovery(header);
+  removeGroup(group, metadata.withLostCommits(lostCommits || metadata.lostCommits()));
+}
+
+private void handleResponse(
         RaftGroup group, PeerChannel peer, Header header, Message.Response response) {
       if (!(response instanceof Message.Superseded(_, Configuration committed))) {
         group.onMessage(peer, header, response);
@@ -377,7 +416,8 @@ public void updateAddresses(Endpoint ownEndpoint) {
         sendWithoutReplica(
             peer, header, new Message.VoteResponse(header.incarnation(), true, true));
       } else if (message instanceof Message.VoteRequest || message instanceof Message.Append) {
-        startGroup(new RaftGroup(context, header.groupId(), metadata, null))
+        context.store.saveMetadata(header.groupId(), metadata.encode());
+startGroup(new RaftGroup(context, header.groupId(), metadata, null))
             .onMessage(peer, header, message);
       }
     }
@@ -386,9 +426,7 @@ public void updateAddresses(Endpoint ownEndpoint) {
       peer.send(
           new Header(
               request.groupId(),
-              request.term(),
-              Configuration.NO_INCARNATION,
-              JoinBarrier.State.EMPTY,
+              request.term(), request.recoveryId(), Configuration.NO_INCARNATION, JoinBarrier.State.EMPTY, false, Configuration.NO_INCARNATION,
               LogPosition.START,
               QuorumRound.NONE),
           response);

@@ -1,4 +1,5 @@
 package io.tieline.cli.cluster;
+import io.tieline.protocol.cluster.NodeInfo;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.recovery.RecoveryPlan;
@@ -55,12 +56,15 @@ final class ForceRecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminSession session = new AdminSession(connection.getCredentials(), Duration.ZERO)) {
-      SiteMap site = findSite(session.fetchMap(connection.getUrls()));
+      AdminSession.Contact contact = session.fetchContact(connection.getUrls());
+SiteMap site = findSite(contact.map());
+// No catalog may be left to record a new address of the contact.
+List<NodeInfo> nodes = site.nodes().stream().map(node -> node.name().equals(contact.node().name()) ? contact.node() : node).toList();
       List<PartitionInfo> groups = selectGroups(site);
       List<GroupResult> results = new ArrayList<>();
       for (RecoveryPlan plan :
           session.runOperation(
-              admin -> new RecoveryPlanner(admin).createPlans(site.nodes(), groups))) {
+              admin -> new RecoveryPlanner(admin).createPlans(nodes, groups, site.epoch().number()))) {
         results.add(executePlan(session, plan));
       }
       output.printResult(new Result(siteName, confirmed, results), formatResults(results));

@@ -294,6 +294,14 @@ final class Partition implements StateMachine, ApplicationRunner.Leadership {
   }
 
   @Override
+  public void applyLoss(long wallClockMs) {
+    ActorGraph graph = state.getGraph();
+    if (graph != null) {
+      graph.getHistory().recordLoss(wallClockMs);
+    }
+  }
+
+  @Override
   public void onHistoryReset(long index) {
     ActorGraph graph = state.getGraph();
     if (graph != null) {

@@ -65,7 +65,10 @@ final class GroupHistory {
     appliedIndexes.replaceAll((timeNs, appliedIndex) -> Math.min(appliedIndex, index));
   }
 
-  long getLastIndex() {
+  /** Returns a copy of the commands so far, for a disk that keeps them after the group has lost them. */
+GroupHistory createCopy() { GroupHistory copy = new GroupHistory(world); copy.hashes.putAll(hashes); return copy; }
+
+long getLastIndex() {
     return hashes.lastKey();
   }
 

@@ -16,7 +16,7 @@ final class HashMachine implements StateMachine {
   private static final int PADDING_BYTES = 1500;
 
   final Replica replica;
-  int appliedCommandCount;
+  int appliedCommandCount; int lossCount;
 
   /** Set until this replica reports a divergence. */
   boolean corruptsSnapshots;
@@ -79,7 +79,9 @@ final class HashMachine implements StateMachine {
     history.recordSnapshot(index, commandIndex, hash);
   }
 
-  @Override
+  @Override public void applyLoss(long wallClockMs) { lossCount++; }
+
+@Override
   public void onHistoryReset(long index) {
     commandIndex = index;
     history.recordState(index, hash);

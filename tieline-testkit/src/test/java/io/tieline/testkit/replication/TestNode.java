@@ -28,6 +28,10 @@ final String hostName;
 
   Runnable applyListener = () -> {};
   boolean writesCheckpoints = true;
+
+/** The history of the next replica that this node starts, if it is not the group's. */
+@Nullable GroupHistory lostHistory;
+
   private final TestCluster cluster;
   private @Nullable SimulatedLoop loop;
   private @Nullable ReplicationHost host;
@@ -51,7 +55,7 @@ TestNode(TestCluster cluster, String name, String hostName) { this.hostName = ho
             SimulatedWorld::getEndpoint,
             replica -> {
               HashMachine machine =
-                  new HashMachine(this, replica, cluster.getHistory(replica.getGroupId()));
+                  new HashMachine(this, replica, Objects.requireNonNullElse(lostHistory, cluster.getHistory(replica.getGroupId()))); lostHistory = null;
               machines.put(replica.getGroupId(), machine);
               return machine;
             },

@@ -84,7 +84,7 @@ final class InterruptedChangeTest {
     SiteMap site = cluster.getNewestMap("b").getSites().get(1);
     RecoveryPlanner planner = new RecoveryPlanner(cluster.createAdminClient("b"));
     List<RecoveryPlan> recoveries =
-        cluster.waitForResult(planner.createPlans(site.nodes(), site.listGroups()));
+        cluster.waitForResult(planner.createPlans(site.nodes(), site.listGroups(), 0));
     assertThat(recoveries).hasSameSizeAs(site.listGroups());
     for (RecoveryPlan recovery : recoveries) {
       cluster.waitForResult(planner.forceRecovery(Objects.requireNonNull(recovery.source())));

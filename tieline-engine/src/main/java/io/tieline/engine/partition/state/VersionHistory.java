@@ -95,7 +95,8 @@ public final class VersionHistory {
     recordLoss(wallClockMs);
   }
 
-  void recordLoss(long wallClockMs) {
+  /** Records a loss of committed entries, until an operator acknowledges it. */
+  public void recordLoss(long wallClockMs) {
     lossWallClockMs = Math.max(1, wallClockMs);
   }
 

@@ -81,7 +81,7 @@ final class ForcedRecoveries {
           () -> {
             if (deadNode.getLoop() == deadProcess) {
               planner
-                  .createPlans(map.nodes(), groups)
+                  .createPlans(map.nodes(), groups, map.epoch().number())
                   .thenAccept(plans -> plans.forEach(this::confirmPlan));
               scheduleAttempt();
             }

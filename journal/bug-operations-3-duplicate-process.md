@@ -1,0 +1,21 @@
+# A second process with a member's name voted and led
+
+Found by the operations tester, a model (operations-3 and operations-10). A replaced host that booted again, or processes on copied
+data directories, lost up to 499 acknowledged readings. A node at an unrecorded address won an election, and nobody could dial it.
+
+**Cause.** Replication identified a peer by the name in its handshake, and merged the connections of both processes.
+
+**Fix.**
+
+- A member is the process that answers at its mapped address. Each connection starts with a random process id, and an inbound one counts only
+  once that process has answered a dial. Comparing advertised addresses would miss a clone with the same configuration, and a reassigned DNS name.
+- A node whose map has another address for it suspends its replicas. That covers a group with one voter.
+- Peers can disagree about an address for a time. So a joined incarnation counts only while the configuration names it; otherwise it joins again.
+
+**Cost.** One more connection per pair of nodes after a start, and 8 bytes per message. A readdressed node counts as down until `add-node`.
+In a site of three, a second restart in that time waits for the command.
+
+**Limit.** A copy of a one-node site that keeps the original's `advertised_address` cannot tell that it is a copy.
+
+**Tests.** `DuplicateProcessTest`, `AddressChangeTest.nodeAtAnUnrecordedAddressJoinsNoGroup`. Both scripts of operations-3 pass. That of operations-10 expected the
+unrecorded node to vote, and was replaced.
