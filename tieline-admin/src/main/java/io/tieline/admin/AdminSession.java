@@ -75,15 +75,18 @@ public final class AdminSession implements AutoCloseable {
   /** A node that answered, and its copy of the map. */
   public record Contact(NodeInfo node, ClusterMap map) {}
 
-  /** Returns the first of the nodes at {@code urls} that has a map. From then on, the session refuses the nodes of other clusters. */
+  /**
+   * Returns the first of the nodes at {@code urls} that has a map. From then on, the session
+   * refuses the nodes of other clusters.
+   */
   public Contact fetchContact(List<String> urls) throws IOException, InterruptedException {
     List<String> failures = new ArrayList<>();
     for (String url : urls) {
       try {
         NodeInfo node = fetchNodes(List.of(url)).getFirst();
         ClusterMap map = runOperation(client -> client.getMap(node.endpoint()));
-loop.execute(() -> loop.setClusterId(map.getSettings().clusterId()));
-return new Contact(node, map);
+        loop.execute(() -> loop.setClusterId(map.getSettings().clusterId()));
+        return new Contact(node, map);
       } catch (IOException exception) {
         failures.add(String.valueOf(exception.getMessage()));
       }

@@ -1,10 +1,10 @@
 package io.tieline.client;
-import io.tieline.protocol.cluster.NodeInfo;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.api.EventSchema;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.ClusterSettings;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.RemoteDirectory;
 import io.tieline.protocol.ingest.IngestRouter;
 import io.tieline.protocol.link.LinkClient;
@@ -45,7 +45,12 @@ public final class TielineClient implements AutoCloseable {
     this.directory = directory;
     map = Objects.requireNonNull(directory.getMap());
     directory.addMapListener(() -> map = Objects.requireNonNull(directory.getMap()));
-    loop.getLoop().setClusterId(map.getSettings().clusterId()); loop.getLoop().setAddressResolver(name -> { NodeInfo node = map.findNode(name); return node == null ? null : node.endpoint(); });
+    loop.getLoop().setClusterId(map.getSettings().clusterId());
+    loop.getLoop()
+        .setAddressResolver(name -> {
+          NodeInfo node = map.findNode(name);
+          return node == null ? null : node.endpoint();
+        });
     access = new AccessMonitor(loop.getLoop(), directory);
     router = new IngestRouter(loop.getLoop(), directory, options.routerOptions());
     links = new LinkClient(loop.getLoop(), directory, options.site());

@@ -12,9 +12,9 @@ final class BallotBox {
   private static final long BALLOT_REPORT_NS = 1_000_000_000;
 
   /** A group has more voters only while one replaces another. */
-private static final int MAX_STABLE_VOTER_COUNT = 5;
+  private static final int MAX_STABLE_VOTER_COUNT = 5;
 
-private record Answer(Ballot ballot, LogPosition configuration, long timeNs) {}
+  private record Answer(Ballot ballot, LogPosition configuration, long timeNs) {}
 
   private final RaftGroup group;
 
@@ -41,16 +41,19 @@ private record Answer(Ballot ballot, LogPosition configuration, long timeNs) {}
     return ballots.containsKey(group.context.nodeName);
   }
 
-  boolean hasBallotsOf(List<String> names) { return ballots.keySet().containsAll(names); }
+  boolean hasBallotsOf(List<String> names) {
+    return ballots.keySet().containsAll(names);
+  }
 
-/** Returns true at most once per phase for a member that has refused. */
+  /** Returns true at most once per phase for a member that has refused. */
   boolean tryRepeatRequest(String name) {
     return hasRefused(name) && repeatedNames.add(name);
   }
 
   /** Keeps {@code ballot} for {@link #findRecentBallot}, whichever phase it answers. */
   void recordAnswer(Ballot ballot, LogPosition configuration) {
-    latestAnswers.put(ballot.name(), new Answer(ballot, configuration, group.context.clock.getTimeNs()));
+    latestAnswers.put(
+        ballot.name(), new Answer(ballot, configuration, group.context.clock.getTimeNs()));
   }
 
   /** Returns what a member answered within the last second, or null. */
@@ -61,13 +64,17 @@ private record Answer(Ballot ballot, LogPosition configuration, long timeNs) {}
         : null;
   }
 
-  /** Returns whether a member has recently answered from a later configuration than this replica's. */
-boolean hasLaterConfiguration(String name) {
-  Answer answer = latestAnswers.get(name);
-  return answer != null && findRecentBallot(name) != null && answer.configuration().isAfter(group.log.getConfiguration().position());
-}
+  /**
+   * Returns whether a member has recently answered from a later configuration than this replica's.
+   */
+  boolean hasLaterConfiguration(String name) {
+    Answer answer = latestAnswers.get(name);
+    return answer != null
+        && findRecentBallot(name) != null
+        && answer.configuration().isAfter(group.log.getConfiguration().position());
+  }
 
-/** Returns whether this replica, {@code rivalName} and the voters that refused are a majority. */
+  /** Returns whether this replica, {@code rivalName} and the voters that refused are a majority. */
   boolean canElectRival(String rivalName) {
     List<String> voters = group.getVoters();
     long count = voters.stream().filter(name -> name.equals(rivalName) || hasRefused(name)).count();
@@ -90,23 +97,31 @@ boolean hasLaterConfiguration(String name) {
     List<Ballot> voters = getBallots(configuration.getVoters());
     return JoinBarrier.getExtendedQuorumValue(voters, round, Ballot::getVoteCount) == 1
         && getBallots(requiredNames).stream()
-            .allMatch(ballot -> ballot.granted() && ballot.round() >= round) && excludesForcedRecovery(voters); }
+            .allMatch(ballot -> ballot.granted() && ballot.round() >= round)
+        && excludesForcedRecovery(voters);
+  }
 
-/** Returns how many voters and former voters an election needs if no voter has kept running; or 0. */
-int getRestartQuorumSize() {
-  int formerCount = group.log.getConfiguration().getNames(Configuration.MemberRole.FORMER_VOTER).size();
-  return formerCount == 0 || group.isNewlyRecovered() ? 0
-    : JoinBarrier.getExtendedQuorumSize(Math.min(MAX_STABLE_VOTER_COUNT, group.getVoters().size() + formerCount));
-}
+  /**
+   * Returns how many voters and former voters an election needs if no voter has kept running; or 0.
+   */
+  int getRestartQuorumSize() {
+    int formerCount =
+        group.log.getConfiguration().getNames(Configuration.MemberRole.FORMER_VOTER).size();
+    return formerCount == 0 || group.isNewlyRecovered()
+        ? 0
+        : JoinBarrier.getExtendedQuorumSize(
+            Math.min(MAX_STABLE_VOTER_COUNT, group.getVoters().size() + formerCount));
+  }
 
-/**
- * While all voters were down, an operator may have recovered the group on its former voters, which
- * did not know that the voters are a quorum without them.
- */
-private boolean excludesForcedRecovery(List<Ballot> voters) {
-  return voters.stream().anyMatch(ballot -> ballot.barrierState() == JoinBarrier.State.JOINED)
-    || getBallots(group.election.getElectors()).stream().filter(Ballot::granted).count() >= getRestartQuorumSize();
-}
+  /**
+   * While all voters were down, an operator may have recovered the group on its former voters,
+   * which did not know that the voters are a quorum without them.
+   */
+  private boolean excludesForcedRecovery(List<Ballot> voters) {
+    return voters.stream().anyMatch(ballot -> ballot.barrierState() == JoinBarrier.State.JOINED)
+        || getBallots(group.election.getElectors()).stream().filter(Ballot::granted).count()
+            >= getRestartQuorumSize();
+  }
 
   List<Ballot> getBallots(List<String> names) {
     return names.stream()

@@ -22,8 +22,9 @@ record Configuration(LogPosition position, List<Member> members) {
     VOTER,
     /** A voter that counts toward extended quorums only; see {@link MembershipChange}. */
     LEAVING_VOTER,
-/** A learner whose own log may still name it as a voter; see {@link BallotBox}. */
-FORMER_VOTER }
+    /** A learner whose own log may still name it as a voter; see {@link BallotBox}. */
+    FORMER_VOTER
+  }
 
   record Member(String name, MemberRole role, long incarnation) {
     boolean isVoter() {
@@ -67,9 +68,12 @@ FORMER_VOTER }
     return member != null && member.isVoter();
   }
 
-  long getIncarnation(String name) { Member member = findMember(name); return member == null ? NO_INCARNATION : member.incarnation(); }
+  long getIncarnation(String name) {
+    Member member = findMember(name);
+    return member == null ? NO_INCARNATION : member.incarnation();
+  }
 
-boolean namesIncarnation(String name, long incarnation) {
+  boolean namesIncarnation(String name, long incarnation) {
     Member member = findMember(name);
     return member != null && member.incarnation() == incarnation;
   }

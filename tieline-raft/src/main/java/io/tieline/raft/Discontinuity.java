@@ -16,11 +16,11 @@ public record Discontinuity(long historyId, long wallClockMs) {
 
   private static final long MAX_WALL_CLOCK_SECONDS = 1L << 32;
 
-/** On average, a term lasts longer than this. */
-private static final long MS_PER_TERM = 16;
+  /** On average, a term lasts longer than this. */
+  private static final long MS_PER_TERM = 16;
 
-private static final long MAX_TERM_LEAD = 60_000 / MS_PER_TERM;
-private static final long RANDOM_TERM_JUMP_MASK = (1 << 16) - 1;
+  private static final long MAX_TERM_LEAD = 60_000 / MS_PER_TERM;
+  private static final long RANDOM_TERM_JUMP_MASK = (1 << 16) - 1;
 
   public static Discontinuity create(RandomGenerator random, Replica replica) {
     return new Discontinuity(random.nextLong(1, Long.MAX_VALUE), replica.getMedianWallClockMs());
@@ -45,16 +45,20 @@ private static final long RANDOM_TERM_JUMP_MASK = (1 << 16) - 1;
   }
 
   /**
- * Returns the term that follows {@code term} if later terms may have been used and forgotten. With
- * correct clocks it exceeds those, and with a clock that is behind it is unlikely to equal one.
- */
-long getTermAfter(long term) {
-  long clockTerm = getClockTerm(GroupEpoch.getEpoch(term), wallClockMs);
-  return term - clockTerm > MAX_TERM_LEAD ? term + 1 + (historyId & RANDOM_TERM_JUMP_MASK) : Math.max(term + 1, clockTerm);
-}
+   * Returns the term that follows {@code term} if later terms may have been used and forgotten.
+   * With correct clocks it exceeds those, and with a clock that is behind it is unlikely to equal
+   * one.
+   */
+  long getTermAfter(long term) {
+    long clockTerm = getClockTerm(GroupEpoch.getEpoch(term), wallClockMs);
+    return term - clockTerm > MAX_TERM_LEAD
+        ? term + 1 + (historyId & RANDOM_TERM_JUMP_MASK)
+        : Math.max(term + 1, clockTerm);
+  }
 
-/** Returns the lowest term that {@link #getTermAfter} gives at {@code wallClockMs}. */
-static long getClockTerm(long epoch, long wallClockMs) {
-  return GroupEpoch.getFirstTerm(epoch) + Math.clamp(wallClockMs, 0, 1000 * MAX_WALL_CLOCK_SECONDS) / MS_PER_TERM;
-}
+  /** Returns the lowest term that {@link #getTermAfter} gives at {@code wallClockMs}. */
+  static long getClockTerm(long epoch, long wallClockMs) {
+    return GroupEpoch.getFirstTerm(epoch)
+        + Math.clamp(wallClockMs, 0, 1000 * MAX_WALL_CLOCK_SECONDS) / MS_PER_TERM;
+  }
 }

@@ -38,9 +38,9 @@ final class Election {
   private static final long WARM_UP_S = 120;
 
   /** The time in which a running member reaches a process that has started. */
-private static final long FIRST_CONTACT_NS = 1_000_000_000;
+  private static final long FIRST_CONTACT_NS = 1_000_000_000;
 
-private static final int MIN_PREPARATION_UPTIME_S = 30;
+  private static final int MIN_PREPARATION_UPTIME_S = 30;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
   private enum Phase {
@@ -56,7 +56,7 @@ private static final int MIN_PREPARATION_UPTIME_S = 30;
   private final RaftGroup group;
   private final HostContext context;
   private final long firstContactDeadlineNs;
-private @Nullable Rival rival;
+  private @Nullable Rival rival;
   private Phase phase = Phase.IDLE;
   private @Nullable PeerChannel leader;
   private long leaderContactNs;
@@ -73,7 +73,7 @@ private @Nullable Rival rival;
     ballots = new BallotBox(group);
     leaderContactNs = context.clock.getTimeNs();
     firstContactDeadlineNs = leaderContactNs + (startedFromDisk ? FIRST_CONTACT_NS : 0);
-nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_NS;
+    nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_NS;
   }
 
   String getLeaderName() {
@@ -187,7 +187,8 @@ nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_N
   }
 
   void onTimeoutNow() {
-    if (!group.isElected() && canCampaign()) { startVote(group.getTerm() + 1);
+    if (!group.isElected() && canCampaign()) {
+      startVote(group.getTerm() + 1);
     }
   }
 
@@ -324,7 +325,7 @@ nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_N
         && pendingVoteSyncCount == 0
         && !group.snapshots.isInstalling()
         && !context.network.isSuspended()
-&& !context.isDiskStalled();
+        && !context.isDiskStalled();
   }
 
   private void startPreVote() {
@@ -349,20 +350,28 @@ nextAttemptNs = leaderContactNs + getRank(context.nodeName) * ELECTION_TIMEOUT_N
   }
 
   /**
- * Starts the vote after a successful pre-vote. Without a joined majority, every disk may be an old copy. A
- * member that knows better then gets the time to say so, and the new term must not repeat a forgotten one.
- */
-private void finishPreVote() {
-  boolean alone = group.log.getConfiguration().members().size() == 1;
-  if (ballots.hasJoinedMajority() || group.log.getLastIndex() == 0) {
-    startVote(group.getTerm() + 1);
-  } else if (context.clock.getTimeNs() >= firstContactDeadlineNs || (!alone && ballots.hasBallotsOf(getElectors()))) {
-    // The image of a group's only member must not outrank the voters that were added since.
-    startVote(alone ? group.getTerm() + 1 : Discontinuity.create(context.loop.getRandom(), group).getTermAfter(group.getTerm()));
+   * Starts the vote after a successful pre-vote. Without a joined majority, every disk may be an
+   * old copy. A member that knows better then gets the time to say so, and the new term must not
+   * repeat a forgotten one.
+   */
+  private void finishPreVote() {
+    boolean alone = group.log.getConfiguration().members().size() == 1;
+    if (ballots.hasJoinedMajority() || group.log.getLastIndex() == 0) {
+      startVote(group.getTerm() + 1);
+    } else if (context.clock.getTimeNs() >= firstContactDeadlineNs
+        || (!alone && ballots.hasBallotsOf(getElectors()))) {
+      // The image of a group's only member must not outrank the voters that were added since.
+      startVote(
+          alone
+              ? group.getTerm() + 1
+              : Discontinuity.create(context.loop.getRandom(), group)
+                  .getTermAfter(group.getTerm()));
+    }
   }
-}
 
-private void startVote(long term) { group.enterTerm(term, group.incarnation); startPhase(Phase.VOTE);
+  private void startVote(long term) {
+    group.enterTerm(term, group.incarnation);
+    startPhase(Phase.VOTE);
     syncVote(() -> {
       if (phase == Phase.VOTE && group.getTerm() == term) {
         addOwnBallot();
@@ -426,7 +435,8 @@ private void startVote(long term) { group.enterTerm(term, group.incarnation); st
         || !(ballots.hasJoinedMajority() || ballots.hasExtendedQuorum(round))) {
       return;
     }
-    if (phase == Phase.PRE_VOTE) { finishPreVote();
+    if (phase == Phase.PRE_VOTE) {
+      finishPreVote();
     } else {
       phase = Phase.IDLE;
       failedTermCount = 0;
@@ -437,7 +447,13 @@ private void startVote(long term) { group.enterTerm(term, group.incarnation); st
   /** Returns the members whose votes may be needed. */
   List<String> getElectors() {
     Configuration configuration = group.log.getConfiguration();
-    return Stream.of(configuration.getVoters(), JoinBarrier.getRequiredLearners(configuration), configuration.getNames(Configuration.MemberRole.FORMER_VOTER)).flatMap(List::stream).distinct().toList();
+    return Stream.of(
+            configuration.getVoters(),
+            JoinBarrier.getRequiredLearners(configuration),
+            configuration.getNames(Configuration.MemberRole.FORMER_VOTER))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   private void queryMembership(Configuration configuration) {

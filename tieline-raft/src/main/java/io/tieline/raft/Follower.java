@@ -92,19 +92,27 @@ final class Follower {
     snapshotReceiver.reset();
   }
 
-  /** Returns whether {@code message} is from a current leader that lacks an entry which is committed here. */
-boolean isContradictedBy(Header header, Message message) {
-  if (header.term() < group.getTerm() || group.snapshots.isInstalling()) { return false; }
-  if (message instanceof Append append) {
-    for (LogEntry entry : append.entries()) {
-      if (log.contradictsCommittedEntry(entry.index(), entry.term())) { return true; }
+  /**
+   * Returns whether {@code message} is from a current leader that lacks an entry which is committed
+   * here.
+   */
+  boolean isContradictedBy(Header header, Message message) {
+    if (header.term() < group.getTerm() || group.snapshots.isInstalling()) {
+      return false;
     }
-    return log.contradictsCommittedEntry(append.previous().index(), append.previous().term());
+    if (message instanceof Append append) {
+      for (LogEntry entry : append.entries()) {
+        if (log.contradictsCommittedEntry(entry.index(), entry.term())) {
+          return true;
+        }
+      }
+      return log.contradictsCommittedEntry(append.previous().index(), append.previous().term());
+    }
+    return message instanceof Message.SnapshotChunk chunk
+        && log.contradictsCommittedEntry(chunk.position().index(), chunk.position().term());
   }
-  return message instanceof Message.SnapshotChunk chunk && log.contradictsCommittedEntry(chunk.position().index(), chunk.position().term());
-}
 
-void onAppend(PeerChannel peer, Header header, Append append) {
+  void onAppend(PeerChannel peer, Header header, Append append) {
     recordLeader(peer, header);
     group.latency.onAppend(peer, append.sendTimeNs());
     latestSendTimeNs = Math.max(latestSendTimeNs, append.sendTimeNs());

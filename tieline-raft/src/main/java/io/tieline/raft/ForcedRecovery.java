@@ -1,11 +1,11 @@
 package io.tieline.raft;
-import io.tieline.raft.Configuration.MemberRole;
-import io.tieline.raft.Configuration.Member;
-import java.util.stream.Stream;
 
+import io.tieline.raft.Configuration.Member;
+import io.tieline.raft.Configuration.MemberRole;
 import io.tieline.runtime.control.ControlCallback;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,18 +13,19 @@ import org.jspecify.annotations.Nullable;
  * becomes the only voter. It then adds the former voters again, as they return.
  *
  * <p>The other replicas may hold committed entries that this one lacks, and readers may have seen
- * them. The index therefore jumps beyond any that the group can have reached, and so do the state machine's versions.
+ * them. The index therefore jumps beyond any that the group can have reached, and so do the state
+ * machine's versions.
  *
- * <p>Each recovery has an id: its Unix time in ms, and above that of the recovery which it continues.
- * Terms cannot order recoveries, because the replicas that were left out may still hold elections. Replicas
- * with different ids exchange no votes or entries, and the one with the lower id is discarded once the other is in use.
+ * <p>Each recovery has an id: its Unix time in ms, and above that of the recovery which it
+ * continues. Terms cannot order recoveries, because the replicas that were left out may still hold
+ * elections. Replicas with different ids exchange no votes or entries, and the one with the lower
+ * id is discarded once the other is in use.
  */
 final class ForcedRecovery {
   /** An ordinary election ends well within this time. */
   private static final long MIN_LEADERLESS_NS = 2_000_000_000;
 
   private static final long MIN_INDEX_JUMP = 1L << 32;
-  
 
   private static final String STOPPED_MESSAGE =
       " was stopped by an exception; first restart its node with a corrected application";
@@ -51,18 +52,28 @@ final class ForcedRecovery {
     }
   }
 
-  /** Returns whether {@code group} had a leader after the recovery {@code recoveryId}, which left it out. */
-static boolean wasLedAfter(RaftGroup group, long recoveryId) {
-  long proofNs = group.lastProofNs;
-return (proofNs != Replica.NO_TIME && group.getMedianWallClockMs() - (group.context.loop.getNowNs() - proofNs) / 1_000_000 > recoveryId)
-    || group.log.getLastPosition().term() > Discontinuity.getClockTerm(group.getEpoch(), recoveryId);
-}
+  /**
+   * Returns whether {@code group} had a leader after the recovery {@code recoveryId}, which left it
+   * out.
+   */
+  static boolean wasLedAfter(RaftGroup group, long recoveryId) {
+    long proofNs = group.lastProofNs;
+    return (proofNs != Replica.NO_TIME
+            && group.getMedianWallClockMs() - (group.context.loop.getNowNs() - proofNs) / 1_000_000
+                > recoveryId)
+        || group.log.getLastPosition().term()
+            > Discontinuity.getClockTerm(group.getEpoch(), recoveryId);
+  }
 
-private static void recoverGroup(RaftGroup group, ControlCallback reply) {
+  private static void recoverGroup(RaftGroup group, ControlCallback reply) {
     HostContext context = group.context;
     GroupLog log = group.log;
-    List<String> formerVoters = log.getConfiguration().members().stream().filter(member -> member.role() != MemberRole.LEARNER).map(Member::name).toList();
-    
+    List<String> formerVoters =
+        log.getConfiguration().members().stream()
+            .filter(member -> member.role() != MemberRole.LEARNER)
+            .map(Member::name)
+            .toList();
+
     Discontinuity discontinuity = Discontinuity.create(context.loop.getRandom(), group);
     // A replica of a former epoch becomes one of the current epoch.
     long term =
@@ -71,7 +82,7 @@ private static void recoverGroup(RaftGroup group, ControlCallback reply) {
             GroupEpoch.getFirstTerm(context.epochPolicy.getMinEpoch(group.getGroupId())));
     LogPosition position =
         new LogPosition(
-discontinuity.getTermAfter(term),
+            discontinuity.getTermAfter(term),
             Math.max(log.getLastIndex() + MIN_INDEX_JUMP, discontinuity.getClockFloor()));
     context
         .loop
@@ -97,9 +108,19 @@ discontinuity.getTermAfter(term),
       return;
     }
     GroupMetadata metadata = group.getMetadata();
-group.saveMetadata(metadata.withRecoveryId(Math.max(metadata.recoveryId() + 1, discontinuity.wallClockMs())));
-Configuration configuration = new Configuration(position, Stream.concat(Stream.of(context.nodeName), formerVoters.stream()).distinct()
-  .map(name -> new Member(name, name.equals(context.nodeName) ? MemberRole.VOTER : MemberRole.FORMER_VOTER, Configuration.NO_INCARNATION)).toList());
+    group.saveMetadata(
+        metadata.withRecoveryId(Math.max(metadata.recoveryId() + 1, discontinuity.wallClockMs())));
+    Configuration configuration =
+        new Configuration(
+            position,
+            Stream.concat(Stream.of(context.nodeName), formerVoters.stream())
+                .distinct()
+                .map(name ->
+                    new Member(
+                        name,
+                        name.equals(context.nodeName) ? MemberRole.VOTER : MemberRole.FORMER_VOTER,
+                        Configuration.NO_INCARNATION))
+                .toList());
     group.snapshots.replaceLog(
         group.snapshots.createSnapshot(position, configuration),
         state -> {

@@ -19,7 +19,8 @@ final class GroupLog {
   static final int CONFIGURATION = 1;
   static final int DISCONTINUITY = 2;
   static final int CHECKPOINT = 3;
-  static final int LOSS = 4; static final int KIND_COUNT = 5;
+  static final int LOSS = 4;
+  static final int KIND_COUNT = 5;
 
   /** What an entry costs besides its payload, so that byte limits also bound the entry count. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -175,13 +176,23 @@ final class GroupLog {
     return getPosition(lastIndex);
   }
 
-  /** Returns whether this log includes a leader's entry. Before the base, only a bound on the term is known. */
-boolean containsEntry(long index, long term) {
-  return index < base.index() ? term <= base.term() : index <= lastIndex && getTerm(index) == term;
-}
+  /**
+   * Returns whether this log includes a leader's entry. Before the base, only a bound on the term
+   * is known.
+   */
+  boolean containsEntry(long index, long term) {
+    return index < base.index()
+        ? term <= base.term()
+        : index <= lastIndex && getTerm(index) == term;
+  }
 
-/** Returns whether a leader's entry shows that this log's committed entries were lost in a rollback. */
-boolean contradictsCommittedEntry(long index, long term) { return index <= commitIndex && !containsEntry(index, term); }
+  /**
+   * Returns whether a leader's entry shows that this log's committed entries were lost in a
+   * rollback.
+   */
+  boolean contradictsCommittedEntry(long index, long term) {
+    return index <= commitIndex && !containsEntry(index, term);
+  }
 
   /**
    * Returns the highest index at which this log can match one that has {@code position}. The result

@@ -12,11 +12,19 @@ import io.tieline.runtime.wire.WireWriter;
  * @param initial the voters that {@link ReplicationHost#createGroup} gave, or none
  * @param tombstone the committed configuration that last removed this node, or none
  * @param recoveryId see {@link ForcedRecovery}
- * @param lostCommits whether the node has discarded committed entries, and no leader has logged that
- */ record GroupMetadata(
-    long term, long votedIncarnation, Configuration initial, Configuration tombstone, long recoveryId, boolean lostCommits) {
+ * @param lostCommits whether the node has discarded committed entries, and no leader has logged
+ *     that
+ */
+record GroupMetadata(
+    long term,
+    long votedIncarnation,
+    Configuration initial,
+    Configuration tombstone,
+    long recoveryId,
+    boolean lostCommits) {
   static final GroupMetadata EMPTY =
-      new GroupMetadata(0, Configuration.NO_INCARNATION, Configuration.NONE, Configuration.NONE, 0, false);
+      new GroupMetadata(
+          0, Configuration.NO_INCARNATION, Configuration.NONE, Configuration.NONE, 0, false);
 
   private static final int FORMAT_VERSION = 2;
 
@@ -25,25 +33,36 @@ import io.tieline.runtime.wire.WireWriter;
   }
 
   GroupMetadata withInitial(Configuration configuration) {
-    return new GroupMetadata(term, votedIncarnation, configuration, tombstone, recoveryId, lostCommits);
+    return new GroupMetadata(
+        term, votedIncarnation, configuration, tombstone, recoveryId, lostCommits);
   }
 
   GroupMetadata withTombstone(Configuration configuration) {
-    return new GroupMetadata(term, votedIncarnation, Configuration.NONE, configuration, recoveryId, false); }
-
-GroupMetadata withRecoveryId(long newRecoveryId) { return new GroupMetadata(term, votedIncarnation, initial, tombstone, newRecoveryId, lostCommits); }
-
-GroupMetadata withLostCommits(boolean lost) { return new GroupMetadata(term, votedIncarnation, initial, tombstone, recoveryId, lost); }
-
-/** Returns the metadata of an empty replica in the sender's recovery, if that is a later one. */
-GroupMetadata followRecovery(Message.Header header) {
-  long epochDifference = GroupEpoch.getEpoch(header.term()) - GroupEpoch.getEpoch(term);
-  if (epochDifference == 0 && header.recoveryId() > recoveryId) {
-    // The terms and tombstones of two recoveries are not comparable.
-    return EMPTY.withVote(header.term(), Configuration.NO_INCARNATION).withRecoveryId(header.recoveryId()).withLostCommits(lostCommits);
+    return new GroupMetadata(
+        term, votedIncarnation, Configuration.NONE, configuration, recoveryId, false);
   }
-  return epochDifference > 0 ? withRecoveryId(header.recoveryId()) : this;
-}
+
+  GroupMetadata withRecoveryId(long newRecoveryId) {
+    return new GroupMetadata(
+        term, votedIncarnation, initial, tombstone, newRecoveryId, lostCommits);
+  }
+
+  GroupMetadata withLostCommits(boolean lost) {
+    return new GroupMetadata(term, votedIncarnation, initial, tombstone, recoveryId, lost);
+  }
+
+  /** Returns the metadata of an empty replica in the sender's recovery, if that is a later one. */
+  GroupMetadata followRecovery(Message.Header header) {
+    long epochDifference = GroupEpoch.getEpoch(header.term()) - GroupEpoch.getEpoch(term);
+    if (epochDifference == 0 && header.recoveryId() > recoveryId) {
+      // The terms and tombstones of two recoveries are not comparable.
+      return EMPTY
+          .withVote(header.term(), Configuration.NO_INCARNATION)
+          .withRecoveryId(header.recoveryId())
+          .withLostCommits(lostCommits);
+    }
+    return epochDifference > 0 ? withRecoveryId(header.recoveryId()) : this;
+  }
 
   /** Returns whether this node was removed by the configuration at {@code position} or later. */
   boolean isRemovedSince(LogPosition position) {
@@ -63,12 +82,17 @@ GroupMetadata followRecovery(Message.Header header) {
       return EMPTY;
     }
     WireReader input = new WireReader(bytes);
-    int version = input.readByte(); if (version != 1) { requireVersion("group metadata", version, FORMAT_VERSION); }
+    int version = input.readByte();
+    if (version != 1) {
+      requireVersion("group metadata", version, FORMAT_VERSION);
+    }
     return new GroupMetadata(
         input.readVarLong(),
         input.readLong(),
         Configuration.read(input),
-        Configuration.read(input), version > 1 ? input.readVarLong() : 0, version > 1 && input.readBoolean());
+        Configuration.read(input),
+        version > 1 ? input.readVarLong() : 0,
+        version > 1 && input.readBoolean());
   }
 
   static void requireVersion(String format, int actual, int expected) {

@@ -11,14 +11,15 @@ import java.util.List;
  * @param joined see {@link Replica#hasJoined}
  * @param leaderName empty if unknown
  * @param recoveryId orders the forced recoveries of one epoch; 0 before the first
-* @param waitReason why the replica does not serve, for an operator; empty if it does
+ * @param waitReason why the replica does not serve, for an operator; empty if it does
  */
 public record GroupStatus(
     int groupId,
     boolean leading,
     boolean joined,
     String leaderName,
-    long term, long recoveryId,
+    long term,
+    long recoveryId,
     List<String> voters,
     List<String> learners,
     long lastEntryTerm,
@@ -33,7 +34,8 @@ public record GroupStatus(
         .writeBoolean(leading)
         .writeBoolean(joined)
         .writeString(leaderName)
-        .writeVarLong(term).writeVarLong(recoveryId)
+        .writeVarLong(term)
+        .writeVarLong(recoveryId)
         .writeList(voters, WireWriter::writeString)
         .writeList(learners, WireWriter::writeString)
         .writeVarLong(lastEntryTerm)
@@ -49,7 +51,8 @@ public record GroupStatus(
         input.readBoolean(),
         input.readBoolean(),
         input.readString(),
-        input.readVarLong(), input.readVarLong(),
+        input.readVarLong(),
+        input.readVarLong(),
         input.readList(WireReader::readString),
         input.readList(WireReader::readString),
         input.readVarLong(),

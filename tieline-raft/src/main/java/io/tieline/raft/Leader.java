@@ -159,12 +159,12 @@ final class Leader {
         replicators.forEach(Replicator::requestHeartbeat);
       }
       replicator.onResponse(header, response);
-if (header.lostCommits() && replicator.lossIncarnation != header.incarnation()) {
-  replicator.lossIncarnation = header.incarnation();
-  ByteBuffer payload = new WireWriter().writeVarLong(group.getMedianWallClockMs()).toBuffer();
-  log.append(new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.LOSS, payload));
-  releaseEntries();
-}
+      if (header.lostCommits() && replicator.lossIncarnation != header.incarnation()) {
+        replicator.lossIncarnation = header.incarnation();
+        ByteBuffer payload = new WireWriter().writeVarLong(group.getMedianWallClockMs()).toBuffer();
+        log.append(new LogEntry(log.getLastIndex() + 1, group.getTerm(), GroupLog.LOSS, payload));
+        releaseEntries();
+      }
       membership.nameIncarnation(replicator);
       group.requestCycle();
     }
@@ -233,7 +233,9 @@ if (header.lostCommits() && replicator.lossIncarnation != header.incarnation()) 
     if (group.applier.getAppliedIndex() >= firstIndex
         && group.hasJoined()
         && (serving || context.replays.admitServing(group))) {
-      renewProof(); group.lastProofNs = Math.max(group.lastProofNs, proofNs); if (!serving) {
+      renewProof();
+      group.lastProofNs = Math.max(group.lastProofNs, proofNs);
+      if (!serving) {
         serving = true;
         group.applier.getStateMachine().onLeadershipGained();
       }

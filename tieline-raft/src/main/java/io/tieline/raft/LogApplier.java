@@ -264,7 +264,9 @@ final class LogApplier {
       } else if (entry.kind() == GroupLog.DISCONTINUITY) {
         getStateMachine()
             .applyDiscontinuity(entry.index(), Discontinuity.read(entry.openPayload()));
-      } else if (entry.kind() == GroupLog.LOSS) { getStateMachine().applyLoss(entry.openPayload().readVarLong()); }
+      } else if (entry.kind() == GroupLog.LOSS) {
+        getStateMachine().applyLoss(entry.openPayload().readVarLong());
+      }
     }
   }
 

@@ -9,14 +9,19 @@ sealed interface Message {
    * What every message states about its sender.
    *
    * @param recoveryId see {@link ForcedRecovery}
-* @param lostCommits whether the sender has discarded committed entries, and has not joined since
-* @param recipientIncarnation the one that the sender's latest configuration names, or none
-* @param configuration the position of the sender's latest configuration
+   * @param lostCommits whether the sender has discarded committed entries, and has not joined since
+   * @param recipientIncarnation the one that the sender's latest configuration names, or none
+   * @param configuration the position of the sender's latest configuration
    * @param round in a request, the sender's {@link QuorumRound}; in a response, the request's
    */
   record Header(
       int groupId,
-      long term, long recoveryId, long incarnation, JoinBarrier.State barrierState, boolean lostCommits, long recipientIncarnation,
+      long term,
+      long recoveryId,
+      long incarnation,
+      JoinBarrier.State barrierState,
+      boolean lostCommits,
+      long recipientIncarnation,
       LogPosition configuration,
       long round) {}
 

@@ -43,9 +43,12 @@ final class MessageCodec {
   static void write(WireWriter output, Header header, Message message) {
     output
         .writeVarLong(header.groupId())
-        .writeVarLong(header.term()).writeVarLong(header.recoveryId())
+        .writeVarLong(header.term())
+        .writeVarLong(header.recoveryId())
         .writeLong(header.incarnation())
-        .writeByte(header.barrierState().ordinal()).writeBoolean(header.lostCommits()).writeLong(header.recipientIncarnation());
+        .writeByte(header.barrierState().ordinal())
+        .writeBoolean(header.lostCommits())
+        .writeLong(header.recipientIncarnation());
     header.configuration().write(output);
     output.writeVarLong(header.round());
     switch (message) {
@@ -100,8 +103,11 @@ final class MessageCodec {
     return new Header(
         input.readVarInt(),
         input.readVarLong(),
-        input.readVarLong(), input.readLong(),
-        input.readEnum(BARRIER_STATES), input.readBoolean(), input.readLong(),
+        input.readVarLong(),
+        input.readLong(),
+        input.readEnum(BARRIER_STATES),
+        input.readBoolean(),
+        input.readLong(),
         LogPosition.read(input),
         input.readVarLong());
   }

@@ -1,5 +1,4 @@
 package io.tieline.raft;
-import java.util.function.Predicate;
 
 import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.raft.Message.Header;
@@ -14,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerChannel {
   private static final int FORMAT_VERSION = 4;
- private static final long NO_PROCESS = 0;
+  private static final long NO_PROCESS = 0;
   private static final long DIAL_INTERVAL_NS = 100_000_000;
   private static final long SILENCE_TIMEOUT_NS = 200_000_000;
   private static final long UNSELECTED_IDLE_TIMEOUT_NS = 3_000_000_000L;
   private static final long SELECTED_IDLE_TIMEOUT_NS = 600_000_000_000L;
   private static final int MAX_PENDING_DIALS = 12;
-private static final int DUPLICATE_WARNING_DIAL_COUNT = 5;
+  private static final int DUPLICATE_WARNING_DIAL_COUNT = 5;
   private static final int FULL_FRAME_BYTES = 512 << 10;
 
   /** Above this backlog only small messages are sent, so that heartbeats are not delayed. */
@@ -74,15 +74,15 @@ private static final int DUPLICATE_WARNING_DIAL_COUNT = 5;
   private long allowanceNs;
   private boolean diskSlow;
 
-/** The address of the latest dial, and the process that answered there. */
-private @Nullable Endpoint dialledEndpoint;
+  /** The address of the latest dial, and the process that answered there. */
+  private @Nullable Endpoint dialledEndpoint;
 
-private long verifiedProcessId = NO_PROCESS;
+  private long verifiedProcessId = NO_PROCESS;
 
-/** The latest process that was ignored, and the dials that another process has answered since. */
-private long ignoredProcessId = NO_PROCESS;
+  /** The latest process that was ignored, and the dials that another process has answered since. */
+  private long ignoredProcessId = NO_PROCESS;
 
-private int answeredDialCount;
+  private int answeredDialCount;
 
   PeerChannel(PeerNetwork network, TimeoutClock clock, String name) {
     this.network = network;
@@ -180,76 +180,91 @@ private int answeredDialCount;
   }
 
   void releaseIdleResources() {
-    closeSessions(session -> session.getSilenceNs() > (session == selected ? SELECTED_IDLE_TIMEOUT_NS : UNSELECTED_IDLE_TIMEOUT_NS));
+    closeSessions(session ->
+        session.getSilenceNs()
+            > (session == selected ? SELECTED_IDLE_TIMEOUT_NS : UNSELECTED_IDLE_TIMEOUT_NS));
     if (frame.getLength() == 0 && frame.getArray().length > FULL_FRAME_BYTES) {
       frame = new WireWriter();
     }
   }
 
   /** Closes the connections to a process that no longer has the peer's address. */
-void checkAddress() {
-  Endpoint endpoint = network.findEndpoint(name);
-  if (endpoint != null && dialledEndpoint != null && !endpoint.equals(dialledEndpoint)) { disconnect(); }
-}
-
-void disconnect() {
-  dialledEndpoint = null;
-  verifiedProcessId = NO_PROCESS;
-  nextDialNs = 0;
-  closeSessions(session -> true);
-}
-
-private void closeSessions(Predicate<Session> filter) {
-  List<Session> closed = sessions.stream().filter(filter).toList();
-  sessions.removeAll(closed);
-  for (Session session : closed) {
-    session.connection.close();
-    session.onClose(session.connection, "closed by this node");
+  void checkAddress() {
+    Endpoint endpoint = network.findEndpoint(name);
+    if (endpoint != null && dialledEndpoint != null && !endpoint.equals(dialledEndpoint)) {
+      disconnect();
+    }
   }
-}
 
-private void dialIfNeeded() {
+  void disconnect() {
+    dialledEndpoint = null;
+    verifiedProcessId = NO_PROCESS;
+    nextDialNs = 0;
+    closeSessions(session -> true);
+  }
+
+  private void closeSessions(Predicate<Session> filter) {
+    List<Session> closed = sessions.stream().filter(filter).toList();
+    sessions.removeAll(closed);
+    for (Session session : closed) {
+      session.connection.close();
+      session.onClose(session.connection, "closed by this node");
+    }
+  }
+
+  private void dialIfNeeded() {
     long nowNs = clock.getTimeNs();
     firstUnansweredNs = Math.min(firstUnansweredNs, nowNs);
     boolean silent = nowNs - firstUnansweredNs > SILENCE_TIMEOUT_NS + getAllowanceNs();
-    if (selected == null || silent) { dialPeer(); }
-}
+    if (selected == null || silent) {
+      dialPeer();
+    }
+  }
 
-private void dialPeer() {
-long nowNs = clock.getTimeNs();
-if (nowNs < nextDialNs || network.isSuspended()) { return; }
+  private void dialPeer() {
+    long nowNs = clock.getTimeNs();
+    if (nowNs < nextDialNs || network.isSuspended()) {
+      return;
+    }
     nextDialNs = nowNs + (sessions.isEmpty() ? DIAL_INTERVAL_NS : SILENCE_TIMEOUT_NS);
     Endpoint endpoint = network.findEndpoint(name);
     if (endpoint != null
         && sessions.stream().filter(session -> session.dialling).count() < MAX_PENDING_DIALS) {
       dialledEndpoint = endpoint;
-Session session = new Session(true);
+      Session session = new Session(true);
       session.connection = network.getLoop().connect(endpoint, Service.REPLICATION, session);
       sessions.add(session);
     }
   }
 
   private void verifyProcess(long processId) {
-  answeredDialCount++;
-  if (verifiedProcessId != processId) {
-    verifiedProcessId = processId;
-    closeSessions(session -> session.processId != NO_PROCESS && session.processId != processId);
+    answeredDialCount++;
+    if (verifiedProcessId != processId) {
+      verifiedProcessId = processId;
+      closeSessions(session -> session.processId != NO_PROCESS && session.processId != processId);
+    }
   }
-}
 
-/** Dials the peer's address, at which {@code processId} answers if the peer has restarted. */
-private void onUnverifiedFrame(long processId) {
-  if (ignoredProcessId != processId) {
-    ignoredProcessId = processId;
-    answeredDialCount = 0;
-  } else if (answeredDialCount >= DUPLICATE_WARNING_DIAL_COUNT) {
-    answeredDialCount = Integer.MIN_VALUE;
-    network.getLoop().getLog().logWarning("ignoring a second process named " + name + ", which is not the one at " + dialledEndpoint);
+  /** Dials the peer's address, at which {@code processId} answers if the peer has restarted. */
+  private void onUnverifiedFrame(long processId) {
+    if (ignoredProcessId != processId) {
+      ignoredProcessId = processId;
+      answeredDialCount = 0;
+    } else if (answeredDialCount >= DUPLICATE_WARNING_DIAL_COUNT) {
+      answeredDialCount = Integer.MIN_VALUE;
+      network
+          .getLoop()
+          .getLog()
+          .logWarning(
+              "ignoring a second process named "
+                  + name
+                  + ", which is not the one at "
+                  + dialledEndpoint);
+    }
+    dialPeer();
   }
-  dialPeer();
-}
 
-private void select(Session session) {
+  private void select(Session session) {
     boolean resumed = selected == null || selected.getSilenceNs() > SILENCE_TIMEOUT_NS;
     selected = session;
     if (resumed) {
@@ -263,16 +278,22 @@ private void select(Session session) {
 
     private final LongConsumer clockSampler = peerClock.createSampler();
     private final boolean outbound;
-private boolean dialling;
-private long processId = NO_PROCESS;
+    private boolean dialling;
+    private long processId = NO_PROCESS;
     private long lastReceiveNs = clock.getTimeNs();
 
-    Session(boolean outbound) { this.outbound = outbound; dialling = outbound; }
+    Session(boolean outbound) {
+      this.outbound = outbound;
+      dialling = outbound;
+    }
 
-/** A node without an address cannot be verified, and must be told that it was removed. */
-boolean isTrusted() {
-  return outbound ? !dialling : processId != NO_PROCESS && (processId == verifiedProcessId || network.findEndpoint(name) == null);
-}
+    /** A node without an address cannot be verified, and must be told that it was removed. */
+    boolean isTrusted() {
+      return outbound
+          ? !dialling
+          : processId != NO_PROCESS
+              && (processId == verifiedProcessId || network.findEndpoint(name) == null);
+    }
 
     long getSilenceNs() {
       return clock.getTimeNs() - lastReceiveNs;
@@ -281,7 +302,9 @@ boolean isTrusted() {
     @Override
     public void onOpen(Connection source) {
       source.send(new WireWriter().writeLong(network.getProcessId()));
-if (!outbound) { return; }
+      if (!outbound) {
+        return;
+      }
       dialling = false;
       if (!source.getPeer().name().equals(name)) {
         source.close();
@@ -297,15 +320,25 @@ if (!outbound) { return; }
 
     @Override
     public void onFrame(Connection source, WireReader input) {
-if (network.isSuspended()) { return; }
+      if (network.isSuspended()) {
+        return;
+      }
       if (processId == NO_PROCESS) {
-  processId = input.readLong();
-  if (outbound) { verifyProcess(processId); } else if (!isTrusted()) { onUnverifiedFrame(processId); }
-} else if (isTrusted()) { readMessages(input); } else { onUnverifiedFrame(processId); }
-}
+        processId = input.readLong();
+        if (outbound) {
+          verifyProcess(processId);
+        } else if (!isTrusted()) {
+          onUnverifiedFrame(processId);
+        }
+      } else if (isTrusted()) {
+        readMessages(input);
+      } else {
+        onUnverifiedFrame(processId);
+      }
+    }
 
-private void readMessages(WireReader input) {
-GroupMetadata.requireVersion("replication frame", input.readByte(), FORMAT_VERSION);
+    private void readMessages(WireReader input) {
+      GroupMetadata.requireVersion("replication frame", input.readByte(), FORMAT_VERSION);
       int payloadLength = input.readInt();
       allowanceNs = input.readVarInt() * 1_000_000L;
       diskSlow = input.readBoolean();
@@ -336,7 +369,8 @@ GroupMetadata.requireVersion("replication frame", input.readByte(), FORMAT_VERSI
       }
       selected =
           sessions.stream()
-              .filter(session -> session.isTrusted() && session.getSilenceNs() <= SILENCE_TIMEOUT_NS)
+              .filter(
+                  session -> session.isTrusted() && session.getSilenceNs() <= SILENCE_TIMEOUT_NS)
               .findFirst()
               .orElse(null);
       if (selected == null) {

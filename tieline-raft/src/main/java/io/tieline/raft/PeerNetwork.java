@@ -32,8 +32,8 @@ final class PeerNetwork {
   private final Map<String, PeerChannel> channels = new LinkedHashMap<>();
   private final ArrayDeque<PeerChannel> unflushedChannels = new ArrayDeque<>();
   private final long processId;
-private boolean suspended;
-private long diskSlowUntilNs;
+  private boolean suspended;
+  private long diskSlowUntilNs;
 
   /** {@code flushScheduler} must cause a call of {@link #flush} in the current cycle. */
   PeerNetwork(
@@ -49,7 +49,7 @@ private long diskSlowUntilNs;
     this.resolver = resolver;
     this.listener = listener;
     this.flushScheduler = flushScheduler;
-processId = loop.getRandom().nextLong() | 1;
+    processId = loop.getRandom().nextLong() | 1;
   }
 
   void listen() {
@@ -62,17 +62,22 @@ processId = loop.getRandom().nextLong() | 1;
   }
 
   /** Follows a change of the resolver's results. A suspended node exchanges no messages. */
-void updateAddresses(boolean newSuspended) {
-  boolean changed = suspended != newSuspended;
-  suspended = newSuspended;
-  List.copyOf(channels.values()).forEach(changed ? PeerChannel::disconnect : PeerChannel::checkAddress);
-}
+  void updateAddresses(boolean newSuspended) {
+    boolean changed = suspended != newSuspended;
+    suspended = newSuspended;
+    List.copyOf(channels.values())
+        .forEach(changed ? PeerChannel::disconnect : PeerChannel::checkAddress);
+  }
 
-boolean isSuspended() { return suspended; }
+  boolean isSuspended() {
+    return suspended;
+  }
 
-long getProcessId() { return processId; }
+  long getProcessId() {
+    return processId;
+  }
 
-PeerChannel getChannel(String peerName) {
+  PeerChannel getChannel(String peerName) {
     return channels.computeIfAbsent(peerName, name -> new PeerChannel(this, clock, name));
   }
 

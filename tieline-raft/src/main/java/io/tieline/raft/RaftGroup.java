@@ -27,7 +27,7 @@ final class RaftGroup implements Replica {
 
   private static final long EARLIER_RECOVERY_REPORT_NS = 1_000_000_000;
 
-/** A leader with more to apply takes turns with the others; see {@link HostContext}. */
+  /** A leader with more to apply takes turns with the others; see {@link HostContext}. */
   private static final int MAX_IMMEDIATE_APPLY_BYTES = 256 << 10;
 
   final HostContext context;
@@ -41,8 +41,8 @@ final class RaftGroup implements Replica {
   final TakeoverPreparation takeover = new TakeoverPreparation(this);
   final QuorumRound round = new QuorumRound();
 
-/** The latest proof that this replica had as a leader of any term. */
-long lastProofNs = NO_TIME;
+  /** The latest proof that this replica had as a leader of any term. */
+  long lastProofNs = NO_TIME;
 
   private final int groupId;
   private final Runnable syncListener = this::requestCycle;
@@ -53,7 +53,7 @@ long lastProofNs = NO_TIME;
   private long previousLeaderContactNs = NO_TIME;
   private List<String> votersBeforeRecovery = List.of();
   private long lastMessageNs;
-private long earlierRecoveryReportEndNs;
+  private long earlierRecoveryReportEndNs;
   private boolean cycleRequested;
   private boolean stopped;
   private boolean recovering;
@@ -100,11 +100,15 @@ private long earlierRecoveryReportEndNs;
   }
 
   /** Records an append from a leader that precedes this replica's forced recovery. */
-void onEarlierRecoveryLeader() { earlierRecoveryReportEndNs = context.clock.getTimeNs() + EARLIER_RECOVERY_REPORT_NS; }
+  void onEarlierRecoveryLeader() {
+    earlierRecoveryReportEndNs = context.clock.getTimeNs() + EARLIER_RECOVERY_REPORT_NS;
+  }
 
-boolean isLedInEarlierRecovery() { return context.clock.getTimeNs() < earlierRecoveryReportEndNs; }
+  boolean isLedInEarlierRecovery() {
+    return context.clock.getTimeNs() < earlierRecoveryReportEndNs;
+  }
 
-boolean isStopped() {
+  boolean isStopped() {
     return stopped;
   }
 
@@ -133,9 +137,13 @@ boolean isStopped() {
       return;
     }
     checkOwnIncarnation(header);
-switch (message) {
+    switch (message) {
       case Message.VoteRequest request -> election.onVoteRequest(peer, header, request);
-      case Message.VoteResponse response -> { if (!response.granted() || !isReplaced(peer, header)) { election.onVoteResponse(peer, header, response); } }
+      case Message.VoteResponse response -> {
+        if (!response.granted() || !isReplaced(peer, header)) {
+          election.onVoteResponse(peer, header, response);
+        }
+      }
       case Message.Append append -> follower.onAppend(peer, header, append);
       case Message.SnapshotChunk chunk -> follower.onSnapshotChunk(peer, header, chunk);
       case Message.TimeoutNow request -> {
@@ -154,32 +162,39 @@ switch (message) {
       case Message.TakeoverReady _ when leader != null -> leader.transfer.onTargetReady(peer);
       case Message.Resignation _ -> election.onLeaderFailure(peer);
       default -> {
-        if (leader != null && !isReplaced(peer, header)) { leader.onResponse(peer, header, message);
+        if (leader != null && !isReplaced(peer, header)) {
+          leader.onResponse(peer, header, message);
         }
       }
     }
   }
 
-  /** Returns whether the sender has joined, but another process was since admitted under its name. */
-private boolean isReplaced(PeerChannel peer, Header header) {
-  long named = log.getConfiguration().getIncarnation(peer.getName());
-  return header.barrierState() == JoinBarrier.State.JOINED && named != Configuration.NO_INCARNATION && named != header.incarnation();
-}
-
-/** A replaced process does not know what its replacement has promised, so it must join again. */
-private void checkOwnIncarnation(Header header) {
-  if (barrierState == JoinBarrier.State.JOINED && leader == null
-      && header.recipientIncarnation() != Configuration.NO_INCARNATION && header.recipientIncarnation() != incarnation
-      && !log.getConfiguration().position().isAfter(header.configuration())) {
-    logInfo("joining again, because the group has admitted another incarnation of this member");
-    incarnation = context.loop.getRandom().nextLong() | 1;
-    barrierState = JoinBarrier.State.STARTED;
-    joinIndex = Long.MAX_VALUE;
-    election.onNewTerm();
+  /**
+   * Returns whether the sender has joined, but another process was since admitted under its name.
+   */
+  private boolean isReplaced(PeerChannel peer, Header header) {
+    long named = log.getConfiguration().getIncarnation(peer.getName());
+    return header.barrierState() == JoinBarrier.State.JOINED
+        && named != Configuration.NO_INCARNATION
+        && named != header.incarnation();
   }
-}
 
-void onPeerConnected(PeerChannel peer) {
+  /** A replaced process does not know what its replacement has promised, so it must join again. */
+  private void checkOwnIncarnation(Header header) {
+    if (barrierState == JoinBarrier.State.JOINED
+        && leader == null
+        && header.recipientIncarnation() != Configuration.NO_INCARNATION
+        && header.recipientIncarnation() != incarnation
+        && !log.getConfiguration().position().isAfter(header.configuration())) {
+      logInfo("joining again, because the group has admitted another incarnation of this member");
+      incarnation = context.loop.getRandom().nextLong() | 1;
+      barrierState = JoinBarrier.State.STARTED;
+      joinIndex = Long.MAX_VALUE;
+      election.onNewTerm();
+    }
+  }
+
+  void onPeerConnected(PeerChannel peer) {
     if (leader != null) {
       leader.onPeerConnected(peer);
     } else {
@@ -254,7 +269,10 @@ void onPeerConnected(PeerChannel peer) {
         && log.getConfigurationAt(log.getCommitIndex())
             .namesIncarnation(context.nodeName, incarnation)) {
       barrierState = JoinBarrier.State.JOINED;
-      joinIndex = log.getCommitIndex(); if (metadata.lostCommits()) { saveMetadata(metadata.withLostCommits(false)); }
+      joinIndex = log.getCommitIndex();
+      if (metadata.lostCommits()) {
+        saveMetadata(metadata.withLostCommits(false));
+      }
       applier.requireCommittedEntries();
     }
   }
@@ -316,9 +334,11 @@ void onPeerConnected(PeerChannel peer) {
   }
 
   /** Returns whether this process has made a forced recovery, and has not led since. */
-boolean isNewlyRecovered() { return !votersBeforeRecovery.isEmpty(); }
+  boolean isNewlyRecovered() {
+    return !votersBeforeRecovery.isEmpty();
+  }
 
-/** Returns whether this replica won its term's election, even if it cannot serve yet. */
+  /** Returns whether this replica won its term's election, even if it cannot serve yet. */
   boolean isElected() {
     return leader != null;
   }
@@ -349,19 +369,31 @@ boolean isNewlyRecovered() { return !votersBeforeRecovery.isEmpty(); }
   Header createHeader(PeerChannel peer, long roundNumber) {
     return new Header(
         groupId,
-        getTerm(), metadata.recoveryId(), incarnation, barrierState, metadata.lostCommits(), log.getConfiguration().getIncarnation(peer.getName()),
+        getTerm(),
+        metadata.recoveryId(),
+        incarnation,
+        barrierState,
+        metadata.lostCommits(),
+        log.getConfiguration().getIncarnation(peer.getName()),
         log.getConfiguration().position(),
         roundNumber);
   }
 
-  void send(PeerChannel peer, Message request) { sendMessage(peer, round.getNumber(), request); }
+  void send(PeerChannel peer, Message request) {
+    sendMessage(peer, round.getNumber(), request);
+  }
 
   void respond(PeerChannel peer, long requestRound, Message.Response response) {
-    sendMessage(peer, requestRound, response); }
+    sendMessage(peer, requestRound, response);
+  }
 
-private void sendMessage(PeerChannel peer, long roundNumber, Message message) {
-// A peer discards its log on seeing the recovery id, so the recovered log must be durable first.
-if (!recovering) { peer.send(createHeader(peer, roundNumber), message); } }
+  private void sendMessage(PeerChannel peer, long roundNumber, Message message) {
+    // A peer discards its log on seeing the recovery id, so the recovered log must be durable
+    // first.
+    if (!recovering) {
+      peer.send(createHeader(peer, roundNumber), message);
+    }
+  }
 
   void logInfo(String message) {
     context.loop.getLog().logInfo("group " + groupId + ": " + message);
@@ -385,7 +417,9 @@ if (!recovering) { peer.send(createHeader(peer, roundNumber), message); } }
         isLeader(),
         hasJoined(),
         getLeaderName(),
-        getTerm(), metadata.recoveryId(), getVoters(),
+        getTerm(),
+        metadata.recoveryId(),
+        getVoters(),
         log.getConfiguration().getLearners(),
         log.getLastPosition().term(),
         log.getLastIndex(),

@@ -103,7 +103,10 @@ public final class ReplicationHost {
     }
     if (existing == null) {
       if (GroupEpoch.getEpoch(metadata.term()) < epoch) {
-        metadata = metadata.withVote(GroupEpoch.getFirstTerm(epoch), Configuration.NO_INCARNATION).withRecoveryId(0);
+        metadata =
+            metadata
+                .withVote(GroupEpoch.getFirstTerm(epoch), Configuration.NO_INCARNATION)
+                .withRecoveryId(0);
       }
       context.store.saveMetadata(groupId, metadata.withInitial(initial).encode());
       context.store.sync(() -> {});
@@ -112,19 +115,19 @@ public final class ReplicationHost {
   }
 
   /**
- * Call it whenever the resolver's results may have changed. While the resolver gives another
- * address than {@code ownEndpoint} for this node, the member is the process at that address, so
- * this one neither votes nor leads.
- */
-public void updateAddresses(Endpoint ownEndpoint) {
-  Endpoint memberEndpoint = context.network.findEndpoint(context.nodeName);
-  context.network.updateAddresses(memberEndpoint != null && !memberEndpoint.equals(ownEndpoint));
-  if (context.network.isSuspended()) {
-    groups.forEach(group -> group.stepDown("the cluster knows this node at " + memberEndpoint));
+   * Call it whenever the resolver's results may have changed. While the resolver gives another
+   * address than {@code ownEndpoint} for this node, the member is the process at that address, so
+   * this one neither votes nor leads.
+   */
+  public void updateAddresses(Endpoint ownEndpoint) {
+    Endpoint memberEndpoint = context.network.findEndpoint(context.nodeName);
+    context.network.updateAddresses(memberEndpoint != null && !memberEndpoint.equals(ownEndpoint));
+    if (context.network.isSuspended()) {
+      groups.forEach(group -> group.stepDown("the cluster knows this node at " + memberEndpoint));
+    }
   }
-}
 
-/** Returns whether this node has lost leadership for being slow, and should not get any yet. */
+  /** Returns whether this node has lost leadership for being slow, and should not get any yet. */
   public boolean isSlow() {
     return context.health.slowPeriod.isActive(context.clock.getTimeNs());
   }
@@ -224,7 +227,9 @@ public void updateAddresses(Endpoint ownEndpoint) {
         Role.ADMIN,
         (request, reply) ->
             reply.onSuccess(
-                new WireWriter().writeString(context.nodeName).writeList(getStatuses(), (output, status) -> status.write(output))));
+                new WireWriter()
+                    .writeString(context.nodeName)
+                    .writeList(getStatuses(), (output, status) -> status.write(output))));
     server.register(
         FORCE_RECOVERY_METHOD,
         Role.ADMIN,
@@ -319,17 +324,21 @@ public void updateAddresses(Endpoint ownEndpoint) {
         group = null;
       }
       if (group != null) {
-  if (!admitHistory(group, peer, header, message)) { return; }
-  group = groupsById.get(header.groupId());
-}
-if (message instanceof Message.Response response) {
+        if (!admitHistory(group, peer, header, message)) {
+          return;
+        }
+        group = groupsById.get(header.groupId());
+      }
+      if (message instanceof Message.Response response) {
         if (group != null && response.requesterIncarnation() == group.incarnation) {
           handleResponse(group, peer, header, response);
         }
         return;
       }
       GroupMetadata metadata = findMetadata(header.groupId(), group).followRecovery(header);
-if (metadata.recoveryId() != header.recoveryId()) { return; }
+      if (metadata.recoveryId() != header.recoveryId()) {
+        return;
+      }
       Configuration superseding =
           group == null ? null : group.findExcludingConfiguration(peer.getName(), header);
       if (superseding == null && metadata.isRemovedSince(header.configuration())) {
@@ -356,41 +365,64 @@ if (metadata.recoveryId() != header.recoveryId()) { return; }
     }
 
     /**
- * Returns whether the message may be handled. First discards the replica if the sender's history has replaced its own.
- */
-private boolean admitHistory(RaftGroup group, PeerChannel peer, Header header, Message message) {
-  boolean joined = group.getBarrierState() == JoinBarrier.State.JOINED;
-  long recoveryId = group.getMetadata().recoveryId();
-  if (header.recoveryId() == recoveryId) {
-    if (group.follower.isContradictedBy(header, message)) { discardHistory(group, peer, header, true); }
-    return true;
-  }
-  if (header.recoveryId() < recoveryId) {
-    if (joined && !(message instanceof Message.Response)) {
-      group.respond(peer, QuorumRound.NONE, new Message.VoteResponse(header.incarnation(), true, false));
-    } else if (message instanceof Message.Append) { group.onEarlierRecoveryLeader(); }
-    return false;
-  }
-  // A sender that neither leads nor has joined may be the disk of a recovery that was rolled back.
-  if (header.barrierState() != JoinBarrier.State.JOINED && !(message instanceof Message.Append)) {
-    if (joined || !(message instanceof Message.VoteRequest request)) { return false; }
-    if (request.preVote()) {
-      sendWithoutReplica(peer, header, new Message.VoteResponse(header.incarnation(), true, true));
-      return false;
+     * Returns whether the message may be handled. First discards the replica if the sender's
+     * history has replaced its own.
+     */
+    private boolean admitHistory(
+        RaftGroup group, PeerChannel peer, Header header, Message message) {
+      boolean joined = group.getBarrierState() == JoinBarrier.State.JOINED;
+      long recoveryId = group.getMetadata().recoveryId();
+      if (header.recoveryId() == recoveryId) {
+        if (group.follower.isContradictedBy(header, message)) {
+          discardHistory(group, peer, header, true);
+        }
+        return true;
+      }
+      if (header.recoveryId() < recoveryId) {
+        if (joined && !(message instanceof Message.Response)) {
+          group.respond(
+              peer, QuorumRound.NONE, new Message.VoteResponse(header.incarnation(), true, false));
+        } else if (message instanceof Message.Append) {
+          group.onEarlierRecoveryLeader();
+        }
+        return false;
+      }
+      // A sender that neither leads nor has joined may be the disk of a recovery that was rolled
+      // back.
+      if (header.barrierState() != JoinBarrier.State.JOINED
+          && !(message instanceof Message.Append)) {
+        if (joined || !(message instanceof Message.VoteRequest request)) {
+          return false;
+        }
+        if (request.preVote()) {
+          sendWithoutReplica(
+              peer, header, new Message.VoteResponse(header.incarnation(), true, true));
+          return false;
+        }
+      }
+      discardHistory(group, peer, header, ForcedRecovery.wasLedAfter(group, header.recoveryId()));
+      return true;
     }
-  }
-  discardHistory(group, peer, header, ForcedRecovery.wasLedAfter(group, header.recoveryId()));
-  return true;
-}
 
-private void discardHistory(RaftGroup group, PeerChannel peer, Header header, boolean lostCommits) {
-  context.loop.getLog().logWarning("group " + group.getGroupId() + ": discarding the log up to index " + group.log.getLastIndex()
-     + ", because " + peer.getName() + " continues the group after a rollback or forced recovery");
-  GroupMetadata metadata = group.getMetadata().withInitial(Configuration.NONE).followRecovery(header);
-  removeGroup(group, metadata.withLostCommits(lostCommits || metadata.lostCommits()));
-}
+    private void discardHistory(
+        RaftGroup group, PeerChannel peer, Header header, boolean lostCommits) {
+      context
+          .loop
+          .getLog()
+          .logWarning(
+              "group "
+                  + group.getGroupId()
+                  + ": discarding the log up to index "
+                  + group.log.getLastIndex()
+                  + ", because "
+                  + peer.getName()
+                  + " continues the group after a rollback or forced recovery");
+      GroupMetadata metadata =
+          group.getMetadata().withInitial(Configuration.NONE).followRecovery(header);
+      removeGroup(group, metadata.withLostCommits(lostCommits || metadata.lostCommits()));
+    }
 
-private void handleResponse(
+    private void handleResponse(
         RaftGroup group, PeerChannel peer, Header header, Message.Response response) {
       if (!(response instanceof Message.Superseded(_, Configuration committed))) {
         group.onMessage(peer, header, response);
@@ -417,7 +449,7 @@ private void handleResponse(
             peer, header, new Message.VoteResponse(header.incarnation(), true, true));
       } else if (message instanceof Message.VoteRequest || message instanceof Message.Append) {
         context.store.saveMetadata(header.groupId(), metadata.encode());
-startGroup(new RaftGroup(context, header.groupId(), metadata, null))
+        startGroup(new RaftGroup(context, header.groupId(), metadata, null))
             .onMessage(peer, header, message);
       }
     }
@@ -426,7 +458,12 @@ startGroup(new RaftGroup(context, header.groupId(), metadata, null))
       peer.send(
           new Header(
               request.groupId(),
-              request.term(), request.recoveryId(), Configuration.NO_INCARNATION, JoinBarrier.State.EMPTY, false, Configuration.NO_INCARNATION,
+              request.term(),
+              request.recoveryId(),
+              Configuration.NO_INCARNATION,
+              JoinBarrier.State.EMPTY,
+              false,
+              Configuration.NO_INCARNATION,
               LogPosition.START,
               QuorumRound.NONE),
           response);

@@ -25,8 +25,8 @@ final class Replicator extends MemberProgress {
   /** Whether new entries wait for the next heartbeat; see {@link QuorumSelector}. */
   boolean delayed;
 
-/** The incarnation whose report of lost commits this leader has logged. */
-long lossIncarnation = Configuration.NO_INCARNATION;
+  /** The incarnation whose report of lost commits this leader has logged. */
+  long lossIncarnation = Configuration.NO_INCARNATION;
 
   private final RaftGroup group;
   private final HostContext context;

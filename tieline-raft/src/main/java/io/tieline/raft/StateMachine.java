@@ -33,8 +33,8 @@ public interface StateMachine {
    */
   default void applyDiscontinuity(long index, Discontinuity discontinuity) {}
 
-/** Applies the report that a member held committed entries which this log does not contain. */
-default void applyLoss(long wallClockMs) {}
+  /** Applies the report that a member held committed entries which this log does not contain. */
+  default void applyLoss(long wallClockMs) {}
 
   /**
    * Returns whether a failure has made the state invalid. The replica then keeps its log for a

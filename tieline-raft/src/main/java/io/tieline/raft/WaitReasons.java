@@ -13,10 +13,12 @@ final class WaitReasons {
       return group.isLeader() ? "" : "elected, and waits for a quorum to store its first entry";
     }
     if (group.context.network.isSuspended()) {
-return "takes no part in the group, because the cluster knows this node at another address"; }
-if (group.isLedInEarlierRecovery()) {
-return "this replica continues a forced recovery that the group's leader does not know; empty this node's data directory, or stop the other members and run 'tieline cluster force-recover'"; }
-String leaderName = group.getLeaderName();
+      return "takes no part in the group, because the cluster knows this node at another address";
+    }
+    if (group.isLedInEarlierRecovery()) {
+      return "this replica continues a forced recovery that the group's leader does not know; empty this node's data directory, or stop the other members and run 'tieline cluster force-recover'";
+    }
+    String leaderName = group.getLeaderName();
     if (leaderName.isEmpty()) {
       return "no leader: " + describeElection(group);
     }
@@ -69,14 +71,24 @@ String leaderName = group.getLeaderName();
         || silentNames.isEmpty()) {
       return "an election is in progress";
     }
-    List<String> newerNames = voters.stream().filter(group.election.ballots::hasLaterConfiguration).toList();
-if (!newerNames.isEmpty()) { return newerNames + " know a later set of voters, and say what an election needs"; }
-List<String> electors = group.election.getElectors();
-int restartQuorumSize = group.election.ballots.getRestartQuorumSize();
-if (restartedNames.containsAll(voters) && electors.size() - silentNames.size() < restartQuorumSize) {
-  return "no response from " + silentNames + "; all voters restarted, so an election needs " + restartQuorumSize + " of " + electors + " or 'tieline cluster force-recover'";
-}
-int quorumSize = JoinBarrier.getExtendedQuorumSize(voters.size());
+    List<String> newerNames =
+        voters.stream().filter(group.election.ballots::hasLaterConfiguration).toList();
+    if (!newerNames.isEmpty()) {
+      return newerNames + " know a later set of voters, and say what an election needs";
+    }
+    List<String> electors = group.election.getElectors();
+    int restartQuorumSize = group.election.ballots.getRestartQuorumSize();
+    if (restartedNames.containsAll(voters)
+        && electors.size() - silentNames.size() < restartQuorumSize) {
+      return "no response from "
+          + silentNames
+          + "; all voters restarted, so an election needs "
+          + restartQuorumSize
+          + " of "
+          + electors
+          + " or 'tieline cluster force-recover'";
+    }
+    int quorumSize = JoinBarrier.getExtendedQuorumSize(voters.size());
     return "no response from "
         + silentNames
         + (restartedNames.isEmpty()
@@ -84,6 +96,8 @@ int quorumSize = JoinBarrier.getExtendedQuorumSize(voters.size());
             : "; "
                 + restartedNames
                 + " restarted, and count only in an election by "
-                + (quorumSize == voters.size() ? (electors.equals(voters) ? "all members" : "all of " + voters) : quorumSize + " voters"));
+                + (quorumSize == voters.size()
+                    ? (electors.equals(voters) ? "all members" : "all of " + voters)
+                    : quorumSize + " voters"));
   }
 }

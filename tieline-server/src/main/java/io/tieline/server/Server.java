@@ -75,7 +75,7 @@ public final class Server implements AutoCloseable {
           created.getPartitionHost().setWebhookSender(new HttpWebhookSender(loop));
           created.getDirectory().setStopHandler(failureHandler::accept);
           loop.setAddressResolver(created.getDirectory()::findEndpoint);
-created.getDirectory().addMapListener(() -> adoptClusterId(created));
+          created.getDirectory().addMapListener(() -> adoptClusterId(created));
           adoptClusterId(created);
           return created;
         });

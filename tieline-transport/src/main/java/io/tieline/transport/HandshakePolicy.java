@@ -1,15 +1,15 @@
 package io.tieline.transport;
-import io.tieline.runtime.Connection;
-import io.tieline.protocol.runtime.Endpoint;
-import java.util.function.Function;
 
 import io.netty.channel.Channel;
+import io.tieline.protocol.runtime.Endpoint;
+import io.tieline.runtime.Connection;
 import io.tieline.runtime.EpochCheck;
 import io.tieline.runtime.Role;
 import io.tieline.runtime.Service;
 import io.tieline.runtime.wire.WireWriter;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one event loop states in its handshakes, and which handshakes of peers it accepts. */
@@ -27,7 +27,7 @@ final class HandshakePolicy {
   private final ClientConnections clients;
   private long clusterId;
   private EpochCheck epochCheck = EpochCheck.NONE;
-private Function<String, @Nullable Endpoint> addressResolver = nodeName -> null;
+  private Function<String, @Nullable Endpoint> addressResolver = nodeName -> null;
   private BiConsumer<String, String> tokenRefusalListener = (nodeName, cause) -> {};
 
   HandshakePolicy(TransportOptions options, ClientConnections clients) {
@@ -35,26 +35,35 @@ private Function<String, @Nullable Endpoint> addressResolver = nodeName -> null;
     this.clients = clients;
   }
 
-  long getClusterId() { return clusterId; }
+  long getClusterId() {
+    return clusterId;
+  }
 
-void setAddressResolver(Function<String, @Nullable Endpoint> resolver) { addressResolver = resolver; }
+  void setAddressResolver(Function<String, @Nullable Endpoint> resolver) {
+    addressResolver = resolver;
+  }
 
-/** Returns false while only one end knows its cluster. They may then only exchange control calls. */
-boolean allowsService(Handshake handshake) {
-  return handshake.service() == Service.CONTROL || handshake.clusterId() == clusterId;
-}
+  /**
+   * Returns false while only one end knows its cluster. They may then only exchange control calls.
+   */
+  boolean allowsService(Handshake handshake) {
+    return handshake.service() == Service.CONTROL || handshake.clusterId() == clusterId;
+  }
 
-/**
- * Returns whether the node that answered at {@code target} is listed at another address, and so is not the one that was dialled.
- * Replication checks that by its own addresses, and a client may learn the map from any node.
- */
-boolean isOtherNode(Handshake reply, Endpoint target) {
-  Endpoint listedEndpoint = addressResolver.apply(reply.nodeName());
-  return listedEndpoint != null && !listedEndpoint.equals(target) && reply.service() != Service.REPLICATION
-    && (reply.service() != Service.CONTROL || !options.nodeName().isEmpty());
-}
+  /**
+   * Returns whether the node that answered at {@code target} is listed at another address, and so
+   * is not the one that was dialled. Replication checks that by its own addresses, and a client may
+   * learn the map from any node.
+   */
+  boolean isOtherNode(Handshake reply, Endpoint target) {
+    Endpoint listedEndpoint = addressResolver.apply(reply.nodeName());
+    return listedEndpoint != null
+        && !listedEndpoint.equals(target)
+        && reply.service() != Service.REPLICATION
+        && (reply.service() != Service.CONTROL || !options.nodeName().isEmpty());
+  }
 
-void setClusterId(long clusterId) {
+  void setClusterId(long clusterId) {
     this.clusterId = clusterId;
   }
 

@@ -1,7 +1,4 @@
 package io.tieline.transport;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Function;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandler;
@@ -24,8 +21,10 @@ import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,7 +66,7 @@ public final class NettyLoop implements EventLoop, EventLog, Executor, AutoClose
   private final Map<Service, ConnectionAcceptor> acceptors = new EnumMap<>(Service.class);
   private final ArrayDeque<SocketConnection> unflushedConnections = new ArrayDeque<>();
   private final Set<SocketConnection> openConnections = new HashSet<>();
-private volatile @Nullable Endpoint ownEndpoint;
+  private volatile @Nullable Endpoint ownEndpoint;
   private volatile boolean stopped;
   private final ClientConnections clientConnections = new ClientConnections(this);
   private long nowNs = readClockNs();
@@ -112,16 +112,23 @@ private volatile @Nullable Endpoint ownEndpoint;
     handshakePolicy.setEpochCheck(check);
   }
 
-  /** Closes the connections with other clusters, which calls their listeners, and refuses new ones. */
-public void setClusterId(long clusterId) {
-  if (handshakePolicy.getClusterId() != clusterId) {
-    handshakePolicy.setClusterId(clusterId);
-    List.copyOf(openConnections).forEach(connection -> connection.checkCluster(clusterId));
+  /**
+   * Closes the connections with other clusters, which calls their listeners, and refuses new ones.
+   */
+  public void setClusterId(long clusterId) {
+    if (handshakePolicy.getClusterId() != clusterId) {
+      handshakePolicy.setClusterId(clusterId);
+      List.copyOf(openConnections).forEach(connection -> connection.checkCluster(clusterId));
+    }
   }
-}
 
-/** A dial fails if {@code resolver} gives another address for the node that answers; null means unknown. */
-public void setAddressResolver(Function<String, @Nullable Endpoint> resolver) { handshakePolicy.setAddressResolver(resolver); }
+  /**
+   * A dial fails if {@code resolver} gives another address for the node that answers; null means
+   * unknown.
+   */
+  public void setAddressResolver(Function<String, @Nullable Endpoint> resolver) {
+    handshakePolicy.setAddressResolver(resolver);
+  }
 
   /**
    * {@code listener} gets the node's name and the cause whenever a node refuses this loop's token.
@@ -252,9 +259,11 @@ public void setAddressResolver(Function<String, @Nullable Endpoint> resolver) { 
     acceptors.put(service, acceptor);
   }
 
-  Set<SocketConnection> getOpenConnections() { return openConnections; }
+  Set<SocketConnection> getOpenConnections() {
+    return openConnections;
+  }
 
-SocketFactory getSocketFactory() {
+  SocketFactory getSocketFactory() {
     return socketFactory;
   }
 

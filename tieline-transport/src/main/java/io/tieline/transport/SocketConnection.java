@@ -41,7 +41,7 @@ final class SocketConnection extends AbstractConnection {
   private ClientConnections.@Nullable Client client;
 
   private long peerClusterId;
-private boolean flushRequested;
+  private boolean flushRequested;
   private boolean awaitingTls;
   private boolean allowsDeferredReads;
 
@@ -204,7 +204,8 @@ private boolean flushRequested;
   }
 
   @Override
-  void disconnect() { loop.getOpenConnections().remove(this);
+  void disconnect() {
+    loop.getOpenConnections().remove(this);
     endHandshake();
     if (client != null) {
       client.removeClient();
@@ -276,22 +277,30 @@ private boolean flushRequested;
             .checkHandshake(handshake, Objects.requireNonNull(channel), fromClient);
     Role role = decision.role();
     if (role == null) {
-      refusePeer(decision.refusal()); } else if (target != null && loop.getHandshakePolicy().isOtherNode(handshake, target)) {
-fail("node " + handshake.nodeName() + " answers at " + target + ", which is not its address"); } else {
+      refusePeer(decision.refusal());
+    } else if (target != null && loop.getHandshakePolicy().isOtherNode(handshake, target)) {
+      fail("node " + handshake.nodeName() + " answers at " + target + ", which is not its address");
+    } else {
       openConnection(handshake, role, fromClient);
     }
   }
 
   private void openConnection(Handshake handshake, Role role, boolean fromClient) {
     ConnectionAcceptor acceptor = loop.findAcceptor(handshake.service());
-    if ((target == null && acceptor == null) || !loop.getHandshakePolicy().allowsService(handshake)) {
+    if ((target == null && acceptor == null)
+        || !loop.getHandshakePolicy().allowsService(handshake)) {
       // Nodes start and join at different times, so this is no cause for a warning.
       String cause = "the node does not serve " + handshake.service() + " yet";
-      if (target == null) { send(loop.getHandshakePolicy().encodeRefusal(cause)); } fail(cause);
+      if (target == null) {
+        send(loop.getHandshakePolicy().encodeRefusal(cause));
+      }
+      fail(cause);
       return;
     }
     endHandshake();
-    peer = new Peer(handshake.nodeName(), handshake.site(), role); peerClusterId = handshake.clusterId(); loop.getOpenConnections().add(this);
+    peer = new Peer(handshake.nodeName(), handshake.site(), role);
+    peerClusterId = handshake.clusterId();
+    loop.getOpenConnections().add(this);
     if (fromClient) {
       client = loop.getClientConnections().addClient(this, handshake.token());
     }
@@ -304,12 +313,16 @@ fail("node " + handshake.nodeName() + " answers at " + target + ", which is not 
     }
   }
 
-  /** Closes this connection unless the peer is of {@code clusterId}, or a caller without a cluster. */
-void checkCluster(long clusterId) {
-  if (peerClusterId != clusterId && (peerClusterId != 0 || target != null)) { fail(peerClusterId == 0 ? "the peer belonged to no cluster" : CLUSTER_REFUSAL); }
-}
+  /**
+   * Closes this connection unless the peer is of {@code clusterId}, or a caller without a cluster.
+   */
+  void checkCluster(long clusterId) {
+    if (peerClusterId != clusterId && (peerClusterId != 0 || target != null)) {
+      fail(peerClusterId == 0 ? "the peer belonged to no cluster" : CLUSTER_REFUSAL);
+    }
+  }
 
-private void endHandshake() {
+  private void endHandshake() {
     handshakeTimer.cancel();
     loop.getClientConnections().removeHandshake(this);
   }

@@ -1,5 +1,4 @@
 package io.tieline.transport;
-import java.util.Objects;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -122,33 +122,59 @@ class NettyLoopTest {
   }
 
   @Test
-void closesTheConnectionsOfAnotherClusterWhenItJoinsOne() throws Exception {
-  runOnLoop(node, () -> node.setClusterId(0));
-  runOnLoop(client, () -> { client.setClusterId(7); client.connect(endpoint, Service.CONTROL, recorder); });
-  assertThat(events.poll(10, SECONDS)).isEqualTo("open node-1");
-  runOnLoop(node, () -> node.setClusterId(8));
-  assertThat(events.poll(10, SECONDS)).isEqualTo("close closed by peer");
-}
+  void closesTheConnectionsOfAnotherClusterWhenItJoinsOne() throws Exception {
+    runOnLoop(node, () -> node.setClusterId(0));
+    runOnLoop(
+        client,
+        () -> {
+          client.setClusterId(7);
+          client.connect(endpoint, Service.CONTROL, recorder);
+        });
+    assertThat(events.poll(10, SECONDS)).isEqualTo("open node-1");
+    runOnLoop(node, () -> node.setClusterId(8));
+    assertThat(events.poll(10, SECONDS)).isEqualTo("close closed by peer");
+  }
 
-@Test
-void servesOnlyControlCallsWithoutACluster() throws Exception {
-  runOnLoop(node, () -> { node.setClusterId(0); node.listen(Service.INGEST, accepted -> recorder); });
-  runOnLoop(client, () -> { client.setClusterId(7); client.connect(endpoint, Service.INGEST, recorder); });
-  assertThat(events.poll(10, SECONDS)).isEqualTo("close refused: the node does not serve INGEST yet");
-}
+  @Test
+  void servesOnlyControlCallsWithoutACluster() throws Exception {
+    runOnLoop(
+        node,
+        () -> {
+          node.setClusterId(0);
+          node.listen(Service.INGEST, accepted -> recorder);
+        });
+    runOnLoop(
+        client,
+        () -> {
+          client.setClusterId(7);
+          client.connect(endpoint, Service.INGEST, recorder);
+        });
+    assertThat(events.poll(10, SECONDS))
+        .isEqualTo("close refused: the node does not serve INGEST yet");
+  }
 
-@Test
-void failsADialThatAnotherNodeAnswers() throws Exception {
-  runOnLoop(node, () -> node.listen(Service.INGEST, Objects.requireNonNull(node.findAcceptor(Service.CONTROL))));
-  runOnLoop(client, () -> { client.setClusterId(7); client.setAddressResolver(name -> new Endpoint("elsewhere", 1)); client.connect(endpoint, Service.INGEST, recorder); });
-  assertThat(events.poll(10, SECONDS)).startsWith("close node node-1 answers at");
-}
+  @Test
+  void failsADialThatAnotherNodeAnswers() throws Exception {
+    runOnLoop(
+        node,
+        () ->
+            node.listen(
+                Service.INGEST, Objects.requireNonNull(node.findAcceptor(Service.CONTROL))));
+    runOnLoop(
+        client,
+        () -> {
+          client.setClusterId(7);
+          client.setAddressResolver(name -> new Endpoint("elsewhere", 1));
+          client.connect(endpoint, Service.INGEST, recorder);
+        });
+    assertThat(events.poll(10, SECONDS)).startsWith("close node node-1 answers at");
+  }
 
-private static void runOnLoop(NettyLoop loop, Runnable task) throws Exception {
-  loop.submit(Executors.callable(task, true)).get();
-}
+  private static void runOnLoop(NettyLoop loop, Runnable task) throws Exception {
+    loop.submit(Executors.callable(task, true)).get();
+  }
 
-@Test
+  @Test
   void closesTheClientWithTheLargestIncompleteFrameAboveTheTotalLimit() throws Exception {
     try (Socket small = openClientSocket();
         Socket large = openClientSocket()) {

@@ -1,10 +1,10 @@
 package io.tieline.admin.recovery;
-import io.tieline.raft.GroupEpoch;
 
 import io.tieline.admin.recovery.RecoveryPlan.Source;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
+import io.tieline.raft.GroupEpoch;
 import io.tieline.raft.GroupStatus;
 import io.tieline.raft.ReplicationHost;
 import io.tieline.runtime.wire.WireWriter;
@@ -16,12 +16,14 @@ import java.util.concurrent.CompletableFuture;
 /** Plans and starts forced recoveries. It asks the nodes directly, so it needs no catalog. */
 public final class RecoveryPlanner {
   private static final Comparator<Source> BY_LOG =
-      Comparator.<Source>comparingLong(replica -> GroupEpoch.getEpoch(replica.status().term())).thenComparingLong(replica -> replica.status().recoveryId()).thenComparingLong(replica -> replica.status().lastEntryTerm())
+      Comparator.<Source>comparingLong(replica -> GroupEpoch.getEpoch(replica.status().term()))
+          .thenComparingLong(replica -> replica.status().recoveryId())
+          .thenComparingLong(replica -> replica.status().lastEntryTerm())
           .thenComparingLong(replica -> replica.status().lastIndex());
 
   private static final int MIN_RESTART_QUORUM_SIZE = 3;
 
-private record NodeReport(NodeInfo node, boolean reachable, List<GroupStatus> statuses) {}
+  private record NodeReport(NodeInfo node, boolean reachable, List<GroupStatus> statuses) {}
 
   private final AdminClient admin;
 
@@ -29,7 +31,10 @@ private record NodeReport(NodeInfo node, boolean reachable, List<GroupStatus> st
     this.admin = admin;
   }
 
-  /** Returns a plan for each of {@code groups} for which none of {@code nodes} knows a leader. {@code epoch} is their site's. */
+  /**
+   * Returns a plan for each of {@code groups} for which none of {@code nodes} knows a leader.
+   * {@code epoch} is their site's.
+   */
   public CompletableFuture<List<RecoveryPlan>> createPlans(
       List<NodeInfo> nodes, List<PartitionInfo> groups, long epoch) {
     return AdminClient.runForEach(nodes, this::fetchReport)
@@ -55,7 +60,10 @@ private record NodeReport(NodeInfo node, boolean reachable, List<GroupStatus> st
             node.endpoint(),
             ReplicationHost.LIST_REPLICAS_METHOD,
             new WireWriter(0),
-            reply -> reply.readString().equals(node.name()) ? new NodeReport(node, true, reply.readList(GroupStatus::read)) : new NodeReport(node, false, List.of()))
+            reply ->
+                reply.readString().equals(node.name())
+                    ? new NodeReport(node, true, reply.readList(GroupStatus::read))
+                    : new NodeReport(node, false, List.of()))
         .exceptionally(failure -> new NodeReport(node, false, List.of()));
   }
 
@@ -69,19 +77,32 @@ private record NodeReport(NodeInfo node, boolean reachable, List<GroupStatus> st
     return replicas;
   }
 
-  private static RecoveryPlan createPlan(List<NodeReport> reports, PartitionInfo group, long epoch) {
-    List<Source> candidates = findReplicas(reports, group).stream().filter(replica -> replica.status().lastIndex() > 0).toList();
-Source best = candidates.stream().max(BY_LOG).orElse(null);
-long recoveryId = best == null ? 0 : best.status().recoveryId();
-List<Source> replicas = candidates.stream().filter(replica -> replica.status().recoveryId() == recoveryId).toList();
+  private static RecoveryPlan createPlan(
+      List<NodeReport> reports, PartitionInfo group, long epoch) {
+    List<Source> candidates =
+        findReplicas(reports, group).stream()
+            .filter(replica -> replica.status().lastIndex() > 0)
+            .toList();
+    Source best = candidates.stream().max(BY_LOG).orElse(null);
+    long recoveryId = best == null ? 0 : best.status().recoveryId();
+    List<Source> replicas =
+        candidates.stream().filter(replica -> replica.status().recoveryId() == recoveryId).toList();
     List<String> voters = best == null ? group.replicas() : best.status().voters();
     List<String> unreachable = new ArrayList<>(voters);
     reports.stream()
         .filter(NodeReport::reachable)
         .forEach(report -> unreachable.remove(report.node().name()));
     if (best != null && GroupEpoch.getEpoch(best.status().term()) < epoch) {
-return new RecoveryPlan(group.id(), best, List.copyOf(unreachable), "Its data precede epoch " + epoch + " of the site, so all writes that were acknowledged since will be lost." + describeFork(unreachable, reports)); }
-if (canElectLeader(voters, unreachable, replicas)) {
+      return new RecoveryPlan(
+          group.id(),
+          best,
+          List.copyOf(unreachable),
+          "Its data precede epoch "
+              + epoch
+              + " of the site, so all writes that were acknowledged since will be lost."
+              + describeFork(unreachable, reports));
+    }
+    if (canElectLeader(voters, unreachable, replicas)) {
       return new RecoveryPlan(
           group.id(),
           null,
@@ -119,7 +140,7 @@ if (canElectLeader(voters, unreachable, replicas)) {
     List<String> missing = new ArrayList<>(voters);
     replicas.forEach(replica -> missing.remove(replica.node().name()));
     // Half of the voters are a majority of a next configuration, which only they may have stored.
-if (2 * missing.size() >= voters.size()) {
+    if (2 * missing.size() >= voters.size()) {
       return "Acknowledged writes that only " + missing + " stored will be lost.";
     }
     List<String> restarted =
@@ -134,11 +155,19 @@ if (2 * missing.size() >= voters.size()) {
             + " restarted from an old or damaged disk.";
   }
 
-  /** The voters may have changed since the reachable logs end, so any node that does not answer may be one. */
-private static String describeFork(List<String> unreachable, List<NodeReport> reports) {
-List<String> silentNodes = reports.stream().filter(report -> !report.reachable()).map(report -> report.node().name()).toList();
-if (!unreachable.isEmpty() && silentNodes.size() >= MIN_RESTART_QUORUM_SIZE) {
-      return " Make sure that " + silentNodes
+  /**
+   * The voters may have changed since the reachable logs end, so any node that does not answer may
+   * be one.
+   */
+  private static String describeFork(List<String> unreachable, List<NodeReport> reports) {
+    List<String> silentNodes =
+        reports.stream()
+            .filter(report -> !report.reachable())
+            .map(report -> report.node().name())
+            .toList();
+    if (!unreachable.isEmpty() && silentNodes.size() >= MIN_RESTART_QUORUM_SIZE) {
+      return " Make sure that "
+          + silentNodes
           + " are stopped and not only cut off. Together they could elect a second owner, so start one, and the others once it is ready. Their copies will be overwritten when they return.";
     }
     return unreachable.isEmpty()

@@ -69,10 +69,13 @@ public final class ClusterCommand {
     @Override
     ClusterMap execute(AdminSession session) throws IOException, InterruptedException {
       ClusterMap map = session.fetchMap(connection.getUrls());
-List<NodeInfo> nodes = session.fetchNodes(nodeUrls.stream().map(ConnectionOptions::checkUrl).toList());
-ClusterMap updated = session.runOperation(admin -> new MembershipEditor(admin, map, this::printProgress).addNodes(nodes));
-nodes.forEach(node -> printProgress("added node " + node.name() + " to site " + node.site()));
-return updated;
+      List<NodeInfo> nodes =
+          session.fetchNodes(nodeUrls.stream().map(ConnectionOptions::checkUrl).toList());
+      ClusterMap updated =
+          session.runOperation(
+              admin -> new MembershipEditor(admin, map, this::printProgress).addNodes(nodes));
+      nodes.forEach(node -> printProgress("added node " + node.name() + " to site " + node.site()));
+      return updated;
     }
   }
 

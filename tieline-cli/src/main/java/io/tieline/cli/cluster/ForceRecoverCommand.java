@@ -1,5 +1,4 @@
 package io.tieline.cli.cluster;
-import io.tieline.protocol.cluster.NodeInfo;
 
 import io.tieline.admin.AdminSession;
 import io.tieline.admin.recovery.RecoveryPlan;
@@ -7,6 +6,7 @@ import io.tieline.admin.recovery.RecoveryPlanner;
 import io.tieline.cli.ConnectionOptions;
 import io.tieline.cli.OutputOptions;
 import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.PartitionInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.io.IOException;
@@ -57,14 +57,17 @@ final class ForceRecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (AdminSession session = new AdminSession(connection.getCredentials(), Duration.ZERO)) {
       AdminSession.Contact contact = session.fetchContact(connection.getUrls());
-SiteMap site = findSite(contact.map());
-// No catalog may be left to record a new address of the contact.
-List<NodeInfo> nodes = site.nodes().stream().map(node -> node.name().equals(contact.node().name()) ? contact.node() : node).toList();
+      SiteMap site = findSite(contact.map());
+      // No catalog may be left to record a new address of the contact.
+      List<NodeInfo> nodes =
+          site.nodes().stream()
+              .map(node -> node.name().equals(contact.node().name()) ? contact.node() : node)
+              .toList();
       List<PartitionInfo> groups = selectGroups(site);
       List<GroupResult> results = new ArrayList<>();
       for (RecoveryPlan plan :
-          session.runOperation(
-              admin -> new RecoveryPlanner(admin).createPlans(nodes, groups, site.epoch().number()))) {
+          session.runOperation(admin ->
+              new RecoveryPlanner(admin).createPlans(nodes, groups, site.epoch().number()))) {
         results.add(executePlan(session, plan));
       }
       output.printResult(new Result(siteName, confirmed, results), formatResults(results));

@@ -92,8 +92,11 @@ public final class Node {
         new FeedTokenExchange(loop, controlServer, controlClient, directory::findEndpoint));
     partitionHost.setTopologyVersionSupplier(this::getNewestTopologyVersion);
     logStore = new WriteAheadLog(loop, disk);
-    ReplicationAddresses addresses = new ReplicationAddresses(loop, directory, controlServer, this::updateAddresses);
-replicationHost = new ReplicationHost( loop, self.name(), logStore, addresses::findEndpoint, this::createStateMachine, limits);
+    ReplicationAddresses addresses =
+        new ReplicationAddresses(loop, directory, controlServer, this::updateAddresses);
+    replicationHost =
+        new ReplicationHost(
+            loop, self.name(), logStore, addresses::findEndpoint, this::createStateMachine, limits);
     replicationHost.registerControlMethods(controlServer);
     TopologyService topologyService =
         new TopologyService(loop, directory, controlServer, controlClient, partitionHost);
@@ -143,9 +146,11 @@ replicationHost = new ReplicationHost( loop, self.name(), logStore, addresses::f
     }
   }
 
-  private void updateAddresses() { replicationHost.updateAddresses(directory.getSelf().endpoint()); }
+  private void updateAddresses() {
+    replicationHost.updateAddresses(directory.getSelf().endpoint());
+  }
 
-private StateMachine createStateMachine(Replica replica) {
+  private StateMachine createStateMachine(Replica replica) {
     return PartitionInfo.isCatalog(replica.getGroupId())
         ? catalogService.createStateMachine(replica)
         : partitionHost.createStateMachine(replica);

@@ -30,7 +30,8 @@ final class ReplicationAddresses {
   private final Timer expiryTimer;
   private List<AddressChange> changes = List.of();
 
-  ReplicationAddresses(EventLoop loop, NodeDirectory directory, ControlServer server, Runnable changeListener) {
+  ReplicationAddresses(
+      EventLoop loop, NodeDirectory directory, ControlServer server, Runnable changeListener) {
     this.loop = loop;
     this.directory = directory;
     this.changeListener = changeListener;

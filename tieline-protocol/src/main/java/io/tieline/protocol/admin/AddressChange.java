@@ -4,7 +4,9 @@ import io.tieline.protocol.runtime.Endpoint;
 import io.tieline.runtime.wire.WireReader;
 import io.tieline.runtime.wire.WireWriter;
 
-/** A member's new address, which an operator is about to commit in place of {@code mappedEndpoint}. */
+/**
+ * A member's new address, which an operator is about to commit in place of {@code mappedEndpoint}.
+ */
 public record AddressChange(String nodeName, Endpoint mappedEndpoint, Endpoint newEndpoint) {
   private static final int PORT_BOUND = 1 << 16;
 

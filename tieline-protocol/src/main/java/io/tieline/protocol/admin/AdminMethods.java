@@ -9,9 +9,9 @@ public final class AdminMethods {
   public static final String CREATE_GROUPS = "node.create-groups";
 
   /** Request: the cluster id, a list of {@link AddressChange}. Replication uses them for a time. */
-public static final String ANNOUNCE_ADDRESSES = "node.announce-addresses";
+  public static final String ANNOUNCE_ADDRESSES = "node.announce-addresses";
 
-/** Returns the current map of the site, from the leader of its catalog. */
+  /** Returns the current map of the site, from the leader of its catalog. */
   public static final String READ_CATALOG = "catalog.read";
 
   /** Applies a delta to the site's map if the map still has the delta's base version. */

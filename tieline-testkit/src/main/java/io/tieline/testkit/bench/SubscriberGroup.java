@@ -1,9 +1,9 @@
 package io.tieline.testkit.bench;
-import io.tieline.protocol.cluster.ClusterMap;
 
 import io.tieline.api.ActorAddress;
 import io.tieline.client.transport.Credentials;
 import io.tieline.devtools.load.ViewChecker;
+import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.RemoteDirectory;
 import io.tieline.protocol.link.Freshness;
@@ -49,13 +49,19 @@ public final class SubscriberGroup implements AutoCloseable {
                         .filter(node -> node.site().equals(site))
                         .map(NodeInfo::endpoint)
                         .toList(),
-                    site)) .join();
-loop.execute(() -> { directory.addMapListener(this::adoptClusterId); adoptClusterId(); });
-}
+                    site))
+            .join();
+    loop.execute(() -> {
+      directory.addMapListener(this::adoptClusterId);
+      adoptClusterId();
+    });
+  }
 
-private void adoptClusterId() {
-ClusterMap map = directory.getMap();
-if (map != null) { loop.setClusterId(map.getSettings().clusterId()); }
+  private void adoptClusterId() {
+    ClusterMap map = directory.getMap();
+    if (map != null) {
+      loop.setClusterId(map.getSettings().clusterId());
+    }
   }
 
   /** Adds one subscriber with a link to each of {@code addresses}, and returns those links. */

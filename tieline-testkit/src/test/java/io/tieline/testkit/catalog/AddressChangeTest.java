@@ -22,7 +22,9 @@ final class AddressChangeTest {
     restartAtNewAddress(grid, node);
     grid.world.runFor(4 * SECOND);
 
-    assertThat(node.getNode().getReplicationHost().getStatuses()).isNotEmpty().noneMatch(GroupStatus::joined);
+    assertThat(node.getNode().getReplicationHost().getStatuses())
+        .isNotEmpty()
+        .noneMatch(GroupStatus::joined);
     addNodesAndWaitUntilHealthy(grid, List.of(node));
   }
 
@@ -62,7 +64,8 @@ final class AddressChangeTest {
   }
 
   private static void addNodesAndWaitUntilHealthy(GridFixture grid, List<SimulatedNode> nodes) {
-    grid.cluster.waitForResult(grid.createEditor().addNodes(nodes.stream().map(SimulatedNode::getInfo).toList()));
+    grid.cluster.waitForResult(
+        grid.createEditor().addNodes(nodes.stream().map(SimulatedNode::getInfo).toList()));
     grid.world.runFor(10 * SECOND);
     assertThat(grid.collectStatus().healthy()).isTrue();
     GridTraffic traffic = new GridTraffic(grid, grid.listMeters(HOME));

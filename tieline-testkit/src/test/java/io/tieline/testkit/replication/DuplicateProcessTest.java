@@ -27,29 +27,32 @@ class DuplicateProcessTest extends ThreeVoterFixture {
   }
 
   @Test
-void replacedProcessThatOnePeerStillDialsIsNoVoter() {
-  c.getLoop().pause();
-  TestNode replacement = new TestNode(cluster, c.name, "new-c");
-  cluster.nodes.add(replacement);
-  cluster.world.addAlias(SimulatedWorld.getEndpoint(c.name), replacement.hostName);
-  replacement.start();
-  cluster.waitUntil("the replacement has joined", () -> replacement.hasJoined(GROUP));
-  for (TestNode first : List.of(a, replacement)) {
-    for (TestNode second : List.of(b, c)) { cluster.block(first, second); cluster.block(second, first); }
+  void replacedProcessThatOnePeerStillDialsIsNoVoter() {
+    c.getLoop().pause();
+    TestNode replacement = new TestNode(cluster, c.name, "new-c");
+    cluster.nodes.add(replacement);
+    cluster.world.addAlias(SimulatedWorld.getEndpoint(c.name), replacement.hostName);
+    replacement.start();
+    cluster.waitUntil("the replacement has joined", () -> replacement.hasJoined(GROUP));
+    for (TestNode first : List.of(a, replacement)) {
+      for (TestNode second : List.of(b, c)) {
+        cluster.block(first, second);
+        cluster.block(second, first);
+      }
+    }
+    cluster.commitCommands(GROUP, 3);
+
+    cluster.world.addAlias(SimulatedWorld.getEndpoint(c.name), c.hostName);
+    c.getLoop().resume();
+    cluster.world.runFor(5 * SECOND);
+    assertThat(List.of(b, c)).noneMatch(node -> node.isLeader(GROUP));
+
+    replacement.kill();
+    cluster.heal();
+    cluster.waitForReplication(GROUP, VOTERS);
   }
-  cluster.commitCommands(GROUP, 3);
 
-  cluster.world.addAlias(SimulatedWorld.getEndpoint(c.name), c.hostName);
-  c.getLoop().resume();
-  cluster.world.runFor(5 * SECOND);
-  assertThat(List.of(b, c)).noneMatch(node -> node.isLeader(GROUP));
-
-  replacement.kill();
-  cluster.heal();
-  cluster.waitForReplication(GROUP, VOTERS);
-}
-
-private TestNode startCopy(TestNode original) {
+  private TestNode startCopy(TestNode original) {
     TestNode copy = new TestNode(cluster, original.name, "copy-of-" + original.name);
     copy.disk.restoreImage(original.disk.captureImage());
     cluster.nodes.add(copy);

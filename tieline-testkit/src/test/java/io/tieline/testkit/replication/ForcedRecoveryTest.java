@@ -1,8 +1,4 @@
 package io.tieline.testkit.replication;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
 
 import static io.tieline.testkit.replication.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,14 +15,20 @@ import io.tieline.runtime.control.ControlClient;
 import io.tieline.testkit.runtime.SimulatedLoop;
 import io.tieline.testkit.runtime.SimulatedWorld;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ForcedRecoveryTest extends ThreeVoterFixture {
   private static final List<String> FIVE_VOTERS = List.of("a", "b", "c", "d", "e");
 
-private final TestNode d = cluster.getNode("d"); private final TestNode e = cluster.getNode("e"); private final SimulatedLoop operator =
+  private final TestNode d = cluster.getNode("d");
+  private final TestNode e = cluster.getNode("e");
+  private final SimulatedLoop operator =
       cluster.world.startProcess("operator", new Peer("", "site", Role.ADMIN));
   private final RecoveryPlanner planner =
       new RecoveryPlanner(new AdminClient(operator, new ControlClient(operator), 0));
@@ -119,121 +121,127 @@ private final TestNode d = cluster.getNode("d"); private final TestNode e = clus
   }
 
   @ParameterizedTest
-@CsvSource({"0, 2", "1, 1"})
-void laterRecoveryReplacesEarlierOnesThatItDoesNotKnow(long epoch, int earlierCount) {
-  if (epoch > 0) {
-    history.discardAfter(0);
-    List.of(a, b, c).forEach(node -> node.getHost().createGroup(GROUP, VOTERS, epoch));
-    cluster.commitCommands(GROUP, 5);
+  @CsvSource({"0, 2", "1, 1"})
+  void laterRecoveryReplacesEarlierOnesThatItDoesNotKnow(long epoch, int earlierCount) {
+    if (epoch > 0) {
+      history.discardAfter(0);
+      List.of(a, b, c).forEach(node -> node.getHost().createGroup(GROUP, VOTERS, epoch));
+      cluster.commitCommands(GROUP, 5);
+      cluster.waitForReplication(GROUP, VOTERS);
+    }
+    long keptIndex = history.getLastIndex();
+    List.of(b, c).forEach(TestNode::kill);
+    for (int count = 0; count < earlierCount; count++) {
+      a.restart();
+      recoverGroup();
+    }
+    a.kill();
+    a.lostHistory = history.createCopy();
+    history.discardAfter(keptIndex);
+    List.of(b, c).forEach(TestNode::start);
+    recoverGroup();
+
+    int leaderCount = history.getLeaderCount();
+    a.start();
+    cluster.waitForReplication(GROUP, VOTERS);
+    assertThat(history.getLeaderCount()).isEqualTo(leaderCount);
+    assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isZero();
+  }
+
+  @Test
+  void imageOfTheRecoveredVoterElectsNoSecondLeader() {
+    List.of(b, c).forEach(TestNode::kill);
+    recoverGroup();
+    Map<String, byte[]> image = a.disk.captureImage();
+    List.of(b, c).forEach(TestNode::start);
+    changeVoters(VOTERS);
+    cluster.waitForReplication(GROUP, VOTERS);
+
+    a.kill();
+    a.disk.restoreImage(image);
+    cluster.isolate(a);
+    a.start();
+    cluster.world.runFor(5 * SECOND);
+    assertThat(a.isLeader(GROUP)).isFalse();
+    cluster.commitCommands(GROUP, 1);
+    cluster.heal();
     cluster.waitForReplication(GROUP, VOTERS);
   }
-  long keptIndex = history.getLastIndex();
-  List.of(b, c).forEach(TestNode::kill);
-  for (int count = 0; count < earlierCount; count++) {
-    a.restart();
-    recoverGroup();
+
+  @Test
+  void restartedVotersElectNobodyWithoutADemotedOne() {
+    changeVoters(FIVE_VOTERS);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    List.of(d, e).forEach(TestNode::kill);
+    a.getMachine(GROUP).replica.changeMembers(VOTERS, List.of("d", "e"));
+    cluster.world.runFor(SECOND);
+    List.of(a, b, c).forEach(TestNode::restart);
+    assertStaysLeaderless();
+    assertThat(a.getStatus(GROUP).waitReason()).contains("needs 4 of [a, b, c, d, e]");
+
+    c.kill();
+    List.of(d, e).forEach(TestNode::start);
+    assertStaysLeaderless();
+    assertThat(a.getStatus(GROUP).waitReason()).contains("election by all of [a, b, c]");
+    assertThat(d.getStatus(GROUP).waitReason()).contains("[a, b] know a later set of voters");
+
+    e.kill();
+    c.start();
+    cluster.commitCommands(GROUP, 1);
   }
-  a.kill();
-  a.lostHistory = history.createCopy();
-  history.discardAfter(keptIndex);
-  List.of(b, c).forEach(TestNode::start);
-  recoverGroup();
 
-  int leaderCount = history.getLeaderCount();
-  a.start();
-  cluster.waitForReplication(GROUP, VOTERS);
-  assertThat(history.getLeaderCount()).isEqualTo(leaderCount);
-  assertThat(cluster.waitForLeader(GROUP).getMachine(GROUP).lossCount).isZero();
-}
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fourVotersThatStartTogetherAreReplacedAndTheirCommitsReported(boolean isolated) {
+    changeVoters(FIVE_VOTERS);
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
+    List<TestNode> missing = List.of(a, b, c, d);
+    missing.forEach(TestNode::kill);
+    GroupHistory lostHistory = history.createCopy();
+    recoverGroup();
 
-@Test
-void imageOfTheRecoveredVoterElectsNoSecondLeader() {
-  List.of(b, c).forEach(TestNode::kill);
-  recoverGroup();
-  Map<String, byte[]> image = a.disk.captureImage();
-  List.of(b, c).forEach(TestNode::start);
-  changeVoters(VOTERS);
-  cluster.waitForReplication(GROUP, VOTERS);
+    if (isolated) {
+      cluster.isolate(e);
+    }
+    for (TestNode node : missing) {
+      node.lostHistory = lostHistory;
+      node.start();
+    }
+    cluster.world.runFor(3 * SECOND);
+    cluster.heal();
+    cluster.waitForReplication(GROUP, FIVE_VOTERS);
 
-  a.kill();
-  a.disk.restoreImage(image);
-  cluster.isolate(a);
-  a.start();
-  cluster.world.runFor(5 * SECOND);
-  assertThat(a.isLeader(GROUP)).isFalse();
-  cluster.commitCommands(GROUP, 1);
-  cluster.heal();
-  cluster.waitForReplication(GROUP, VOTERS);
-}
+    assertThat(lostHistory.getLeaderCount()).isEqualTo(isolated ? 1 : 0);
+    assertThat(e.getMachine(GROUP).lossCount > 0).isEqualTo(isolated);
+  }
 
-@Test
-void restartedVotersElectNobodyWithoutADemotedOne() {
-  changeVoters(FIVE_VOTERS);
-  cluster.waitForReplication(GROUP, FIVE_VOTERS);
-  List.of(d, e).forEach(TestNode::kill);
-  a.getMachine(GROUP).replica.changeMembers(VOTERS, List.of("d", "e"));
-  cluster.world.runFor(SECOND);
-  List.of(a, b, c).forEach(TestNode::restart);
-  assertStaysLeaderless();
-  assertThat(a.getStatus(GROUP).waitReason()).contains("needs 4 of [a, b, c, d, e]");
+  @Test
+  void lossIsAnnouncedIfHalfOfTheVotersAreMissing() {
+    changeVoters(FIVE_VOTERS.subList(0, 4));
+    cluster.waitForReplication(GROUP, FIVE_VOTERS.subList(0, 4));
+    List.of(a, b).forEach(TestNode::kill);
+    assertStaysLeaderless();
+    assertThat(createPlans().getFirst().risk()).contains("only [a, b] stored will be lost");
+  }
 
-  c.kill();
-  List.of(d, e).forEach(TestNode::start);
-  assertStaysLeaderless();
-  assertThat(a.getStatus(GROUP).waitReason()).contains("election by all of [a, b, c]");
-  assertThat(d.getStatus(GROUP).waitReason()).contains("[a, b] know a later set of voters");
-
-  e.kill();
-  c.start();
-  cluster.commitCommands(GROUP, 1);
-}
-
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void fourVotersThatStartTogetherAreReplacedAndTheirCommitsReported(boolean isolated) {
-  changeVoters(FIVE_VOTERS);
-  cluster.waitForReplication(GROUP, FIVE_VOTERS);
-  List<TestNode> missing = List.of(a, b, c, d);
-  missing.forEach(TestNode::kill);
-  GroupHistory lostHistory = history.createCopy();
-  recoverGroup();
-
-  if (isolated) { cluster.isolate(e); }
-  for (TestNode node : missing) { node.lostHistory = lostHistory; node.start(); }
-  cluster.world.runFor(3 * SECOND);
-  cluster.heal();
-  cluster.waitForReplication(GROUP, FIVE_VOTERS);
-
-  assertThat(lostHistory.getLeaderCount()).isEqualTo(isolated ? 1 : 0);
-  assertThat(e.getMachine(GROUP).lossCount > 0).isEqualTo(isolated);
-}
-
-@Test
-void lossIsAnnouncedIfHalfOfTheVotersAreMissing() {
-  changeVoters(FIVE_VOTERS.subList(0, 4));
-  cluster.waitForReplication(GROUP, FIVE_VOTERS.subList(0, 4));
-  List.of(a, b).forEach(TestNode::kill);
-  assertStaysLeaderless();
-  assertThat(createPlans().getFirst().risk()).contains("only [a, b] stored will be lost");
-}
-
-@Test
+  @Test
   void groupWithoutAReachableReplicaCannotBeRecovered() {
     List.of(a, b, c).forEach(TestNode::kill);
     assertThat(createPlans().getFirst().source()).isNull();
   }
 
   private void recoverGroup() {
-  assertStaysLeaderless();
-  waitForResult(planner.forceRecovery(Objects.requireNonNull(createPlans().getFirst().source())));
-  cluster.commitCommands(GROUP, 3);
-}
+    assertStaysLeaderless();
+    waitForResult(planner.forceRecovery(Objects.requireNonNull(createPlans().getFirst().source())));
+    cluster.commitCommands(GROUP, 3);
+  }
 
-private List<RecoveryPlan> createPlans() {
+  private List<RecoveryPlan> createPlans() {
     return waitForResult(
         planner.createPlans(
             cluster.nodes.stream().map(ForcedRecoveryTest::describeNode).toList(),
-            List.of(new PartitionInfo(GROUP, VOTERS)), 0));
+            List.of(new PartitionInfo(GROUP, VOTERS)),
+            0));
   }
 
   private <T> T waitForResult(CompletableFuture<T> future) {

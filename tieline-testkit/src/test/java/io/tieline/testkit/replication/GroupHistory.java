@@ -65,10 +65,17 @@ final class GroupHistory {
     appliedIndexes.replaceAll((timeNs, appliedIndex) -> Math.min(appliedIndex, index));
   }
 
-  /** Returns a copy of the commands so far, for a disk that keeps them after the group has lost them. */
-GroupHistory createCopy() { GroupHistory copy = new GroupHistory(world); copy.hashes.putAll(hashes); return copy; }
+  /**
+   * Returns a copy of the commands so far, for a disk that keeps them after the group has lost
+   * them.
+   */
+  GroupHistory createCopy() {
+    GroupHistory copy = new GroupHistory(world);
+    copy.hashes.putAll(hashes);
+    return copy;
+  }
 
-long getLastIndex() {
+  long getLastIndex() {
     return hashes.lastKey();
   }
 

@@ -16,7 +16,8 @@ final class HashMachine implements StateMachine {
   private static final int PADDING_BYTES = 1500;
 
   final Replica replica;
-  int appliedCommandCount; int lossCount;
+  int appliedCommandCount;
+  int lossCount;
 
   /** Set until this replica reports a divergence. */
   boolean corruptsSnapshots;
@@ -79,9 +80,12 @@ final class HashMachine implements StateMachine {
     history.recordSnapshot(index, commandIndex, hash);
   }
 
-  @Override public void applyLoss(long wallClockMs) { lossCount++; }
+  @Override
+  public void applyLoss(long wallClockMs) {
+    lossCount++;
+  }
 
-@Override
+  @Override
   public void onHistoryReset(long index) {
     commandIndex = index;
     history.recordState(index, hash);

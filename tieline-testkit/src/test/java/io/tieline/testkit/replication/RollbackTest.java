@@ -15,7 +15,8 @@ class RollbackTest extends ThreeVoterFixture {
   @ParameterizedTest
   @CsvSource({"1, false", "4, false", "4, true"})
   void diskOfTheLostHistoryIsReplacedAndReported(int lostRestartCount, boolean restartsAll) {
-    List<Map<String, byte[]>> oldImages = voters.stream().map(node -> node.disk.captureImage()).toList();
+    List<Map<String, byte[]>> oldImages =
+        voters.stream().map(node -> node.disk.captureImage()).toList();
     long keptIndex = history.getLastIndex();
     for (int count = 0; count < lostRestartCount; count++) {
       voters.forEach(TestNode::restart);

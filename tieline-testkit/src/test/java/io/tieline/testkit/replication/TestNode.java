@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class TestNode {
   final String name;
 
-/** Differs from {@link #name} for a second machine under the same name. */
-final String hostName;
+  /** Differs from {@link #name} for a second machine under the same name. */
+  final String hostName;
 
   final SimulatedDisk disk;
 
@@ -29,16 +29,19 @@ final String hostName;
   Runnable applyListener = () -> {};
   boolean writesCheckpoints = true;
 
-/** The history of the next replica that this node starts, if it is not the group's. */
-@Nullable GroupHistory lostHistory;
+  /** The history of the next replica that this node starts, if it is not the group's. */
+  @Nullable GroupHistory lostHistory;
 
   private final TestCluster cluster;
   private @Nullable SimulatedLoop loop;
   private @Nullable ReplicationHost host;
 
-  TestNode(TestCluster cluster, String name) { this(cluster, name, name); }
+  TestNode(TestCluster cluster, String name) {
+    this(cluster, name, name);
+  }
 
-TestNode(TestCluster cluster, String name, String hostName) { this.hostName = hostName;
+  TestNode(TestCluster cluster, String name, String hostName) {
+    this.hostName = hostName;
     this.cluster = cluster;
     this.name = name;
     disk = new SimulatedDisk(cluster.world);
@@ -55,7 +58,12 @@ TestNode(TestCluster cluster, String name, String hostName) { this.hostName = ho
             SimulatedWorld::getEndpoint,
             replica -> {
               HashMachine machine =
-                  new HashMachine(this, replica, Objects.requireNonNullElse(lostHistory, cluster.getHistory(replica.getGroupId()))); lostHistory = null;
+                  new HashMachine(
+                      this,
+                      replica,
+                      Objects.requireNonNullElse(
+                          lostHistory, cluster.getHistory(replica.getGroupId())));
+              lostHistory = null;
               machines.put(replica.getGroupId(), machine);
               return machine;
             },

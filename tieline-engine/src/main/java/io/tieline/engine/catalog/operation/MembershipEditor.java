@@ -4,11 +4,11 @@ import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
 import io.tieline.protocol.admin.ClusterStatus;
-import java.util.Objects;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,12 +34,13 @@ public final class MembershipEditor {
 
   /** Like {@link #addNodes} for one node; returns the map of its site. */
   public CompletableFuture<SiteMap> addNode(NodeInfo node) {
-    return addNodes(List.of(node)).thenApply(updated -> Objects.requireNonNull(updated.findSite(node.site())));
+    return addNodes(List.of(node))
+        .thenApply(updated -> Objects.requireNonNull(updated.findSite(node.site())));
   }
 
   /**
-   * Adds started nodes to their sites, and completes once they are ready. For a member, this ends its
-   * drain and records its present addresses.
+   * Adds started nodes to their sites, and completes once they are ready. For a member, this ends
+   * its drain and records its present addresses.
    */
   public CompletableFuture<ClusterMap> addNodes(List<NodeInfo> nodes) {
     return new NodeAddition(admin, map, nodes.stream().distinct().toList()).start();
@@ -94,10 +95,12 @@ public final class MembershipEditor {
 
   /** Returns {@code site} with {@code node} as a member that is not draining. */
   static SiteMap putNode(SiteMap site, NodeInfo node) {
-    return site.isHosted() ? replaceIdleNode(site, node.name(), Stream.of(node))
-        : checkLoaded(site).withNodes(
-            Stream.concat(listOtherNodes(site, node.name()).stream(), Stream.of(node)).toList(),
-            site.drainingNodes().stream().filter(name -> !name.equals(node.name())).toList());
+    return site.isHosted()
+        ? replaceIdleNode(site, node.name(), Stream.of(node))
+        : checkLoaded(site)
+            .withNodes(
+                Stream.concat(listOtherNodes(site, node.name()).stream(), Stream.of(node)).toList(),
+                site.drainingNodes().stream().filter(name -> !name.equals(node.name())).toList());
   }
 
   private static UnaryOperator<SiteMap> markDraining(String nodeName) {

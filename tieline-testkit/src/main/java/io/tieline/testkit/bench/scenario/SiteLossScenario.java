@@ -110,7 +110,11 @@ final class SiteLossScenario implements Scenario {
       Stopwatch restore = new Stopwatch();
       Backup opened = BackupDirectory.openBackup(backupDirectory);
       // The restored cluster has a new id, which the first session would refuse.
-try (AdminSession restoreSession = new AdminSession(harness.getAccess().credentials(), STEP_TIMEOUT)) { restoreSession.runOperation(admin -> new ClusterRestorer(admin, opened, nodes).restoreCluster()); }
+      try (AdminSession restoreSession =
+          new AdminSession(harness.getAccess().credentials(), STEP_TIMEOUT)) {
+        restoreSession.runOperation(
+            admin -> new ClusterRestorer(admin, opened, nodes).restoreCluster());
+      }
       long restoredCount = countReadings();
       recordFigure("restore_ms", restore, () -> true);
       if (restoredCount < countBeforeBackup || restoredCount > countAfterBackup) {
