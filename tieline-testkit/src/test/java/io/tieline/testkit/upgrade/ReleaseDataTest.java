@@ -13,7 +13,6 @@ import io.tieline.engine.topology.TopologyPlanner;
 import io.tieline.grid.GridApplication;
 import io.tieline.grid.topology.GridGraph;
 import io.tieline.protocol.admin.ClusterStatus;
-import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteSettings;
 import io.tieline.protocol.ingest.EventResult;
 import io.tieline.protocol.link.ViewSnapshot;
@@ -27,9 +26,6 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -99,38 +95,7 @@ final class ReleaseDataTest {
     if (Boolean.getBoolean("tieline.log")) {
       world.setLogSink(System.out::println);
     }
-    Map<String, Map<String, byte[]>> images = new TreeMap<>();
-    try (ZipInputStream archive = new ZipInputStream(openResource("data.zip"))) {
-      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-        String[] path = entry.getName().split("/", 2);
-        images
-            .computeIfAbsent(path[0], name -> new TreeMap<>())
-            .put(path[1], archive.readAllBytes());
-      }
-    }
-    cluster.addNodes("site-a", 3);
-    cluster.addNodes("site-b", 3);
-    cluster.listNodes().forEach(SimulatedNode::kill);
-    SimulatedNode first = cluster.listNodes().getFirst();
-    first
-        .getDisk()
-        .restoreImage(
-            Map.of(
-                "cluster-map",
-                requireNonNull(requireNonNull(images.get(first.getName())).get("cluster-map"))));
-    first.start();
-    cluster.waitUntil(
-        "a node has read the addresses in its map",
-        SECOND_NS,
-        () -> first.getNode().getDirectory().getMap() != null);
-    first.kill();
-    for (NodeInfo info : cluster.getNewestMap("site-a").listNodes()) {
-      SimulatedNode node = cluster.getNode(info.name());
-      world.addAlias(info.endpoint(), info.name());
-      node.setInfo(info);
-      node.getDisk().restoreImage(requireNonNull(images.remove(info.name())));
-      node.start();
-    }
+    new ReleaseArchive(openResource("data.zip")).startNodes(cluster, "site-a", "site-b");
     waitUntilHealthy();
   }
 

@@ -1,0 +1,71 @@
+package io.tieline.testkit.upgrade;
+
+import static io.tieline.testkit.upgrade.BlockingClient.SECOND_NS;
+import static java.util.Objects.requireNonNull;
+
+import io.tieline.engine.standby.operation.Backup;
+import io.tieline.protocol.cluster.NodeInfo;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+
+/** The directories that an earlier release wrote: one for each node, and optionally a backup. */
+final class ReleaseArchive implements Backup.Storage {
+  private final Map<String, Map<String, byte[]>> images = new TreeMap<>();
+
+  ReleaseArchive(InputStream input) throws IOException {
+    try (ZipInputStream archive = new ZipInputStream(input)) {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        String[] path = entry.getName().split("/", 2);
+        images
+            .computeIfAbsent(path[0], name -> new TreeMap<>())
+            .put(path[1], archive.readAllBytes());
+      }
+    }
+  }
+
+  /**
+   * Adds three nodes to each of {@code sites}, and starts them on their directories and addresses.
+   */
+  void startNodes(SimulatedCluster cluster, String... sites) {
+    for (String site : sites) {
+      cluster.addNodes(site, 3);
+    }
+    cluster.listNodes().forEach(SimulatedNode::kill);
+    SimulatedNode first = cluster.listNodes().getFirst();
+    first
+        .getDisk()
+        .restoreImage(
+            Map.of(
+                "cluster-map",
+                requireNonNull(requireNonNull(images.get(first.getName())).get("cluster-map"))));
+    first.start();
+    cluster.waitUntil(
+        "a node has read the addresses in its map",
+        SECOND_NS,
+        () -> first.getNode().getDirectory().getMap() != null);
+    first.kill();
+    for (NodeInfo info : cluster.getNewestMap(sites[0]).listNodes()) {
+      SimulatedNode node = cluster.getNode(info.name());
+      cluster.getWorld().addAlias(info.endpoint(), info.name());
+      node.setInfo(info);
+      node.getDisk().restoreImage(requireNonNull(images.get(info.name())));
+      node.start();
+    }
+  }
+
+  @Override
+  public byte[] readFile(String name) {
+    return requireNonNull(requireNonNull(images.get("backup")).get(name), name);
+  }
+
+  @Override
+  public void writeFile(String name, byte[] bytes) {
+    throw new UnsupportedOperationException("the archive is read-only");
+  }
+}

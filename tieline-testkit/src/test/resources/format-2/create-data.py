@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""Writes data.zip and answers.json beside this script. Run it from the root of a checkout of commit a99bac65.
+
+data.zip has a backup, and the data directories of nine nodes that got SIGKILL. Site c is hosted by site b, every site has a standby
+copy, and the armed rule on transformer/Ta0 has shed. Ma30 moved to site b before the backup, and Mb30 to site a after it.
+answers.json has the rows at the backup and at the end, and every reading.
+"""
+import http.server
+import json
+import pathlib
+import sys
+import threading
+import time
+import zipfile
+
+OUTPUT_DIRECTORY = pathlib.Path(__file__).resolve().parent
+sys.path.insert(0, str(OUTPUT_DIRECTORY.parents[4] / ".ci/reproductions/recovery"))
+import harness  # noqa: E402
+
+STANDBY_DELAY_S = 25
+
+
+class WebhookHandler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(204)
+        self.end_headers()
+
+
+class SimulatorNamedNode(harness.Node):
+    def __init__(self, directory, name, site):
+        super().__init__(directory, f"{site}-{name[-1]}", site)
+
+
+def read_rows(cluster, gateway):
+    harness.require(not gateway.wait_for_match(), "the views do not match the readings")
+    addresses = [f"meter/{meter}" for meter in cluster.topology] + ["transformer/Ta0", "substation/Sc0", "region/R1"]
+    rows = {address: cluster.nodes["a1"].get_view(address)["value"] for address in addresses}
+    return {address: {field: row[field] for field in ("reading_count", "power_w")} for address, row in rows.items()}
+
+
+def write_data(cluster, is_control):
+    cluster.create("abc")
+    gateway = harness.Gateway(cluster)
+    webhook = http.server.HTTPServer(("127.0.0.1", 0), WebhookHandler)
+    threading.Thread(target=webhook.serve_forever, daemon=True).start()
+    rule = {"name": "Ta0", "view": "transformer/Ta0", "shed_above": 3000, "restore_below": 1000, "hold_ms": 0, "mode": "armed",
+            "webhook": f"http://127.0.0.1:{webhook.server_port}/"}
+    cluster.run_command("rules", "apply", cluster.write_file("rules.yaml", [json.dumps({"rules": [rule]})]))
+    gateway.send_rounds(10)
+    cluster.run_command("cluster", "move-site", "c", "--to", "b")
+    cluster.topology["Ma30"] = cluster.topology["Mb00"]
+    cluster.apply_topology()
+    gateway.send_rounds(5)
+    harness.require("acknowledged" in json.dumps(cluster.nodes["a1"].send_request("GET", "/v1/decisions")), "the rule has not shed")
+    answers = {"backup_rows": read_rows(cluster, gateway)}
+    directories = {"backup": cluster.directory + "/backup"} | {node.name: node.data_directory for node in cluster.nodes.values()}
+    cluster.run_command("cluster", "backup", "--output", directories["backup"])
+    cluster.topology["Mb30"] = cluster.topology["Ma10"]
+    cluster.apply_topology()
+    gateway.send_rounds(5)
+    time.sleep(STANDBY_DELAY_S)
+    answers["rows"] = read_rows(cluster, gateway)
+    answers["readings"] = [list(reading.values()) for _, reading in gateway.acknowledgements]
+    cluster.kill_nodes(*cluster.nodes)
+    with zipfile.ZipFile(OUTPUT_DIRECTORY / "data.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
+        for name, directory in directories.items():
+            for file in sorted(pathlib.Path(directory).iterdir()):
+                archive.write(file, f"{name}/{file.name}")
+    (OUTPUT_DIRECTORY / "answers.json").write_text(json.dumps(answers) + "\n")
+    return []
+
+
+harness.Node = SimulatorNamedNode
+harness.run_scenario(write_data)
