@@ -1,5 +1,7 @@
 package io.tieline.csv;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The separator (comma, semicolon or tab), line endings, a byte order mark, titles and metadata
  * above the header, column order, the case and punctuation of names, extra columns, blank rows and
- * padding do not matter. A malformed row never affects another: a quoted cell continues on later
+ * padding do not matter. A later header applies to the rows below it. A malformed row never affects another: a quoted cell continues on later
  * lines only if at most one of its record's lines resembles a row.
  *
  * <p>A column index is a position in the required names followed by the optional names. The cell
@@ -26,11 +28,19 @@ import org.slf4j.LoggerFactory;
 public final class CsvTable {
   private static final String QUOTE_ERROR = "the row has an unbalanced or misplaced quote";
 
-  private final LineReader lines;
+  private static final int SAMPLE_LINE_COUNT = 100;
+
+private final LineReader lines;
   private final List<String> names;
-  private final Header header;
-  private final int[] cellIndexes;
-  private final Cells cells;
+  private final LaterHeaders laterHeaders;
+private final Consumer<String> ignoredListener;
+private final Set<String> ignoredNames = new HashSet<>();
+private Header header; private int[] cellIndexes; private Cells cells;
+
+/** The error of every row below a later header that cannot be used. */
+private @Nullable String headerError;
+
+
   private long lineNumber;
   private @Nullable String rowError;
 
@@ -67,20 +77,21 @@ public final class CsvTable {
       throws IOException {
     lines = new LineReader(new InputStreamReader(input, StandardCharsets.UTF_8));
     names = Stream.concat(requiredNames.stream(), optionalNames.stream()).toList();
-    header = Header.readHeader(lines, names, requiredNames.size());
-    cellIndexes = header.cellIndexes;
-    cells = new Cells(header.separator);
+    this.ignoredListener = ignoredListener;
+laterHeaders = new LaterHeaders(names, requiredNames.size());
+setHeader(Header.readHeader(lines, names, requiredNames.size()));
     if (!header.titles.isEmpty()) {
       checkTitles();
     }
-    header.listIgnoredNames().forEach(ignoredListener);
-  }
+    }
+
+private void setHeader(Header newHeader) {
+header = newHeader; cellIndexes = header.cellIndexes; cells = new Cells(header.separator);
+header.listIgnoredNames().stream().filter(ignoredNames::add).forEach(ignoredListener); }
 
   /** A row of data above the header must not be skipped as a title. */
   private void checkTitles() throws IOException {
-    rowPending = readRow();
-    for (Header.Title title : header.titles) {
-      if (header.resemblesRow(title.text(), rowPending && rowError == null ? cells : null)) {
+    List<Header.Title> titles = header.titles; rowPending = readRow(); Cells sample = findSampleRow(); for (Header.Title title : titles) { if (header.resemblesRow(title.text(), sample)) {
         throw new CsvException(
             "line %d: %s looks like a row, but is above the header; move or delete it"
                 .formatted(title.lineNumber(), CsvException.quoteText(title.text())));
@@ -88,8 +99,17 @@ public final class CsvTable {
     }
   }
 
-  /**
-   * Moves to the next row that is neither blank nor a repeated header, and returns false at the
+  /** Returns the well-formed row with the most numbers among the first; null if there is none. */
+private @Nullable Cells findSampleRow() throws IOException {
+Cells sample = rowPending && rowError == null ? cells : null;
+String line;
+for (int index = 0; index < SAMPLE_LINE_COUNT && (line = lines.peekLine(index)) != null; index++) {
+Cells row = new Cells(header.separator);
+if (row.split(line) && row.getUsedCount() > 0 && header.findShapeError(row) == null && (sample == null || header.countNumbers(row) > header.countNumbers(sample))) { sample = row; } }
+return sample; }
+
+/**
+ * Moves to the next row that is neither blank nor a header, and returns false at the
    * end.
    */
   public boolean readRow() throws IOException {
@@ -102,31 +122,50 @@ public final class CsvTable {
         continue;
       }
       lineNumber = lines.lineCount;
-      boolean isHeader = lines.matchesLine(header.text);
-      if (!cells.split(lines.text, lines.start, lines.end)) {
-        rowError = joinLines(lines.copyLine());
-        if (rowError != null) {
-          return true;
-        }
+      boolean isComplete = cells.split(lines.text, lines.start, lines.end);
+      if ((isComplete && cells.getUsedCount() == 0) || consumeHeader(lines.text, lines.start, lines.end)) {
+        continue;
       }
-      if (cells.getUsedCount() > 0 && !isHeader) {
+      if (isComplete) {
         rowError = header.findShapeError(cells);
-        return true;
+      } else {
+        List<String> record = lines.peekRecord(lines.copyLine());
+        char[] text = String.join("\n", record).toCharArray();
+        if (record.size() > 1 && record.stream().noneMatch(line -> header.resemblesRow(line, null) && Header.hasDigit(line)) && consumeHeader(text, 0, text.length)) {
+          lines.skipLines(record.size() - 1);
+          continue;
+        }
+        rowError = joinLines(record);
       }
+      rowError = headerError == null ? rowError : headerError;
+      return true;
     }
     return false;
+  }
+
+  /** Returns whether a record is a usable header. Any header applies to the following rows. */
+  private boolean consumeHeader(char[] text, int start, int end) {
+    Header later = laterHeaders.findHeader(text, start, end);
+    if (later == null) {
+      return false;
+    }
+    String problem = later.findProblem(names);
+    headerError = problem == null ? null : "the header in line " + lineNumber + " " + problem;
+    if (problem == null) {
+      setHeader(later);
+    }
+    return problem == null;
   }
 
   /**
    * Completes a row whose quoted cell contains line breaks. Returns the error, and consumes the
    * later lines only if there is none.
    */
-  private @Nullable String joinLines(String firstLine) throws IOException {
-    List<String> record = lines.peekRecord(firstLine);
+  private @Nullable String joinLines(List<String> record) {
     if (record.size() == 1
         || !cells.split(String.join("\n", record))
         || header.findShapeError(cells) != null
-        || record.stream().filter(line -> header.resemblesRow(line, cells)).count() > 1) {
+        || record.stream().filter(line -> header.resemblesRow(line, cells)).count() > 1 || record.stream().anyMatch(line -> header.resemblesAnotherRow(line, cells))) {
       return QUOTE_ERROR;
     }
     for (int column = 0; column < cellIndexes.length; column++) {

@@ -15,7 +15,7 @@ final class Header {
   private static final int MAX_TITLE_COUNT = 200;
 
   final char separator;
-  final char[] text;
+  
   final List<Title> titles;
 
   /** The cell index of each column, or -1. */
@@ -25,20 +25,19 @@ final class Header {
   private final List<String> normalizedNames;
   private final int requiredCount;
   private final int namedCellCount;
-  private final int minCellCount;
+  
   private final boolean lastColumnRequired;
 
-  private Header(
-      String record, Cells cells, List<String> names, int requiredCount, List<Title> titles) {
+  private Header(Cells cells, List<String> names, int requiredCount, List<Title> titles) {
     this.requiredCount = requiredCount;
     this.titles = titles;
     separator = cells.getSeparator();
-    text = record.toCharArray();
+    
     cellTexts = IntStream.range(0, cells.getCount()).mapToObj(cells::getText).toList();
     normalizedNames = cellTexts.stream().map(ColumnNames::normalizeName).toList();
     cellIndexes = names.stream().mapToInt(this::findCellIndex).toArray();
     namedCellCount = cells.getUsedCount();
-    minCellCount = IntStream.of(cellIndexes).max().orElse(0) + 1;
+    
     lastColumnRequired = streamRequiredIndexes().anyMatch(index -> index == namedCellCount - 1);
   }
 
@@ -49,7 +48,7 @@ final class Header {
     List<Title> titles = new ArrayList<>();
     String error = "the input is empty";
     int minMissingCount = Integer.MAX_VALUE;
-    while (titles.size() < MAX_TITLE_COUNT && lines.readLine()) {
+    while (titles.size() <= MAX_TITLE_COUNT && lines.readLine()) {
       long lineNumber = lines.lineCount;
       String line = lines.copyLine();
       if (line.indexOf('\0') >= 0) {
@@ -62,12 +61,10 @@ final class Header {
       List<String> recordLines = lines.peekRecord(line);
       String record = String.join("\n", recordLines);
       Header header = splitHeader(record, names, requiredCount, titles);
-      List<String> missing =
-          required.stream()
-              .filter(name -> header == null || header.cellIndexes[names.indexOf(name)] < 0)
-              .toList();
+      List<String> missing = header == null ? required : header.listMissingNames(names);
       if (header != null && missing.isEmpty()) {
-        header.checkRepeatedNames(names, lineNumber);
+        String problem = header.findProblem(names);
+if (problem != null) { throw new CsvException("line " + lineNumber + ": the header " + problem); }
         lines.skipLines(recordLines.size() - 1);
         return header;
       }
@@ -84,7 +81,7 @@ final class Header {
   }
 
   /** Splits with the separator that yields the most required names, then the most cells. */
-  private static @Nullable Header splitHeader(
+  static @Nullable Header splitHeader(
       String record, List<String> names, int requiredCount, List<Title> titles) {
     Header best = null;
     long bestScore = -1;
@@ -94,7 +91,7 @@ final class Header {
       }
       Cells cells = new Cells(separator);
       if (cells.split(record)) {
-        Header header = new Header(record, cells, names, requiredCount, titles);
+        Header header = new Header(cells, names, requiredCount, titles);
         long foundCount = header.streamRequiredIndexes().filter(index -> index >= 0).count();
         long score = (foundCount << Integer.SIZE) + cells.getCount();
         if (score > bestScore) {
@@ -108,21 +105,30 @@ final class Header {
 
   private int findCellIndex(String name) {
     int index = cellTexts.indexOf(name);
-    return index >= 0 ? index : normalizedNames.indexOf(ColumnNames.normalizeName(name));
-  }
+    if (index >= 0) { return index; }
+index = normalizedNames.indexOf(ColumnNames.normalizeName(name));
+return index >= 0 && hasMinusSign(cellTexts.get(index)) ? -1 : index; }
+
+/** Beside {@code Power + W}, the hyphen of {@code Power - W} is a sign. */
+private boolean hasMinusSign(String name) { return name.contains("-") && normalizedNames.contains(ColumnNames.normalizeName(name.replace('-', '+'))); }
+
+long countKnownColumns() { return IntStream.of(cellIndexes).filter(index -> index >= 0).count(); }
+
+private List<String> listMissingNames(List<String> names) {
+return IntStream.range(0, requiredCount).filter(column -> cellIndexes[column] < 0).mapToObj(names::get).toList(); }
 
   private IntStream streamRequiredIndexes() {
     return IntStream.of(cellIndexes).limit(requiredCount);
   }
 
-  private void checkRepeatedNames(List<String> names, long lineNumber) {
+  /** Returns why no row can be read by this header, as the predicate of a sentence; or null. */
+@Nullable String findProblem(List<String> names) {
+List<String> missing = listMissingNames(names);
+if (!missing.isEmpty()) { return "lacks " + String.join(", ", missing); }
     for (String name : names) {
       String normalizedName = ColumnNames.normalizeName(name);
       if (normalizedNames.indexOf(normalizedName) != normalizedNames.lastIndexOf(normalizedName)) {
-        throw new CsvException(
-            "line " + lineNumber + ": the header has the column " + name + " twice");
-      }
-    }
+        return "has the column " + name + " twice"; } } return null;
   }
 
   List<String> listIgnoredNames() {
@@ -141,7 +147,7 @@ final class Header {
     boolean tooLong =
         cells.getUsedCount() > namedCellCount
             || (cells.getCount() > cellTexts.size() && !lastColumnRequired);
-    if (!tooLong && cells.getCount() >= minCellCount) {
+    if (!tooLong && cells.getCount() >= namedCellCount) {
       return null;
     }
     return "the row has "
@@ -159,9 +165,7 @@ final class Header {
    * @param sample a row without a shape error; null if the table has none
    */
   boolean resemblesRow(String line, @Nullable Cells sample) {
-    Cells cells = new Cells(separator);
-    if (!(cells.split(line) || cells.split(line.replace("\"", "")))
-        || streamRequiredIndexes()
+    Cells cells = splitIgnoringQuotes(line); if (cells == null || streamRequiredIndexes()
             .anyMatch(index -> index >= cells.getCount() || cells.isEmpty(index))) {
       return false;
     }
@@ -177,7 +181,19 @@ final class Header {
     return differenceCount <= 1;
   }
 
-  private static boolean hasDigit(String text) {
+  /** Returns whether {@code line} resembles a row, but has other required values than {@code row}. */
+boolean resemblesAnotherRow(String line, Cells row) {
+Cells cells = splitIgnoringQuotes(line);
+return cells != null && resemblesRow(line, row) && streamRequiredIndexes().anyMatch(index -> !cells.getText(index).replace("\"", "").equals(row.getText(index))); }
+
+/** Returns how many required columns of {@code row}, which has no shape error, hold a number. */
+long countNumbers(Cells row) { return streamRequiredIndexes().filter(index -> Numbers.isDecimal(row.getText(index))).count(); }
+
+private @Nullable Cells splitIgnoringQuotes(String line) {
+Cells cells = new Cells(separator);
+return cells.split(line) || cells.split(line.replace("\"", "")) ? cells : null; }
+
+static boolean hasDigit(String text) {
     return text.chars().anyMatch(Character::isDigit);
   }
 }

@@ -29,11 +29,6 @@ public final class Ids {
   private static final Pattern DASH = Pattern.compile("[\\p{Pd}−]");
   private static final Pattern NUMBER_PADDING = Pattern.compile("^0+(?=\\d)|[.,]0+$");
 
-  /** Cyrillic and Greek letters, and at the same index the Latin letter with their shape. */
-  private static final String HOMOGLYPHS = "АВЕКМНОРСТХаеорсухΑΒΕΖΗΙΚΜΝΟΡΤΥΧο";
-
-  private static final String LATIN_LETTERS = "ABEKMHOPCTXaeopcyxABEZHIKMNOPTYXo";
-
   private Ids() {}
 
   /** Throws if {@code id} is what a spreadsheet writes in place of the text that it was given. */
@@ -117,13 +112,7 @@ public final class Ids {
       return id;
     }
     String text = Normalizer.normalize(INVISIBLE.matcher(id).replaceAll(""), Normalizer.Form.NFKC);
-    char[] letters =
-        DASH.matcher(SPACES.matcher(text).replaceAll(" ")).replaceAll("-").strip().toCharArray();
-    for (int index = 0; index < letters.length; index++) {
-      int homoglyphIndex = HOMOGLYPHS.indexOf(letters[index]);
-      letters[index] = homoglyphIndex < 0 ? letters[index] : LATIN_LETTERS.charAt(homoglyphIndex);
-    }
-    return new String(letters);
+    return Homoglyphs.normalizeText(DASH.matcher(SPACES.matcher(text).replaceAll(" ")).replaceAll("-").strip());
   }
 
   private static String normalizeSpelling(String id) {

@@ -54,10 +54,6 @@ final class LineReader {
     return new String(text, start, end - start);
   }
 
-  boolean matchesLine(char[] line) {
-    return Arrays.equals(text, start, end, line, 0, line.length);
-  }
-
   /** Returns a later line, or null after the last. {@code index} starts at 0 and has no gaps. */
   @Nullable String peekLine(int index) throws IOException {
     if (index == lookahead.size()) {
