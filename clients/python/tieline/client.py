@@ -16,6 +16,7 @@ from tieline.transport import TielineError, Transport
 
 SILENCE_TIMEOUT_S = 1.0
 RECONNECT_DELAY_S = 0.1
+REFUSAL_RETRY_DELAY_MS = 1000
 ROW_MEMBERS = [field.name for field in fields(Row)]
 
 
@@ -43,6 +44,7 @@ class Client:
         self._clock = Clock()
         self._link_ids = itertools.count(1)
         self._subscriptions: dict[int, Subscription] = {}
+        self._retry_times_ms: dict[int, float] = {}
         self._task: asyncio.Task[None] | None = None
         self._cluster_id: str | None = None
         self._stale_after_ms = 1000
@@ -99,25 +101,41 @@ class Client:
         for url in itertools.cycle(self._urls):
             try:
                 await self._run_connection(url)
-            except (OSError, WebSocketException, TielineError) as error:
+            except (OSError, EOFError, WebSocketException, TielineError) as error:
                 logging.getLogger(__name__).warning("link to %s failed: %r", url, error)
+            self._check_task()
             for subscription in self._subscriptions.values():
                 subscription.proof.reason = "owner_unreachable"
             await asyncio.sleep(RECONNECT_DELAY_S)
+
+    def _check_task(self) -> None:
+        """Ends a link task that close has cancelled. A library's timeout can swallow that cancellation."""
+        if asyncio.current_task() is not self._task:
+            raise asyncio.CancelledError
 
     async def _run_connection(self, url: str) -> None:
         async with self._transport.connect_socket(url) as socket:
             groups: defaultdict[str, Proof] = defaultdict(Proof)
             sent_ids: set[int] = set()
             outgoing: list[dict[str, object]] = [{"type": "credit"}]
+            self._check_task()
+            self._retry_times_ms.clear()
             while True:
-                outgoing += self._list_link_changes(sent_ids)
+                outgoing += self._list_link_changes(sent_ids - self._pop_due_retries())
                 sent_ids = set(self._subscriptions)
                 for message in outgoing:
                     await socket.send(json.dumps({**message, "token_ms": self._clock.read_ms()}))
                 async with asyncio.timeout(SILENCE_TIMEOUT_S):
                     frame = await socket.recv()
+                self._check_task()
                 outgoing = self._apply_frame(json.loads(frame), groups)
+
+    def _pop_due_retries(self) -> set[int]:
+        now_ms = self._clock.read_ms()
+        due_ids = {link_id for link_id, time_ms in self._retry_times_ms.items() if time_ms <= now_ms}
+        for link_id in due_ids:
+            del self._retry_times_ms[link_id]
+        return due_ids
 
     def _list_link_changes(self, sent_ids: set[int]) -> list[dict[str, object]]:
         changes: list[dict[str, object]] = []
@@ -149,10 +167,15 @@ class Client:
                     group = message["group"]
                     subscription.proof = replace(subscription.proof) if group is None else groups[group]
                     subscription.stale_after_ms = self._stale_after_ms
+                    if group is not None:
+                        subscription.refusal = None
                 case "row" if subscription:
                     subscription.set_row(Row(**{name: message[name] for name in ROW_MEMBERS if name in message}))
-                case "gone" | "error" if subscription:
-                    subscription.set_row(None, message.get("message", "not_found"))
+                case "gone" if subscription:
+                    subscription.set_row(None, "not_found")
+                case "error" if subscription:
+                    subscription.set_row(subscription.row, message["message"])
+                    self._retry_times_ms[subscription.link_id] = self._clock.read_ms() + REFUSAL_RETRY_DELAY_MS
         return replies
 
     def _accept_hello(self, hello: Mapping[str, Any]) -> None:

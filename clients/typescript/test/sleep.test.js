@@ -111,3 +111,15 @@ test("a suspension that only the wall clock shows counts, also after a later bac
   advanceClocks({ wallMs: -60_000 });
   assertAge("stale", 5000);
 });
+
+test("keeps the copy of a refused subscription, and retries after a second", () => {
+  socket.receiveFrame({ type: "error", id: 1, message: "no memory" });
+  socket.sentMessages = [];
+  advanceClocks({ monotonicMs: 1100, bootMs: 1100, wallMs: 1100 });
+  socket.receiveFrame();
+  const { version, status, reason } = subscription.read();
+  assert.deepEqual([version, status, reason], [1, "stale", "no memory"]);
+  assert.deepEqual(socket.sentMessages, [{ type: "subscribe", id: 1, view: "region/R1", version: 1 }]);
+  socket.receiveFrame({ type: "link", id: 1, group: "g" }, createProof());
+  assertAge("fresh", 0);
+});

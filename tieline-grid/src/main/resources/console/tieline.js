@@ -5,6 +5,7 @@ const UPTIME_RESOLUTION_MS = 10;
 const SILENCE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
+const REFUSAL_RETRY_DELAY_MS = 1000;
 /** Linux's uptime includes sleep and never steps. A browser has no such clock. */
 const nodeProcess = globalThis.process;
 const operatingSystem = nodeProcess?.platform === "linux" ? nodeProcess.getBuiltinModule?.("node:os") : undefined;
@@ -61,6 +62,8 @@ export class Client {
     urls;
     clock = new Clock();
     copies = new Map();
+    /** When to send each subscription again that the present connection has refused. */
+    retryTimesMs = new Map();
     groups = new Map();
     socket = null;
     timer;
@@ -94,7 +97,7 @@ export class Client {
             this.timer = setInterval(() => this.checkConnection(), 100);
             this.connect();
         }
-        this.send([{ type: "subscribe", id, view }]);
+        this.sendSubscription(id);
         return {
             read: () => this.readCopy(copy),
             close: () => {
@@ -218,15 +221,22 @@ export class Client {
         const socket = new (this.options.WebSocket ?? WebSocket)(url, listSubprotocols(this.options.token));
         this.socket = socket;
         this.groups = new Map();
+        this.retryTimesMs.clear();
         this.deadlineMs = this.clock.readMs() + CONNECT_TIMEOUT_MS;
         socket.onopen = () => {
             this.send([{ type: "credit", token_ms: this.clock.readMs() }]);
-            for (const [id, { view, row, historyId }] of this.copies)
-                this.send([{ type: "subscribe", id, view, version: row?.version, history_id: historyId }]);
+            for (const id of this.copies.keys())
+                this.sendSubscription(id);
         };
         socket.onmessage = (event) => this.applyFrame(JSON.parse(event.data));
         socket.onerror = () => { };
         socket.onclose = () => this.disconnect();
+    }
+    sendSubscription(id) {
+        const copy = this.copies.get(id);
+        this.retryTimesMs.delete(id);
+        if (copy)
+            this.send([{ type: "subscribe", id, view: copy.view, version: copy.row?.version, history_id: copy.historyId }]);
     }
     disconnect() {
         if (this.socket) {
@@ -259,14 +269,25 @@ export class Client {
                 if (copy && message.type === "link") {
                     copy.historyId = message.history_id ?? copy.historyId;
                     copy.group = message.group === null ? { proof: copy.group.proof } : this.getGroup(message.group);
+                    if (message.group !== null)
+                        copy.refusal = null;
                 }
-                else if (copy && ["row", "gone", "error"].includes(message.type)) {
+                else if (copy && message.type === "error") {
+                    if (copy.refusal !== message.message)
+                        changed.add(copy);
+                    copy.refusal = message.message;
+                    this.retryTimesMs.set(message.id ?? -1, this.lastFrameMs + REFUSAL_RETRY_DELAY_MS);
+                }
+                else if (copy && ["row", "gone"].includes(message.type)) {
                     copy.row = message.type === "row" ? message : null;
-                    copy.refusal = message.type === "row" ? null : message.type === "error" ? message.message : "not_found";
+                    copy.refusal = message.type === "row" ? null : "not_found";
                     changed.add(copy);
                 }
             }
         }
+        for (const [id, timeMs] of this.retryTimesMs)
+            if (timeMs <= this.lastFrameMs)
+                this.sendSubscription(id);
         for (const copy of changed)
             copy.listener();
     }
