@@ -127,14 +127,14 @@ class ConsoleBrowser {
   }
 }
 
-/** Starts "chromium" or "firefox" with a new profile that trusts the authority in `caFile`. */
+/** Starts "chromium" or "firefox" with a new profile that trusts the authority in `caFile`, if there is one. */
 export async function launchBrowser(name, caFile) {
   const home = join(directory, name);
   const userDataDir = join(home, "profile");
   const database = name === "firefox" ? userDataDir : join(home, ".pki/nssdb");
   mkdirSync(database, { recursive: true });
   execFileSync("certutil", ["-N", "--empty-password", "-d", `sql:${database}`]);
-  execFileSync("certutil", ["-A", "-n", "tieline", "-t", "C,,", "-i", caFile, "-d", `sql:${database}`]);
+  if (caFile) execFileSync("certutil", ["-A", "-n", "tieline", "-t", "C,,", "-i", caFile, "-d", `sql:${database}`]);
   const browser = await puppeteer.launch({
     ...LAUNCH_OPTIONS[name],
     executablePath: findExecutable(name),

@@ -95,6 +95,7 @@ function createContentPanels(view) {
 function createDetail(name) {
   const describeView = () => {
     const { status, reason, degraded_reason } = readView(name);
+    if (reason === "not_found") return `${name} does not exist`;
     const cause = reason ?? degraded_reason;
     return cause ? `${name} is ${status}: ${formatWords(cause)}` : name;
   };
@@ -111,23 +112,22 @@ function createDetail(name) {
 /** Matches any part of an id, ignoring case. `text` may start with a type and a slash. @param {string} text */
 function createSearch(text) {
   const address = splitViewName(text.toLowerCase());
-  const hasType = cluster.reply?.types.some(({ name }) => name === address.type);
-  const search = hasType ? splitViewName(text).id : text;
-  /** @param {string} type */
-  const includesType = (type) => !hasType || type === address.type;
+
+  /** For another type than its own, `text` as a whole may be part of an id. @param {string} type */
+  const getSearch = (type) => (type === address.type ? splitViewName(text).id : text);
   const listAreas = () =>
     listRegions()
       .flatMap((region) => [...new Set([region.view, region.globalView]), ...region.localViews])
       .concat(cluster.reply?.substations ?? [])
       .filter((name) => {
         const { type, id } = splitViewName(name);
-        return includesType(type) && id.toUpperCase().includes(search.toUpperCase());
+        return id.toUpperCase().includes(getSearch(type).toUpperCase());
       });
   return [
     createWidget("h1", "", `Search: ${text}`),
     createAreaPanel("Regions and substations", cluster, listAreas),
-    ...(includesType("transformer") ? [createQueryPanel(TRANSFORMERS, { search }, VIEW_PAGE_SIZE)] : []),
-    ...(includesType("meter") ? [createQueryPanel(METERS, { search }, VIEW_PAGE_SIZE)] : []),
+    createQueryPanel(TRANSFORMERS, { search: getSearch("transformer") }, VIEW_PAGE_SIZE),
+    createQueryPanel(METERS, { search: getSearch("meter") }, VIEW_PAGE_SIZE),
   ];
 }
 

@@ -8,8 +8,8 @@
 import { formatCount, formatField, formatLabel, formatTime, NO_VALUE, splitViewName } from "./format.js";
 import { Resource } from "./resource.js";
 import { createPager, createPanel, createTable, createTextColumn } from "./tables.js";
-import { createLiveColumns, NAME_COLUMN } from "./views.js";
-import { createBadge, createLink } from "./widgets.js";
+import { createLiveColumns, createValue, NAME_COLUMN } from "./views.js";
+import { addAction, createBadge, createLink } from "./widgets.js";
 
 /** A search reads every id in the cluster. */
 const SEARCH_INTERVAL_MS = 10_000;
@@ -91,7 +91,19 @@ export const TRANSFORMERS = {
   status: "unknown",
   columns: [
     ...createLiveColumns("meter_count", "dark_meter_count", "power_w"),
-    ...createValueColumns("rating_va", "load_percent"),
+    ...createValueColumns("rating_va"),
+    {
+      label: formatLabel("load_percent"),
+      numeric: true,
+      createCell: (getMatch) =>
+        createValue(getMatch().view, "span", ({ power_w }) => {
+          const { rating_va } = getMatch().value;
+          return formatField(
+            "load_percent",
+            rating_va && power_w != null ? Math.ceil((100 * Math.abs(power_w)) / rating_va) : null,
+          );
+        }),
+    },
   ],
 };
 
@@ -129,5 +141,11 @@ export function createQueryPanel({ name, title, status, columns }, filter, pageS
     () => page.reply?.matches ?? [],
     (match) => match.view,
   );
-  return createPanel(title, page, count, { table, pager });
+  const leaveEmptyPage = () => {
+    if (cursors.length > 1 && page.reply && (page.reply.matches.length === 0 || page.reply.total_count <= pageSize)) {
+      cursors.length = 1;
+      page.setPath(createPath());
+    }
+  };
+  return addAction(leaveEmptyPage, createPanel(title, page, count, { table, pager }));
 }

@@ -1,7 +1,10 @@
 import { formatDuration } from "./format.js";
-import { requestJson } from "./session.js";
+import { client, requestJson } from "./session.js";
 
 const POLL_INTERVAL_MS = 2000;
+
+/** How long a reply counts as current while the node's WebSocket is silent. */
+const DISCONNECTED_MAX_AGE_MS = 800;
 
 /** During a split, a query can take two timeouts of 1.2 s. */
 const MAX_REQUEST_DURATION_MS = 2500;
@@ -42,7 +45,8 @@ export class Resource {
   }
 
   isStale() {
-    return this.#error !== "" || Date.now() - this.#replyUnixMs > this.#intervalMs + 1.5 * MAX_REQUEST_DURATION_MS;
+    const maxAgeMs = client.isConnected() ? this.#intervalMs + 1.5 * MAX_REQUEST_DURATION_MS : DISCONNECTED_MAX_AGE_MS;
+    return this.#error !== "" || Date.now() - this.#replyUnixMs > maxAgeMs;
   }
 
   /** Returns why `reply` is absent or old; otherwise an empty string. */

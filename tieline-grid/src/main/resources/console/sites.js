@@ -39,6 +39,7 @@ function describeLink(site) {
     (first, second) => (first.age_ms ?? Infinity) - (second.age_ms ?? Infinity),
   );
   if (!youngest) return "no meters";
+  if (!client.isConnected()) return "unknown";
   if (isCutOff(site)) return `■ CUT OFF ${formatAge(youngest)}`;
   return site === cluster.reply?.node.site ? "● this site" : "● link up";
 }
@@ -59,13 +60,14 @@ function createLinkLine(site, otherSite) {
 /** @param {string} site */
 function describeSize(site) {
   const nodeCount = cluster.reply?.nodes.filter((node) => node.site === site).length;
-  const meterCount = readLocalViews(site).reduce((sum, view) => sum + (view.value?.meter_count ?? 0), 0);
-  return `${nodeCount} node${nodeCount === 1 ? "" : "s"} · ${formatCount(meterCount)} meters`;
+  const meterCount = readLocalViews(site).reduce((sum, view) => sum + (view.value?.meter_count ?? NaN), 0);
+  const meters = Number.isNaN(meterCount) ? "meter count unknown" : `${formatCount(meterCount)} meters`;
+  return `${nodeCount} node${nodeCount === 1 ? "" : "s"} · ${meters}`;
 }
 
 /** @param {string} site */
 function createSiteCard(site) {
-  const getStatus = () => (isCutOff(site) ? "stale" : "fresh");
+  const getStatus = () => (!client.isConnected() ? "unknown" : isCutOff(site) ? "stale" : "fresh");
   const listOtherSites = () => listSites().filter((otherSite) => otherSite !== site);
   return addStatus(
     getStatus,

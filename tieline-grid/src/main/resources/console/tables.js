@@ -87,7 +87,7 @@ export function createPanel(title, resource, summary, { table, pager }) {
     "section",
     "panel",
     createWidget("div", "line", createWidget("h2", "", title, " ", summary), pager),
-    createText("p", "notice", () => resource.describeProblem() || describeGaps()),
+    createText("p", "notice", () => `${resource.describeProblem()} ${describeGaps()}`.trim()),
     addStatus(() => (resource.isStale() ? "stale" : "fresh"), table),
   );
   panel.element.setAttribute("aria-label", title);

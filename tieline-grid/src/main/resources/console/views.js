@@ -37,7 +37,7 @@ const SUMMARY_FIELDS = [
 ];
 
 /** @param {string} name @param {string} tag @param {(value: ViewValue) => string} format */
-function createValue(name, tag, format, className = "") {
+export function createValue(name, tag, format, className = "") {
   return addStatus(
     () => readView(name).status,
     createText(tag, `value ${className}`, () => {

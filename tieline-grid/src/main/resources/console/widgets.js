@@ -4,6 +4,9 @@
 /** How long rows keep their positions after the pointer has moved over them. */
 const POINTER_PAUSE_MS = 1500;
 
+/** A pointer that keeps moving delays the rows by at most this long. */
+const MAX_POINTER_DELAY_MS = 2000;
+
 /** @param {string} id */
 export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
@@ -84,7 +87,7 @@ function arrangeChildren(parent, children) {
 }
 
 /**
- * Has one child for each item, which lives as long as its key is listed. No child moves under a moving or pressed pointer.
+ * Has one child for each item, which lives as long as its key is listed. No child moves under a pressed pointer, and seldom under a moving one.
  * @template T
  * @param {string} tag
  * @param {string} className
@@ -98,6 +101,7 @@ export function createList(tag, className, listItems, getKey, createChild) {
   /** @type {Map<string, { state: { item: T }, widget: Widget }>} */
   let children = new Map();
   let pointerTimeMs = -Infinity;
+  let arrangeTimeMs = -Infinity;
   element.addEventListener("pointermove", () => {
     pointerTimeMs = performance.now();
   });
@@ -105,9 +109,13 @@ export function createList(tag, className, listItems, getKey, createChild) {
   const createEntry = (state) => ({ state, widget: createChild(() => state.item) });
   const refresh = () => {
     const items = new Map(listItems().map((item) => [getKey(item), item]));
-    const paused = performance.now() - pointerTimeMs < POINTER_PAUSE_MS || element.matches(":active");
+    const nowMs = performance.now();
+    const paused =
+      (nowMs - pointerTimeMs < POINTER_PAUSE_MS && nowMs - arrangeTimeMs < MAX_POINTER_DELAY_MS) ||
+      element.matches(":active");
     // Without a common key, the items are another page.
     if (!paused || ![...items.keys()].some((key) => children.has(key))) {
+      arrangeTimeMs = nowMs;
       for (const [key, { widget }] of children) if (!items.has(key)) widget.element.remove();
       children = new Map([...items].map(([key, item]) => [key, children.get(key) ?? createEntry({ item })]));
       arrangeChildren(
