@@ -6,7 +6,8 @@ import java.util.regex.Pattern;
 /** Compares column names as people write them. */
 public final class ColumnNames {
   /** A hyphen that does not join two words is a sign: {@code Power- (W)} is exported power. */
-private static final Pattern PUNCTUATION = Pattern.compile("(?<=[\\p{L}\\p{N}])(-|\\h+-\\h+)(?=[\\p{L}\\p{N}])|[\\h\\v_.()\\[\\]]");
+  private static final Pattern PUNCTUATION =
+      Pattern.compile("(?<=[\\p{L}\\p{N}])(-|\\h+-\\h+)(?=[\\p{L}\\p{N}])|[\\h\\v_.()\\[\\]]");
 
   private ColumnNames() {}
 

@@ -1,13 +1,13 @@
 package io.tieline.csv;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +18,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The separator (comma, semicolon or tab), line endings, a byte order mark, titles and metadata
  * above the header, column order, the case and punctuation of names, extra columns, blank rows and
- * padding do not matter. A later header applies to the rows below it. A malformed row never affects another: a quoted cell continues on later
- * lines only if at most one of its record's lines resembles a row.
+ * padding do not matter. A later header applies to the rows below it. A malformed row never affects
+ * another: a quoted cell continues on later lines only if at most one of its record's lines
+ * resembles a row.
  *
  * <p>A column index is a position in the required names followed by the optional names. The cell
  * getters throw {@link CsvException} for a malformed row or cell; the caller adds {@link
@@ -30,16 +31,17 @@ public final class CsvTable {
 
   private static final int SAMPLE_LINE_COUNT = 100;
 
-private final LineReader lines;
+  private final LineReader lines;
   private final List<String> names;
   private final LaterHeaders laterHeaders;
-private final Consumer<String> ignoredListener;
-private final Set<String> ignoredNames = new HashSet<>();
-private Header header; private int[] cellIndexes; private Cells cells;
+  private final Consumer<String> ignoredListener;
+  private final Set<String> ignoredNames = new HashSet<>();
+  private Header header;
+  private int[] cellIndexes;
+  private Cells cells;
 
-/** The error of every row below a later header that cannot be used. */
-private @Nullable String headerError;
-
+  /** The error of every row below a later header that cannot be used. */
+  private @Nullable String headerError;
 
   private long lineNumber;
   private @Nullable String rowError;
@@ -78,20 +80,27 @@ private @Nullable String headerError;
     lines = new LineReader(new InputStreamReader(input, StandardCharsets.UTF_8));
     names = Stream.concat(requiredNames.stream(), optionalNames.stream()).toList();
     this.ignoredListener = ignoredListener;
-laterHeaders = new LaterHeaders(names, requiredNames.size());
-setHeader(Header.readHeader(lines, names, requiredNames.size()));
+    laterHeaders = new LaterHeaders(names, requiredNames.size());
+    setHeader(Header.readHeader(lines, names, requiredNames.size()));
     if (!header.titles.isEmpty()) {
       checkTitles();
     }
-    }
+  }
 
-private void setHeader(Header newHeader) {
-header = newHeader; cellIndexes = header.cellIndexes; cells = new Cells(header.separator);
-header.listIgnoredNames().stream().filter(ignoredNames::add).forEach(ignoredListener); }
+  private void setHeader(Header newHeader) {
+    header = newHeader;
+    cellIndexes = header.cellIndexes;
+    cells = new Cells(header.separator);
+    header.listIgnoredNames().stream().filter(ignoredNames::add).forEach(ignoredListener);
+  }
 
   /** A row of data above the header must not be skipped as a title. */
   private void checkTitles() throws IOException {
-    List<Header.Title> titles = header.titles; rowPending = readRow(); Cells sample = findSampleRow(); for (Header.Title title : titles) { if (header.resemblesRow(title.text(), sample)) {
+    List<Header.Title> titles = header.titles;
+    rowPending = readRow();
+    Cells sample = findSampleRow();
+    for (Header.Title title : titles) {
+      if (header.resemblesRow(title.text(), sample)) {
         throw new CsvException(
             "line %d: %s looks like a row, but is above the header; move or delete it"
                 .formatted(title.lineNumber(), CsvException.quoteText(title.text())));
@@ -100,18 +109,24 @@ header.listIgnoredNames().stream().filter(ignoredNames::add).forEach(ignoredList
   }
 
   /** Returns the well-formed row with the most numbers among the first; null if there is none. */
-private @Nullable Cells findSampleRow() throws IOException {
-Cells sample = rowPending && rowError == null ? cells : null;
-String line;
-for (int index = 0; index < SAMPLE_LINE_COUNT && (line = lines.peekLine(index)) != null; index++) {
-Cells row = new Cells(header.separator);
-if (row.split(line) && row.getUsedCount() > 0 && header.findShapeError(row) == null && (sample == null || header.countNumbers(row) > header.countNumbers(sample))) { sample = row; } }
-return sample; }
+  private @Nullable Cells findSampleRow() throws IOException {
+    Cells sample = rowPending && rowError == null ? cells : null;
+    String line;
+    for (int index = 0;
+        index < SAMPLE_LINE_COUNT && (line = lines.peekLine(index)) != null;
+        index++) {
+      Cells row = new Cells(header.separator);
+      if (row.split(line)
+          && row.getUsedCount() > 0
+          && header.findShapeError(row) == null
+          && (sample == null || header.countNumbers(row) > header.countNumbers(sample))) {
+        sample = row;
+      }
+    }
+    return sample;
+  }
 
-/**
- * Moves to the next row that is neither blank nor a header, and returns false at the
-   * end.
-   */
+  /** Moves to the next row that is neither blank nor a header, and returns false at the end. */
   public boolean readRow() throws IOException {
     if (rowPending) {
       rowPending = false;
@@ -123,7 +138,8 @@ return sample; }
       }
       lineNumber = lines.lineCount;
       boolean isComplete = cells.split(lines.text, lines.start, lines.end);
-      if ((isComplete && cells.getUsedCount() == 0) || consumeHeader(lines.text, lines.start, lines.end)) {
+      if ((isComplete && cells.getUsedCount() == 0)
+          || consumeHeader(lines.text, lines.start, lines.end)) {
         continue;
       }
       if (isComplete) {
@@ -131,7 +147,10 @@ return sample; }
       } else {
         List<String> record = lines.peekRecord(lines.copyLine());
         char[] text = String.join("\n", record).toCharArray();
-        if (record.size() > 1 && record.stream().noneMatch(line -> header.resemblesRow(line, null) && Header.hasDigit(line)) && consumeHeader(text, 0, text.length)) {
+        if (record.size() > 1
+            && record.stream()
+                .noneMatch(line -> header.resemblesRow(line, null) && Header.hasDigit(line))
+            && consumeHeader(text, 0, text.length)) {
           lines.skipLines(record.size() - 1);
           continue;
         }
@@ -165,7 +184,8 @@ return sample; }
     if (record.size() == 1
         || !cells.split(String.join("\n", record))
         || header.findShapeError(cells) != null
-        || record.stream().filter(line -> header.resemblesRow(line, cells)).count() > 1 || record.stream().anyMatch(line -> header.resemblesAnotherRow(line, cells))) {
+        || record.stream().filter(line -> header.resemblesRow(line, cells)).count() > 1
+        || record.stream().anyMatch(line -> header.resemblesAnotherRow(line, cells))) {
       return QUOTE_ERROR;
     }
     for (int column = 0; column < cellIndexes.length; column++) {

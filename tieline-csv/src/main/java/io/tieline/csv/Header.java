@@ -15,7 +15,7 @@ final class Header {
   private static final int MAX_TITLE_COUNT = 200;
 
   final char separator;
-  
+
   final List<Title> titles;
 
   /** The cell index of each column, or -1. */
@@ -25,19 +25,19 @@ final class Header {
   private final List<String> normalizedNames;
   private final int requiredCount;
   private final int namedCellCount;
-  
+
   private final boolean lastColumnRequired;
 
   private Header(Cells cells, List<String> names, int requiredCount, List<Title> titles) {
     this.requiredCount = requiredCount;
     this.titles = titles;
     separator = cells.getSeparator();
-    
+
     cellTexts = IntStream.range(0, cells.getCount()).mapToObj(cells::getText).toList();
     normalizedNames = cellTexts.stream().map(ColumnNames::normalizeName).toList();
     cellIndexes = names.stream().mapToInt(this::findCellIndex).toArray();
     namedCellCount = cells.getUsedCount();
-    
+
     lastColumnRequired = streamRequiredIndexes().anyMatch(index -> index == namedCellCount - 1);
   }
 
@@ -64,7 +64,9 @@ final class Header {
       List<String> missing = header == null ? required : header.listMissingNames(names);
       if (header != null && missing.isEmpty()) {
         String problem = header.findProblem(names);
-if (problem != null) { throw new CsvException("line " + lineNumber + ": the header " + problem); }
+        if (problem != null) {
+          throw new CsvException("line " + lineNumber + ": the header " + problem);
+        }
         lines.skipLines(recordLines.size() - 1);
         return header;
       }
@@ -105,30 +107,47 @@ if (problem != null) { throw new CsvException("line " + lineNumber + ": the head
 
   private int findCellIndex(String name) {
     int index = cellTexts.indexOf(name);
-    if (index >= 0) { return index; }
-index = normalizedNames.indexOf(ColumnNames.normalizeName(name));
-return index >= 0 && hasMinusSign(cellTexts.get(index)) ? -1 : index; }
+    if (index >= 0) {
+      return index;
+    }
+    index = normalizedNames.indexOf(ColumnNames.normalizeName(name));
+    return index >= 0 && hasMinusSign(cellTexts.get(index)) ? -1 : index;
+  }
 
-/** Beside {@code Power + W}, the hyphen of {@code Power - W} is a sign. */
-private boolean hasMinusSign(String name) { return name.contains("-") && normalizedNames.contains(ColumnNames.normalizeName(name.replace('-', '+'))); }
+  /** Beside {@code Power + W}, the hyphen of {@code Power - W} is a sign. */
+  private boolean hasMinusSign(String name) {
+    return name.contains("-")
+        && normalizedNames.contains(ColumnNames.normalizeName(name.replace('-', '+')));
+  }
 
-long countKnownColumns() { return IntStream.of(cellIndexes).filter(index -> index >= 0).count(); }
+  long countKnownColumns() {
+    return IntStream.of(cellIndexes).filter(index -> index >= 0).count();
+  }
 
-private List<String> listMissingNames(List<String> names) {
-return IntStream.range(0, requiredCount).filter(column -> cellIndexes[column] < 0).mapToObj(names::get).toList(); }
+  private List<String> listMissingNames(List<String> names) {
+    return IntStream.range(0, requiredCount)
+        .filter(column -> cellIndexes[column] < 0)
+        .mapToObj(names::get)
+        .toList();
+  }
 
   private IntStream streamRequiredIndexes() {
     return IntStream.of(cellIndexes).limit(requiredCount);
   }
 
   /** Returns why no row can be read by this header, as the predicate of a sentence; or null. */
-@Nullable String findProblem(List<String> names) {
-List<String> missing = listMissingNames(names);
-if (!missing.isEmpty()) { return "lacks " + String.join(", ", missing); }
+  @Nullable String findProblem(List<String> names) {
+    List<String> missing = listMissingNames(names);
+    if (!missing.isEmpty()) {
+      return "lacks " + String.join(", ", missing);
+    }
     for (String name : names) {
       String normalizedName = ColumnNames.normalizeName(name);
       if (normalizedNames.indexOf(normalizedName) != normalizedNames.lastIndexOf(normalizedName)) {
-        return "has the column " + name + " twice"; } } return null;
+        return "has the column " + name + " twice";
+      }
+    }
+    return null;
   }
 
   List<String> listIgnoredNames() {
@@ -165,7 +184,9 @@ if (!missing.isEmpty()) { return "lacks " + String.join(", ", missing); }
    * @param sample a row without a shape error; null if the table has none
    */
   boolean resemblesRow(String line, @Nullable Cells sample) {
-    Cells cells = splitIgnoringQuotes(line); if (cells == null || streamRequiredIndexes()
+    Cells cells = splitIgnoringQuotes(line);
+    if (cells == null
+        || streamRequiredIndexes()
             .anyMatch(index -> index >= cells.getCount() || cells.isEmpty(index))) {
       return false;
     }
@@ -181,19 +202,28 @@ if (!missing.isEmpty()) { return "lacks " + String.join(", ", missing); }
     return differenceCount <= 1;
   }
 
-  /** Returns whether {@code line} resembles a row, but has other required values than {@code row}. */
-boolean resemblesAnotherRow(String line, Cells row) {
-Cells cells = splitIgnoringQuotes(line);
-return cells != null && resemblesRow(line, row) && streamRequiredIndexes().anyMatch(index -> !cells.getText(index).replace("\"", "").equals(row.getText(index))); }
+  /**
+   * Returns whether {@code line} resembles a row, but has other required values than {@code row}.
+   */
+  boolean resemblesAnotherRow(String line, Cells row) {
+    Cells cells = splitIgnoringQuotes(line);
+    return cells != null
+        && resemblesRow(line, row)
+        && streamRequiredIndexes()
+            .anyMatch(index -> !cells.getText(index).replace("\"", "").equals(row.getText(index)));
+  }
 
-/** Returns how many required columns of {@code row}, which has no shape error, hold a number. */
-long countNumbers(Cells row) { return streamRequiredIndexes().filter(index -> Numbers.isDecimal(row.getText(index))).count(); }
+  /** Returns how many required columns of {@code row}, which has no shape error, hold a number. */
+  long countNumbers(Cells row) {
+    return streamRequiredIndexes().filter(index -> Numbers.isDecimal(row.getText(index))).count();
+  }
 
-private @Nullable Cells splitIgnoringQuotes(String line) {
-Cells cells = new Cells(separator);
-return cells.split(line) || cells.split(line.replace("\"", "")) ? cells : null; }
+  private @Nullable Cells splitIgnoringQuotes(String line) {
+    Cells cells = new Cells(separator);
+    return cells.split(line) || cells.split(line.replace("\"", "")) ? cells : null;
+  }
 
-static boolean hasDigit(String text) {
+  static boolean hasDigit(String text) {
     return text.chars().anyMatch(Character::isDigit);
   }
 }

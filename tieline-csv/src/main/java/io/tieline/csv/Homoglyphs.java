@@ -34,6 +34,7 @@ final class Homoglyphs {
   }
 
   private static Shape getShape(int codePoint) {
-    return new Shape(CHECKER.getSkeleton(Character.toString(codePoint)), Character.getType(codePoint));
+    return new Shape(
+        CHECKER.getSkeleton(Character.toString(codePoint)), Character.getType(codePoint));
   }
 }

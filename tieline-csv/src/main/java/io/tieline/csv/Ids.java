@@ -112,7 +112,8 @@ public final class Ids {
       return id;
     }
     String text = Normalizer.normalize(INVISIBLE.matcher(id).replaceAll(""), Normalizer.Form.NFKC);
-    return Homoglyphs.normalizeText(DASH.matcher(SPACES.matcher(text).replaceAll(" ")).replaceAll("-").strip());
+    return Homoglyphs.normalizeText(
+        DASH.matcher(SPACES.matcher(text).replaceAll(" ")).replaceAll("-").strip());
   }
 
   private static String normalizeSpelling(String id) {

@@ -17,8 +17,10 @@ final class LaterHeaders {
     this.names = names;
     this.requiredCount = requiredCount;
     minNameCount = Math.clamp(requiredCount, 1, 2);
-    letterSequences = names.stream().map(name -> name.toLowerCase(Locale.ROOT).replaceAll("[^a-z]", "")).toList();
-    minLetterCount = letterSequences.stream().mapToInt(String::length).sorted().limit(minNameCount).sum();
+    letterSequences =
+        names.stream().map(name -> name.toLowerCase(Locale.ROOT).replaceAll("[^a-z]", "")).toList();
+    minLetterCount =
+        letterSequences.stream().mapToInt(String::length).sorted().limit(minNameCount).sum();
   }
 
   /** Returns the header in {@code text[start, end)}, which may lack columns; null for a row. */
@@ -26,7 +28,8 @@ final class LaterHeaders {
     if (!mayContainNames(text, start, end)) {
       return null;
     }
-    Header header = Header.splitHeader(new String(text, start, end - start), names, requiredCount, List.of());
+    Header header =
+        Header.splitHeader(new String(text, start, end - start), names, requiredCount, List.of());
     return header != null && header.countKnownColumns() >= minNameCount ? header : null;
   }
 
@@ -40,7 +43,9 @@ final class LaterHeaders {
       }
     }
     int nameCount = 0;
-    for (int index = 0; letters.length() >= minLetterCount && index < letterSequences.size(); index++) {
+    for (int index = 0;
+        letters.length() >= minLetterCount && index < letterSequences.size();
+        index++) {
       nameCount += letters.indexOf(letterSequences.get(index)) >= 0 ? 1 : 0;
     }
     return nameCount >= minNameCount;

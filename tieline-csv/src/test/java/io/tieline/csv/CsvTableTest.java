@@ -109,11 +109,18 @@ class CsvTableTest {
         .hasMessageContaining("UTF-8");
   }
 
-
   @ParameterizedTest
-  @ValueSource(strings = {"Power+ (W),Power- (W)", "x,Power-(W)", "x,-Power W", "x,Power (W) -", "Power + W,Power - W"})
+  @ValueSource(
+      strings = {
+        "Power+ (W),Power- (W)",
+        "x,Power-(W)",
+        "x,-Power W",
+        "x,Power (W) -",
+        "Power + W,Power - W"
+      })
   void aSignedColumnIsAnotherColumn(String names) {
-    assertThatThrownBy(() -> readRows("id," + names + "\na,1,2")).hasMessageContaining("lacks power_w");
+    assertThatThrownBy(() -> readRows("id," + names + "\na,1,2"))
+        .hasMessageContaining("lacks power_w");
   }
 
   @Test
@@ -123,15 +130,26 @@ class CsvTableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id,rating,power_w\nb,250,-7", "\"id\",\"power_w\",\"rating\"\nb,-7,250", "\ufeffPower-W;ID\n-7;b", "\"Power\n(W)\",Id\n-7,b"})
+  @ValueSource(
+      strings = {
+        "id,rating,power_w\nb,250,-7",
+        "\"id\",\"power_w\",\"rating\"\nb,-7,250",
+        "\ufeffPower-W;ID\n-7;b",
+        "\"Power\n(W)\",Id\n-7,b"
+      })
   void readsEachOfTwoConcatenatedFilesByItsOwnHeader(String secondFile) throws IOException {
-    assertThat(readRows("id,power_w,rating\na,1921,250\n" + secondFile)).containsExactly("a=1921", "b=-7");
+    assertThat(readRows("id,power_w,rating\na,1921,250\n" + secondFile))
+        .containsExactly("a=1921", "b=-7");
   }
 
   @Test
   void rejectsTheRowsBelowALaterHeaderThatLacksAColumn() throws IOException {
     assertThat(readRows("id,power_w,rating\na,1,\nid,power_kw,rating\nb,2,\nid,power_w\nc,3"))
-        .containsExactly("a=1", "line 3: the header in line 3 lacks power_w", "line 4: the header in line 3 lacks power_w", "c=3");
+        .containsExactly(
+            "a=1",
+            "line 3: the header in line 3 lacks power_w",
+            "line 4: the header in line 3 lacks power_w",
+            "c=3");
   }
 
   @Test
@@ -142,7 +160,9 @@ class CsvTableTest {
   @ParameterizedTest
   @ValueSource(strings = {"a,1,234", "a,none"})
   void aBadFirstRowBelowATitleAffectsNoOtherRow(String firstRow) throws IOException {
-    assertThat(readRows("Exported Friday, January 8\nid,power_w\n" + firstRow + "\nb,2")).hasSize(2).endsWith("b=2");
+    assertThat(readRows("Exported Friday, January 8\nid,power_w\n" + firstRow + "\nb,2"))
+        .hasSize(2)
+        .endsWith("b=2");
   }
 
   @Test
@@ -150,5 +170,4 @@ class CsvTableTest {
     assertThat(readRows("id,note,power_w\na,\"x\nb,y\",2\n"))
         .containsExactly("line 2: the row has an unbalanced or misplaced quote", "b=2");
   }
-
 }

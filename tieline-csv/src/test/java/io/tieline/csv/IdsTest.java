@@ -9,10 +9,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class IdsTest {
   @ParameterizedTest
-  @CsvSource({"TSI1, T\u0405\u04061", "J7, \u04087", "s1, \u04551", "\u03931, \u04131",
-    "ABEKMHOPCTXaeopcyxABEZHIKMNOPTYXo, АВЕКМНОРСТХаеорсухΑΒΕΖΗΙΚΜΝΟΡΤΥΧο"})
+  @CsvSource({
+    "TSI1, T\u0405\u04061",
+    "J7, \u04087",
+    "s1, \u04551",
+    "\u03931, \u04131",
+    "ABEKMHOPCTXaeopcyxABEZHIKMNOPTYXo, АВЕКМНОРСТХаеорсухΑΒΕΖΗΙΚΜΝΟΡΤΥΧο"
+  })
   void refusesLettersOfDifferentScriptsWithOneShape(String first, String second) {
-    assertThatThrownBy(() -> Ids.checkColumn("id", Set.of(first, second))).hasMessageContaining("look the same");
+    assertThatThrownBy(() -> Ids.checkColumn("id", Set.of(first, second)))
+        .hasMessageContaining("look the same");
   }
 
   @ParameterizedTest

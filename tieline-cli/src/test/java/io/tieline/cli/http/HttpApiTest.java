@@ -9,6 +9,8 @@ import io.tieline.cli.http.TestCluster.CommandResult;
 import io.tieline.cli.http.TestCluster.Reply;
 import io.tieline.devtools.emulator.NetworkState.Block;
 import io.tieline.devtools.process.JavaProcess;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.WebSocketClient;
 import java.io.ByteArrayInputStream;
 import java.io.StringWriter;
 import java.net.InetSocketAddress;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,6 +87,69 @@ class HttpApiTest {
             assertThat(
                     nodes.get("/v1/views/" + view).parseJson().path("value").path(field).asLong(-1))
                 .isEqualTo(expected));
+  }
+
+  @Test
+  void refusesAnUnknownParameterOfEveryOperation() throws Exception {
+    for (String path : List.of("/v1/feeds", "/v1/explain/region/R1", "/v1/links")) {
+      assertThat(nodes.get(path + "?dry_run=true").describeProblem())
+          .as(path)
+          .isEqualTo("400 invalid_parameter");
+    }
+    assertThat(
+            nodes
+                .send(nodes.createRequest("/v1/feeds/gateway?dry_run=true").DELETE())
+                .describeProblem())
+        .isEqualTo("400 invalid_parameter");
+  }
+
+  @Test
+  void acceptsABodyOfManySmallChunks() throws Exception {
+    assertThat(
+            nodes.sendRaw(
+                "POST /v1/readings HTTP/1.1",
+                "Host: 127.0.0.1",
+                "Content-Type: text/csv",
+                "Transfer-Encoding: chunked",
+                "",
+                Integer.toHexString(HEADER.length()),
+                HEADER,
+                "4\r\n,,,\n\r\n".repeat(600_000) + "0"))
+        .isEqualTo("HTTP/1.1 200");
+  }
+
+  @Test
+  void sendsHeartbeatsWhileEverySubscribedViewIsMissing() {
+    try (LinkSocketClient socket = new LinkSocketClient(nodes)) {
+      socket.sendText("{'type':'subscribe','id':1,'view':'region/missing'}");
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> assertThat(socket.frameCount).hasValueGreaterThan(10));
+    }
+  }
+
+  @Test
+  void readsALargeFrameToItsLastMessage() {
+    Vertx vertx = Vertx.vertx();
+    try {
+      URI uri = URI.create(nodes.url);
+      CompletableFuture<String> reply = new CompletableFuture<>();
+      WebSocketClient client = vertx.createWebSocketClient();
+      client
+          .connect(uri.getPort(), uri.getHost(), "/v1/links")
+          .await()
+          .textMessageHandler(text -> {
+            if (text.contains("\"error\"")) {
+              reply.complete(text);
+            }
+          })
+          .closeHandler(ignored -> reply.complete("closed"))
+          .writeFinalTextFrame("[" + "{\"type\":\"unsubscribe\",\"id\":1},".repeat(8_000) + "{}]");
+      assertThat(reply).succeedsWithin(TIMEOUT).asString().contains("type must be");
+      client.close();
+    } finally {
+      vertx.close().await();
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -18,6 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class LinkSocketClient implements WebSocket.Listener, AutoCloseable {
   final List<JsonNode> messages = new CopyOnWriteArrayList<>();
 
+  final AtomicInteger frameCount = new AtomicInteger();
   private final StringBuilder frame = new StringBuilder();
   private final WebSocket socket;
 
@@ -65,6 +67,7 @@ final class LinkSocketClient implements WebSocket.Listener, AutoCloseable {
         }
       }
       frame.setLength(0);
+      frameCount.incrementAndGet();
     }
     source.request(1);
     return null;

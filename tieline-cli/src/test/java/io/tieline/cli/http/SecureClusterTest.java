@@ -17,7 +17,9 @@ import io.tieline.client.transport.Credentials;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
+import java.io.DataInputStream;
 import java.io.File;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.WebSocket;
@@ -347,5 +349,81 @@ class SecureClusterTest {
     assertThat(result.errors())
         .contains("requires the role admin; the token has the role viewer")
         .doesNotContain("120 s");
+  }
+
+  private String createAcceptedToken(String name, String role) {
+    String token = createToken(name, role);
+    await().atMost(TIMEOUT).until(() -> getStatus(token, "/v1/cluster") == 200);
+    return token;
+  }
+
+  /** Sends a request head on a socket that answers nothing by itself. */
+  private Socket sendHead(String token, String requestLine, String... headers) throws Exception {
+    URI uri = URI.create(nodes.url);
+    Socket socket =
+        nodes.http.sslContext().getSocketFactory().createSocket(uri.getHost(), uri.getPort());
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    String head =
+        "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n"
+            .formatted(requestLine, uri.getAuthority(), token, String.join("\r\n", headers));
+    socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+    return socket;
+  }
+
+  private static String readHead(Socket socket) throws Exception {
+    StringBuilder head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      head.append((char) new DataInputStream(socket.getInputStream()).readByte());
+    }
+    return head.toString();
+  }
+
+  @Test
+  void revocationRefusesABodyThatEndsLater() throws Exception {
+    String token = createAcceptedToken("uploader", "ingest");
+    try (Socket socket =
+        sendHead(
+            token,
+            "POST /v1/readings",
+            "Content-Type: text/csv",
+            "Content-Length: " + BODY.length(),
+            "Expect: 100-continue")) {
+      assertThat(readHead(socket)).startsWith("HTTP/1.1 100");
+      runCommand("security", "revoke-token", "uploader", "--directory", secrets.toString());
+      await().atMost(TIMEOUT).until(() -> getStatus(token, "/v1/cluster") == 401);
+      socket.getOutputStream().write(BODY.getBytes(StandardCharsets.UTF_8));
+      assertThat(readHead(socket)).startsWith("HTTP/1.1 401");
+    }
+  }
+
+  @Test
+  void revocationSendsNoDataAfterAnUnansweredClose() throws Exception {
+    String token = createAcceptedToken("reader", "viewer");
+    try (Socket socket =
+        sendHead(
+            token,
+            "GET /v1/links",
+            "Connection: Upgrade",
+            "Upgrade: websocket",
+            "Sec-WebSocket-Version: 13",
+            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==")) {
+      assertThat(readHead(socket)).startsWith("HTTP/1.1 101");
+      runCommand("security", "revoke-token", "reader", "--directory", secrets.toString());
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      int closeFrameHeader = 0x88;
+      for (int header = 0; header != closeFrameHeader; ) {
+        header = input.readUnsignedByte();
+        input.skipNBytes(input.readUnsignedByte());
+      }
+      byte[] text =
+          "[{\"type\":\"credit\",\"token_ms\":1},{\"type\":\"subscribe\",\"id\":1,\"view\":\"region/R1\"}]"
+              .getBytes(StandardCharsets.UTF_8);
+      // A text frame whose mask is 0.
+      socket
+          .getOutputStream()
+          .write(new byte[] {(byte) 0x81, (byte) (0x80 | text.length), 0, 0, 0, 0});
+      socket.getOutputStream().write(text);
+      assertThat(input.read()).as("the first byte after the Close frame").isEqualTo(-1);
+    }
   }
 }

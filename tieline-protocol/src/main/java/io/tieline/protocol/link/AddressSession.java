@@ -79,6 +79,7 @@ public final class AddressSession {
         throw new IllegalArgumentException(LinkBudget.REFUSAL);
       }
       subscriptions.put(linkId, new Subscription(linkId, address, held));
+      publisher.hasAddressedLinks = true;
     }
   }
 
@@ -89,6 +90,7 @@ public final class AddressSession {
 
   public void unsubscribe(int linkId) {
     Subscription subscription = subscriptions.remove(linkId);
+    publisher.hasAddressedLinks = !subscriptions.isEmpty();
     if (subscription != null) {
       subscription.close();
     }

@@ -43,6 +43,11 @@ final class Publisher {
   /** The shortest time between two sweeps of a stream, if the subscriber has asked for one. */
   long sweepIntervalNs;
 
+  /**
+   * Whether an {@link AddressSession} has subscriptions. One for a missing actor has no channel.
+   */
+  boolean hasAddressedLinks;
+
   private final PublisherPool pool;
   private final FrameEncoder encoder;
   private final Runnable timeoutListener;
@@ -156,7 +161,7 @@ final class Publisher {
   void runTick(long nowNs) {
     if ((hasToken ? window.getUnansweredNs(nowNs) : nowNs - lastFrameNs) > limits.timeoutNs()) {
       timeoutListener.run();
-    } else if (!channels.isEmpty() && window.hasCredit(nowNs)) {
+    } else if ((!channels.isEmpty() || hasAddressedLinks) && window.hasCredit(nowNs)) {
       channels.forEach(PublisherChannel::scheduleDueStreams);
       if (nowNs - lastFrameNs >= HEARTBEAT_AFTER_NS) {
         requireFrame();

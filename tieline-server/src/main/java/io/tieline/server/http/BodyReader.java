@@ -24,6 +24,10 @@ final class BodyReader {
   private static final long LARGE_BUDGET_BYTES = 34 << 20;
   private static final long TOTAL_BUDGET_BYTES = 48 << 20;
   private static final int CHUNK_OVERHEAD_BYTES = 64;
+
+  /** Chunks are merged up to this size, so that their overhead does not count against a body. */
+  private static final int MAX_MERGED_CHUNK_BYTES = 1024;
+
   private static final long TIMEOUT_MS = 120_000;
 
   private final MemoryBudget memory =
@@ -143,7 +147,10 @@ final class BodyReader {
     if (complete.future().isComplete()) {
       return;
     }
-    int cost = chunk.length() + CHUNK_OVERHEAD_BYTES;
+    boolean merges =
+        !body.chunks.isEmpty()
+            && body.chunks.getLast().length() + chunk.length() <= MAX_MERGED_CHUNK_BYTES;
+    int cost = chunk.length() + (merges ? 0 : CHUNK_OVERHEAD_BYTES);
     body.length += chunk.length();
     if (body.length > MAX_BODY_BYTES) {
       complete.fail(createTooLarge());
@@ -159,7 +166,13 @@ final class BodyReader {
       }
       heldBytes += cost;
       body.heldBytes += cost;
-      body.chunks.add(chunk);
+      if (merges) {
+        Buffer last = body.chunks.removeLast();
+        body.chunks.add(
+            Buffer.buffer(last.length() + chunk.length()).appendBuffer(last).appendBuffer(chunk));
+      } else {
+        body.chunks.add(chunk);
+      }
     }
   }
 

@@ -32,6 +32,7 @@ final class ExplainHandler {
 
   /** Sends this node's copy, the nodes through which it arrives, and the owner's findings. */
   Future<?> explainView(RoutingContext request) {
+    Parameters.checkNames(request);
     ActorAddress address = ViewHandler.parseAddress(request, node.getMap());
     return views
         .readView(address, 0)

@@ -22,12 +22,14 @@ final class FeedHandler {
   }
 
   Future<?> listFeeds(RoutingContext request) {
+    Parameters.checkNames(request);
     ClusterMap map = node.getMap();
     return node.<Report>callNode(NODE_TIMEOUT_MS, reply -> administration.listFeeds(map, reply))
         .compose(report -> sendReport(request, report));
   }
 
   Future<?> retireFeed(RoutingContext request) {
+    Parameters.checkNames(request);
     ClusterMap map = node.getMap();
     String name = Parameters.getPathSuffix(request, 2);
     try {

@@ -5,6 +5,7 @@ import io.tieline.engine.node.Node;
 import io.tieline.server.configuration.ServerConfiguration;
 import io.tieline.server.metrics.ServerMetrics;
 import io.tieline.server.security.NodeSecurity;
+import io.tieline.server.websocket.LinkSocketHandler;
 import io.tieline.transport.NettyLoop;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -166,6 +167,8 @@ public final class HttpApi {
             .setIdleTimeout(IDLE_TIMEOUT_S)
             .setMaxChunkSize(MAX_CHUNK_BYTES)
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxWebSocketFrameSize(LinkSocketHandler.MAX_FRAME_BYTES)
+            .setMaxWebSocketMessageSize(LinkSocketHandler.MAX_MESSAGE_BYTES)
             .addWebSocketSubProtocol("tieline")
             .setPerFrameWebSocketCompressionSupported(false)
             .setPerMessageWebSocketCompressionSupported(false);

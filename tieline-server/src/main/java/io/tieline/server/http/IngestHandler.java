@@ -99,6 +99,7 @@ final class IngestHandler {
     return bodies.readBody(
         request,
         body -> {
+          RequestGuard.repeatCheck(request);
           long startNs = NettyLoop.readClockNs();
           EventBuffer buffer = buffers.acquireBuffer(submission.layout().getFieldCount());
           Future<ParsedEvents> parsed =

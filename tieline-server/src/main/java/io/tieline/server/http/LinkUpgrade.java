@@ -1,27 +1,27 @@
 package io.tieline.server.http;
 
 import io.tieline.server.http.Route.Access;
+import io.tieline.server.websocket.LinkSocketHandler;
 import io.vertx.core.Future;
-import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.ServerWebSocket;
 import io.vertx.ext.web.RoutingContext;
+import java.util.function.Consumer;
 
 /** Upgrades a request to the link protocol's WebSocket, and closes it once its token is revoked. */
 final class LinkUpgrade {
   private static final long TOKEN_CHECK_INTERVAL_MS = 5_000;
-  private static final short POLICY_VIOLATION = 1008;
 
   private final RequestGuard guard;
-  private final Handler<ServerWebSocket> sessions;
+  private final LinkSocketHandler sessions;
 
-  LinkUpgrade(RequestGuard guard, Handler<ServerWebSocket> sessions) {
+  LinkUpgrade(RequestGuard guard, LinkSocketHandler sessions) {
     this.guard = guard;
     this.sessions = sessions;
   }
 
   Future<?> openSocket(RoutingContext request) {
+    Parameters.checkNames(request, "interval_ms", "access_token");
     if (!request.request().canUpgradeToWebSocket()) {
       request.response().putHeader(HttpHeaders.UPGRADE, "websocket");
       throw new HttpProblem(426, "upgrade_required", "this path takes a WebSocket handshake");
@@ -32,14 +32,14 @@ final class LinkUpgrade {
         .request()
         .toWebSocket()
         .onSuccess(socket -> {
-          sessions.handle(socket);
+          Consumer<String> closer = sessions.openSession(socket);
           if (!token.isEmpty()) {
             vertx.setPeriodic(
                 TOKEN_CHECK_INTERVAL_MS,
                 timerId -> {
                   if (socket.isClosed() || !guard.hasAccess(token, Access.VIEWER)) {
                     vertx.cancelTimer(timerId);
-                    socket.close(POLICY_VIOLATION, "the token was revoked");
+                    closer.accept("the token was revoked");
                   }
                 });
           }

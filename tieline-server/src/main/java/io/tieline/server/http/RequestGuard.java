@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
  */
 final class RequestGuard {
   private static final String ROLE_KEY = "role";
+  private static final String CHECK_KEY = "check";
   private static final String BEARER_PREFIX = "Bearer ";
   private static final Pattern TOKEN_SUBPROTOCOL = Pattern.compile("tieline\\.token\\.([0-9a-f]+)");
 
@@ -62,7 +63,7 @@ final class RequestGuard {
               ? "the node requires a token: 'Authorization: Bearer TOKEN'"
               : "the token is unknown or revoked");
     }
-    routing.put(ROLE_KEY, role);
+    routing.put(ROLE_KEY, role).put(CHECK_KEY, (Runnable) () -> checkRequest(routing, access));
     if (!grantsAccess(role, access)) {
       throw new HttpProblem(
           403,
@@ -72,6 +73,11 @@ final class RequestGuard {
               + "; the token has the role "
               + ViewJson.formatName(role));
     }
+  }
+
+  /** Checks a request that needed a token again, because that token may have been revoked since. */
+  static void repeatCheck(RoutingContext routing) {
+    routing.<Runnable>get(CHECK_KEY).run();
   }
 
   /** Returns the role of a request that needed a token. */

@@ -30,7 +30,7 @@ final class LinkSocket {
   static final short TRY_AGAIN_LATER = 1013;
 
   /** What Vert.x queues for a paused socket, and one parsed message. */
-  private static final int PAUSED_INPUT_BYTES = 2 << 20;
+  private static final int PAUSED_INPUT_BYTES = 16 * LinkSocketHandler.MAX_FRAME_BYTES + (1 << 20);
 
   /** Reading pauses while the event loop has this much text to apply. */
   private static final int MAX_UNAPPLIED_CHARACTERS = 64 << 10;
@@ -62,7 +62,9 @@ final class LinkSocket {
   // Used only on the socket's context.
   private final MemoryBudget.Account inputAccount;
   private final MemoryBudget.Account outputAccount;
-  private boolean overloaded;
+
+  /** Vert.x keeps a socket writable until the peer answers its Close frame. */
+  private volatile boolean closing;
 
   LinkSocket(ServerWebSocket socket, Executor nodeLoop, MemoryBudget buffers) {
     inputAccount = buffers.openAccount();
@@ -104,7 +106,7 @@ final class LinkSocket {
   /** Any thread may call this. */
   void sendText(String text) {
     context.runOnContext(ignored -> {
-      if (socket.isClosed()) {
+      if (closing || socket.isClosed()) {
         return;
       }
       if (socket.writeQueueFull()) {
@@ -120,14 +122,18 @@ final class LinkSocket {
   }
 
   void close(String reason) {
+    close(POLICY_VIOLATION, reason);
+  }
+
+  /** Ends the session, so that no data follows the Close frame. Any thread may call this. */
+  void close(short status, String reason) {
+    closing = true;
     nodeLoop.execute(() -> applyRequest(AddressSession::close));
-    socket.close(POLICY_VIOLATION, reason);
+    socket.close(status, reason);
   }
 
   private void closeOverloaded() {
-    overloaded = true;
-    nodeLoop.execute(() -> applyRequest(AddressSession::close));
-    socket.close(TRY_AGAIN_LATER, "the node buffers too many WebSocket frames");
+    close(TRY_AGAIN_LATER, "the node buffers too many WebSocket frames");
   }
 
   private static ObjectNode createMessage(String type) {
@@ -148,7 +154,7 @@ final class LinkSocket {
   }
 
   private void onText(String text) {
-    if (overloaded) {
+    if (closing) {
       return;
     }
     List<Consumer<AddressSession>> requests = new ArrayList<>();

@@ -7,7 +7,6 @@ import io.tieline.protocol.cluster.Directory;
 import io.tieline.protocol.link.AddressSession;
 import io.tieline.runtime.HeapShare;
 import io.tieline.runtime.MemoryBudget;
-import io.vertx.core.Handler;
 import io.vertx.core.http.ServerWebSocket;
 import java.util.Collections;
 import java.util.List;
@@ -16,9 +15,16 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Accepts WebSocket subscribers. Call it on the socket's Vert.x context. */
-public final class LinkSocketHandler implements Handler<ServerWebSocket> {
+public final class LinkSocketHandler {
+  public static final int MAX_MESSAGE_BYTES = 256 << 10;
+
+  /** A paused socket queues 16 frames, so their limit follows the heap. */
+  public static final int MAX_FRAME_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 2_000, 64 << 10, MAX_MESSAGE_BYTES);
+
   private static final int SMALL_BUFFER_BYTES = 64 << 10;
   private static final int MAX_INTERVAL_MS = 500;
 
@@ -35,8 +41,7 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
    * The sockets whose greeting stated {@link #staleAfterMs}. Both are used only on {@link
    * #nodeLoop}.
    */
-  private final Set<ServerWebSocket> greetedSockets =
-      Collections.newSetFromMap(new WeakHashMap<>());
+  private final Set<LinkSocket> greetedSockets = Collections.newSetFromMap(new WeakHashMap<>());
 
   private long staleAfterMs;
 
@@ -62,8 +67,8 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
     }
   }
 
-  @Override
-  public void handle(ServerWebSocket socket) {
+  /** Starts a session, and returns a function that closes it with a reason. */
+  public Consumer<String> openSession(ServerWebSocket socket) {
     LinkSocket linkSocket = new LinkSocket(socket, nodeLoop, buffers);
     String intervalMs =
         new QueryStringDecoder(socket.uri())
@@ -72,21 +77,22 @@ public final class LinkSocketHandler implements Handler<ServerWebSocket> {
             .getFirst();
     if (!intervalMs.matches("[0-9]{1,3}") || Integer.parseInt(intervalMs) > MAX_INTERVAL_MS) {
       linkSocket.close("interval_ms must be an integer from 0 to " + MAX_INTERVAL_MS);
-      return;
+      return linkSocket::close;
     }
 
     nodeLoop.execute(() -> {
       ClusterMap map = directory.getMap();
       if (map == null) {
-        socket.close(LinkSocket.TRY_AGAIN_LATER, "the node has not joined a cluster");
+        linkSocket.close(LinkSocket.TRY_AGAIN_LATER, "the node has not joined a cluster");
       } else {
         closeOutdatedSockets();
-        greetedSockets.add(socket);
+        greetedSockets.add(linkSocket);
         JsonEncoder encoder = new JsonEncoder(linkSocket, rows, map.getSettings());
         AddressSession session = links.getServer().openSession(encoder);
         session.setSweepInterval(TimeUnit.MILLISECONDS.toNanos(Integer.parseInt(intervalMs)));
         linkSocket.startSession(session, map.getSettings());
       }
     });
+    return linkSocket::close;
   }
 }
