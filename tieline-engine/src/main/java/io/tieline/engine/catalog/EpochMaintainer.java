@@ -87,9 +87,14 @@ final class EpochMaintainer {
                     && site.listGroups().stream()
                         .anyMatch(group -> group.replicas().contains(node.name())))
             .toList();
+    Stream<NodeInfo> drainedIdleNodes =
+        site.epoch().idleNodes().stream()
+            .filter(node -> site.drainingNodes().contains(node.name()));
     return site.withNodes(
         Stream.concat(host.nodes().stream(), formerNodes.stream()).toList(),
-        Stream.concat(host.drainingNodes().stream(), formerNodes.stream().map(NodeInfo::name))
+        Stream.concat(
+                host.drainingNodes().stream(),
+                Stream.concat(formerNodes.stream(), drainedIdleNodes).map(NodeInfo::name))
             .toList());
   }
 }

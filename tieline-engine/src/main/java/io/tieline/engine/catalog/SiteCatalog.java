@@ -60,6 +60,7 @@ final class SiteCatalog implements SiteController.Catalog {
     proofWaiter = new ProofWaiter(loop);
     this.siteName = siteName;
     new EpochMaintainer(loop, directory, siteName, this);
+    new SettingsRestorer(loop, directory, () -> catalog);
     new LookupService(
         loop, directory, siteName, server, control, replication, partitions, proofWaiter);
     new SiteController(loop, directory, server, control, replication, this, splitter);

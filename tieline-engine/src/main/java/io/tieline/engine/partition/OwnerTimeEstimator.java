@@ -16,6 +16,11 @@ final class OwnerTimeEstimator {
   /** The largest difference between two median wall clocks that is not taken for an outage. */
   private static final long WALL_CLOCK_TOLERANCE_MS = 3_000;
 
+  private static final long SEED_TOLERANCE_MS = 250;
+
+  /** Once {@link #followedNs} has reached this, the wall clock is ignored. */
+  private static final long MIN_FOLLOWED_NS = 500_000_000;
+
   /**
    * {@link #offsetNs} falls by the followed time divided by this, so that it follows an owner whose
    * clock is slower than this node's.
@@ -32,13 +37,19 @@ final class OwnerTimeEstimator {
 
   private long lastOwnerTimeNs;
 
-  /** The time during which entries have arrived as the owner time advanced. */
+  /** Whether an entry has arrived that was logged after this replica joined its group. */
+  private boolean hasCurrentEntry;
+
+  /** The time during which such entries have arrived as the owner time advanced. */
   private long followedNs;
 
   /** The owner time minus the monotonic time, by the least delayed recent entry. */
   private long offsetNs = NO_OFFSET;
 
-  /** When the owner before a planned move was last known to serve. */
+  /** The same for the owner time that this leader has chosen. */
+  private long ownOffsetNs;
+
+  /** When the owner time of the seed of a planned move was logged, until another is. */
   private long handoverNs = Replica.NO_TIME;
 
   OwnerTimeEstimator(EventLoop loop, Replica replica) {
@@ -53,12 +64,14 @@ final class OwnerTimeEstimator {
     if (lastApplyNs != Replica.NO_TIME) {
       // A pause advances only the monotonic time, and the backlog after it only the owner time.
       long stepNs = Math.max(0, Math.min(nowNs - lastApplyNs, ownerTimeNs - lastOwnerTimeNs));
-      followedNs += stepNs;
+      followedNs += hasCurrentEntry ? stepNs : 0;
       offsetNs -= stepNs / OFFSET_DECAY_DIVISOR;
     }
     offsetNs = Math.max(offsetNs, ownerTimeNs - nowNs);
     lastApplyNs = nowNs;
     lastOwnerTimeNs = ownerTimeNs;
+    hasCurrentEntry = replica.hasJoined();
+    handoverNs = Replica.NO_TIME;
   }
 
   void recordHandover(long timeNs) {
@@ -69,6 +82,8 @@ final class OwnerTimeEstimator {
   void recordSnapshot() {
     lastApplyNs = Replica.NO_TIME;
     followedNs = 0;
+    hasCurrentEntry = false;
+    handoverNs = Replica.NO_TIME;
   }
 
   /**
@@ -76,31 +91,40 @@ final class OwnerTimeEstimator {
    * unknown, returns the time by the median wall clock, so that the delay of a backlog shows, but
    * at least twice the silence timeout, so that every source becomes silent.
    *
-   * @param wasOwner whether this leader logged that time
+   * @param wasOwner whether this leader has called this method before, and used the result
    */
   long estimateElapsedMs(ActorGraph graph, boolean wasOwner) {
-    long silentAfterMs = graph.getSettings().silentAfterMs();
+    if (!wasOwner) {
+      ownOffsetNs = (graph.getTimeMs() + estimateOutageMs(graph)) * NS_PER_MS - loop.getNowNs();
+    }
+    return Math.max(0, (loop.getNowNs() + ownOffsetNs) / NS_PER_MS - graph.getTimeMs());
+  }
+
+  private long estimateOutageMs(ActorGraph graph) {
     long wallClockElapsedMs =
         graph.getWallClockMs() == 0 ? 0 : replica.getMedianWallClockMs() - graph.getWallClockMs();
     long fallbackMs = Math.max(graph.getMinUnknownOutageMs(), wallClockElapsedMs);
-    long contactNs = wasOwner ? lastApplyNs : replica.getPreviousLeaderContactNs();
-    // The command that adopts an epoch is no evidence that its leader logged an owner time.
-    if (contactNs == Replica.NO_TIME
-        || (replica.getEpoch() > 0 && lastApplyNs == Replica.NO_TIME)) {
-      return handoverNs == Replica.NO_TIME
-          ? fallbackMs
-          : Math.min(fallbackMs, (loop.getNowNs() - handoverNs) / NS_PER_MS);
+    if (handoverNs != Replica.NO_TIME) {
+      return Math.min(fallbackMs, (loop.getNowNs() - handoverNs) / NS_PER_MS);
     }
-    // The previous leader may have logged no time. If this process has not followed the owner time
-    // for a while either, only the wall clock can show that the last entry is old.
-    boolean followed = followedNs >= silentAfterMs * NS_PER_MS;
-    long sinceNs = lastApplyNs == Replica.NO_TIME ? contactNs : Math.min(contactNs, lastApplyNs);
-    long elapsedMs = (loop.getNowNs() - sinceNs) / NS_PER_MS;
+    long contactNs = replica.getPreviousLeaderContactNs();
+    if (contactNs == Replica.NO_TIME) {
+      return fallbackMs;
+    }
+    long elapsedMs = (loop.getNowNs() - contactNs) / NS_PER_MS;
     if (offsetNs != NO_OFFSET) {
       elapsedMs = Math.max(elapsedMs, (loop.getNowNs() + offsetNs) / NS_PER_MS - graph.getTimeMs());
     }
-    return !followed && wallClockElapsedMs > elapsedMs + WALL_CLOCK_TOLERANCE_MS
-        ? wallClockElapsedMs
-        : elapsedMs;
+    if (followedNs >= MIN_FOLLOWED_NS) {
+      return elapsedMs;
+    }
+    // The entries may be replayed ones, and their leader may have logged no time. Only the wall
+    // clock can then confirm the estimate. A seed's age is unknown, so it gets less tolerance.
+    boolean seeded = replica.getEpoch() > 0 && lastApplyNs == Replica.NO_TIME;
+    long errorMs = wallClockElapsedMs - elapsedMs;
+    if (Math.abs(errorMs) <= (seeded ? SEED_TOLERANCE_MS : WALL_CLOCK_TOLERANCE_MS)) {
+      return hasCurrentEntry ? elapsedMs : Math.max(elapsedMs, wallClockElapsedMs);
+    }
+    return hasCurrentEntry ? Math.max(elapsedMs, wallClockElapsedMs) : fallbackMs;
   }
 }

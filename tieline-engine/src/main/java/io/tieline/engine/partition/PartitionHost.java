@@ -112,7 +112,7 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
   }
 
   /**
-   * Records that the former owner of a partition that has just moved here still served at {@code
+   * Records that the last owner time of a partition that has just moved here was logged at {@code
    * timeNs}.
    */
   public void recordHandover(int partitionId, long timeNs) {
@@ -257,6 +257,16 @@ public final class PartitionHost implements OwnedTables, IngestTargets {
       int partitionId, long pendingSeedId, WireWriter output) {
     Partition partition = partitions.get(partitionId);
     return partition == null ? null : partition.writeCheckpoint(pendingSeedId, output);
+  }
+
+  /**
+   * Returns the time since the owner time of the state that {@link #writeCheckpoint} has just
+   * written.
+   */
+  public long estimateCheckpointAgeMs(int partitionId) {
+    Partition partition = Objects.requireNonNull(partitions.get(partitionId));
+    ActorGraph graph = partition.getGraph();
+    return graph == null ? 0 : partition.estimateElapsedMs(graph);
   }
 
   /** Proposes to activate the sealed edit of a partition, if this node owns it. */

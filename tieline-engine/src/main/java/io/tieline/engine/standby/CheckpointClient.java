@@ -55,6 +55,8 @@ public final class CheckpointClient {
   /** A failed call removes its entry. */
   private final Map<Integer, NodeInfo> ownersByPartition = new HashMap<>();
 
+  private final Map<Integer, Long> logTimesNsByGroup = new HashMap<>();
+
   /** Only the creation of a checkpoint is retried, for the timeout of {@code admin}. */
   public CheckpointClient(AdminClient admin, Supplier<ClusterMap> maps) {
     this.admin = admin;
@@ -150,19 +152,25 @@ public final class CheckpointClient {
     return (known == null
             ? admin.findOwner(map, Objects.requireNonNull(map.findPartition(partitionId)))
             : CompletableFuture.completedFuture(known))
-        .thenCompose(owner ->
-            admin.call(
-                owner.endpoint(),
-                CheckpointStore.CREATE_METHOD,
-                new WireWriter()
-                    .writeVarLong(partitionId)
-                    .writeLong(copyId)
-                    .writeLong(pendingSeedId),
-                reply -> {
-                  ownersByPartition.put(partitionId, owner);
-                  endpoints.put(partitionId, owner.endpoint());
-                  return CheckpointInfo.read(reply);
-                }));
+        .thenCompose(owner -> {
+          long requestNs = loop.getNowNs();
+          return admin.call(
+              owner.endpoint(),
+              CheckpointStore.CREATE_METHOD,
+              new WireWriter().writeVarLong(partitionId).writeLong(copyId).writeLong(pendingSeedId),
+              reply -> {
+                ownersByPartition.put(partitionId, owner);
+                endpoints.put(partitionId, owner.endpoint());
+                CheckpointInfo checkpoint = CheckpointInfo.read(reply);
+                logTimesNsByGroup.put(partitionId, requestNs - reply.readVarLong() * 1_000_000);
+                return checkpoint;
+              });
+        });
+  }
+
+  /** Returns an upper bound on the age of the owner time in the group's last created checkpoint. */
+  public long getCheckpointAgeNs(int groupId) {
+    return loop.getNowNs() - Objects.requireNonNull(logTimesNsByGroup.get(groupId));
   }
 
   /** Reads a checkpoint as fast as the network allows. */

@@ -39,7 +39,7 @@ import java.util.regex.Pattern;
 final class CheckpointStore {
   /**
    * Request: a group id, a copy id, the pending move's seed id or 0. Reply: a {@link
-   * CheckpointInfo}.
+   * CheckpointInfo}, and the age of its owner time in milliseconds.
    */
   static final String CREATE_METHOD = "checkpoint.create";
 
@@ -192,7 +192,8 @@ final class CheckpointStore {
                     ? status.version()
                     : state.getChange().getVersions().editVersion(),
                 partitions.isChanging(partitionId))
-            .write(new WireWriter()));
+            .write(new WireWriter())
+            .writeVarLong(partitions.estimateCheckpointAgeMs(partitionId)));
   }
 
   private void createArchiveCheckpoint(
@@ -215,7 +216,7 @@ final class CheckpointStore {
               bytes.getArray(),
               bytes.getLength(),
               UNREAD_TIMEOUT_NS);
-          reply.onSuccess(checkpoint.write(new WireWriter()));
+          reply.onSuccess(checkpoint.write(new WireWriter()).writeVarLong(0));
         });
   }
 

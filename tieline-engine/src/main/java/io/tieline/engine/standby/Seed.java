@@ -20,17 +20,21 @@ import java.util.concurrent.CompletableFuture;
 public record Seed(
     long id, long epoch, CheckpointInfo checkpoint, List<String> voters, boolean trial) {
   /**
-   * Request: a seed, the copy id and the endpoint of its checkpoint. Reply: whether it is durable;
-   * if not, ask again.
+   * Request: a seed, the copy id and the endpoint of its checkpoint, and its age. Reply: whether it
+   * is durable; if not, ask again.
    */
   static final String STAGE_METHOD = "seed.stage";
 
+  /** The age of a checkpoint after which the site may have gone on serving. */
+  public static final long UNKNOWN_AGE = -1;
+
   /**
    * Has {@code target} download the checkpoint of {@code copyId} from {@code source}, and store
-   * this seed.
+   * this seed. {@code ageNs} is the time since the checkpoint's owner time.
    */
   public CompletableFuture<Boolean> stageOn(
-      AdminClient admin, Endpoint target, long copyId, Endpoint source) {
+      AdminClient admin, Endpoint target, long copyId, Endpoint source, long ageNs) {
+    long startNs = admin.getLoop().getNowNs();
     return admin
         .call(
             target,
@@ -38,12 +42,18 @@ public record Seed(
             write(new WireWriter())
                 .writeLong(copyId)
                 .writeString(source.host())
-                .writeVarLong(source.port()),
+                .writeVarLong(source.port())
+                .writeSignedVarLong(ageNs),
             WireReader::readBoolean)
         .thenCompose(durable ->
             durable
                 ? CompletableFuture.completedFuture(true)
-                : stageOn(admin, target, copyId, source));
+                : stageOn(
+                    admin,
+                    target,
+                    copyId,
+                    source,
+                    ageNs == UNKNOWN_AGE ? ageNs : ageNs + admin.getLoop().getNowNs() - startNs));
   }
 
   int getSiteIndex() {

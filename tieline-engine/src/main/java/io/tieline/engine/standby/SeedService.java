@@ -52,7 +52,7 @@ final class SeedService implements EpochPolicy {
   /** After this long, the state of a trial that no move has followed is freed. */
   private static final long TRIAL_TIMEOUT_NS = 120_000_000_000L;
 
-  private record Trial(long epoch, long timeNs, PartitionState state) {}
+  private record Trial(long timeNs, PartitionState state) {}
 
   private final EventLoop loop;
   private final NodeDirectory directory;
@@ -68,8 +68,11 @@ final class SeedService implements EpochPolicy {
   private final Map<Seed, CompletableFuture<Boolean>> stagingSeeds = new HashMap<>();
   private final Set<Seed> startingSeeds = new HashSet<>();
 
-  /** The seeds that this process has stored, which was before the commit of their epoch. */
-  private final Set<Seed> ownSeeds = new HashSet<>();
+  /**
+   * The seeds that this process has stored, which was before the commit of their epoch. Each has
+   * the time at which its owner time was logged, or {@link Replica#NO_TIME}.
+   */
+  private final Map<Seed, Long> ownSeeds = new HashMap<>();
 
   private final Map<Integer, Trial> trialsByGroup = new HashMap<>();
 
@@ -134,6 +137,8 @@ final class SeedService implements EpochPolicy {
     Seed seed = Seed.read(request);
     long copyId = request.readLong();
     Endpoint source = new Endpoint(request.readString(), request.readIndex(1 << 16));
+    long ageNs = request.readSignedVarLong();
+    long handoverNs = ageNs < 0 ? Replica.NO_TIME : loop.getNowNs() - ageNs;
     if (seed.checkpoint().length() > loop.getMaxHeapBytes() / 4
         || !seed.voters().contains(directory.getSelf().name())) {
       reply.onFailure(
@@ -149,7 +154,7 @@ final class SeedService implements EpochPolicy {
     CompletableFuture<Boolean> staging =
         seeds.contains(seed) && !stagingSeeds.containsKey(seed)
             ? CompletableFuture.completedFuture(true)
-            : stagingSeeds.computeIfAbsent(seed, _ -> stageSeed(seed, copyId, source));
+            : stagingSeeds.computeIfAbsent(seed, _ -> stageSeed(seed, copyId, source, handoverNs));
     staging.whenComplete((durable, failure) -> stagingSeeds.remove(seed, staging));
     staging
         .applyToEither(
@@ -163,7 +168,8 @@ final class SeedService implements EpochPolicy {
         });
   }
 
-  private CompletableFuture<Boolean> stageSeed(Seed seed, long copyId, Endpoint source) {
+  private CompletableFuture<Boolean> stageSeed(
+      Seed seed, long copyId, Endpoint source, long handoverNs) {
     return client
         .downloadCheckpoint(source, copyId, seed.checkpoint())
         .thenApply(bytes ->
@@ -173,7 +179,7 @@ final class SeedService implements EpochPolicy {
         .thenCompose(bytes -> store.writeFile(seed.id(), seed.checkpoint().groupId(), 0, bytes))
         .thenCompose(ignored -> {
           seeds.add(seed);
-          ownSeeds.add(seed);
+          ownSeeds.put(seed, handoverNs);
           List<Long> attemptIds =
               seeds.stream()
                   .filter(other -> other.getSiteIndex() == seed.getSiteIndex())
@@ -195,7 +201,7 @@ final class SeedService implements EpochPolicy {
     Trial former = trialsByGroup.remove(seed.checkpoint().groupId());
     PartitionState state = former == null ? partitions.createState() : former.state();
     state.restoreSnapshot(seed.checkpoint().index(), new WireReader(bytes));
-    trialsByGroup.put(seed.checkpoint().groupId(), new Trial(seed.epoch(), loop.getNowNs(), state));
+    trialsByGroup.put(seed.checkpoint().groupId(), new Trial(loop.getNowNs(), state));
     trialTimer.scheduleBy(loop.getNowNs() + TRIAL_TIMEOUT_NS);
     return bytes;
   }
@@ -208,15 +214,14 @@ final class SeedService implements EpochPolicy {
   }
 
   private void finishSeeding(Seed seed) {
-    Trial trial = trialsByGroup.remove(seed.checkpoint().groupId());
-    if (trial != null && trial.epoch() == seed.epoch()) {
-      partitions.recordHandover(seed.checkpoint().groupId(), trial.timeNs());
-    }
+    trialsByGroup.remove(seed.checkpoint().groupId());
+    partitions.recordHandover(
+        seed.checkpoint().groupId(), ownSeeds.getOrDefault(seed, Replica.NO_TIME));
     removeSeed(seed);
   }
 
   private CompletableFuture<Boolean> saveSeeds() {
-    ownSeeds.retainAll(Set.copyOf(seeds));
+    ownSeeds.keySet().retainAll(Set.copyOf(seeds));
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     file.write(
         new WireWriter().writeList(seeds, (writer, seed) -> seed.write(writer)),
@@ -286,7 +291,7 @@ final class SeedService implements EpochPolicy {
                             seed.epoch(),
                             checkpoint.index() + 1,
                             bytes,
-                            ownSeeds.contains(seed),
+                            ownSeeds.containsKey(seed),
                             () -> finishSeeding(seed));
                         Trial trial = trialsByGroup.get(checkpoint.groupId());
                         if (trial != null) {

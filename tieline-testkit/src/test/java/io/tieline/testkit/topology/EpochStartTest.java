@@ -4,18 +4,22 @@ import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tieline.engine.partition.PartitionHost;
 import io.tieline.engine.partition.change.ArchiveKey;
 import io.tieline.engine.standby.operation.Backup;
 import io.tieline.engine.standby.operation.SiteMove;
 import io.tieline.engine.standby.operation.SiteTakeover;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminMethods;
+import io.tieline.protocol.cluster.ClusterMap;
+import io.tieline.protocol.cluster.SiteMap;
 import io.tieline.runtime.wire.WireWriter;
 import io.tieline.testkit.simulation.cluster.SimulatedCluster;
 import io.tieline.testkit.simulation.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +129,64 @@ final class EpochStartTest {
     assertThat(repeated.completeUnixMs()).isEqualTo(first.completeUnixMs());
     assertThat(repeated.map().getSites().getFirst().epoch())
         .isEqualTo(first.map().getSites().getFirst().epoch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settingsThatATakeoverDropsConverge(boolean setsAgain) {
+    cluster.getNetwork().isolate("b");
+    changeSilenceTimeout("a", 50_000);
+    changeSilenceTimeout("a", 60_000);
+    fixture.world.runFor(2_000 * MS);
+    fixture.destroySite("a");
+    cluster.waitForResult(
+        new SiteTakeover(cluster.createAdminClient("b"), getMap("b-1"), "a", null).takeOverSite());
+    if (setsAgain) {
+      changeSilenceTimeout("b", 30_000);
+    }
+    cluster.getNetwork().heal();
+    fixture.world.runFor(8_000 * MS);
+
+    long expectedMs = setsAgain ? 30_000 : 60_000;
+    for (SimulatedNode node : cluster.listNodes()) {
+      assertThat(getMap(node.getName()).getSettings().silentAfterMs())
+          .as(node.getName())
+          .isEqualTo(expectedMs);
+    }
+    for (SiteMap site : fixture.getMap().getSites()) {
+      int partitionId = site.partitions().getFirst().id();
+      PartitionHost host =
+          Objects.requireNonNull(cluster.findOwner(partitionId)).getNode().getPartitionHost();
+      assertThat(
+              Objects.requireNonNull(host.findOwner(partitionId))
+                  .getGraph()
+                  .getSettings()
+                  .silentAfterMs())
+          .as(site.name())
+          .isEqualTo(expectedMs);
+    }
+  }
+
+  @Test
+  void aSettingIsCommittedToTheCatalogOfAHostedSite() {
+    cluster.waitForResult(fixture.startMove("a", "b"));
+    assertThat(changeSilenceTimeout("b", 30_000).name()).isEqualTo("a");
+  }
+
+  /** Changes it in the catalog of site a, as an operator in {@code operatorSite}. */
+  private SiteMap changeSilenceTimeout(String operatorSite, long timeoutMs) {
+    ClusterMap map = getMap(operatorSite + "-1");
+    return cluster.waitForResult(
+        cluster
+            .createAdminClient(operatorSite)
+            .changeSettings(
+                map,
+                map.getSites().getFirst(),
+                Map.of("silent_after_ms", Long.toString(timeoutMs))));
+  }
+
+  private ClusterMap getMap(String nodeName) {
+    return Objects.requireNonNull(cluster.getNode(nodeName).getNode().getDirectory().getMap());
   }
 
   private void moveUntilCommit() {

@@ -3,6 +3,7 @@ package io.tieline.testkit.topology;
 import static io.tieline.testkit.topology.MeterGateway.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tieline.api.ActorAddress;
 import io.tieline.engine.partition.change.ChangeStatus.Phase;
 import io.tieline.engine.topology.TopologyEditor;
 import io.tieline.engine.topology.TopologyPlan;
@@ -91,6 +92,32 @@ final class MovedMeterFeedAgeTest {
     fixture.world.runFor(moveStartMs * MS);
     var result = editor.applyPlan(plan);
     fixture.world.runFor((2_000 - moveStartMs) * MS);
+    for (int elapsedMs = 2_000; elapsedMs < 5_000; elapsedMs += 10) {
+      assertThat(fixture.getFreshness("b", METER).status())
+          .as("after %d ms", elapsedMs)
+          .isEqualTo(ViewStatus.STALE);
+      fixture.world.runFor(10 * MS);
+    }
+    fixture.cluster.waitForResult(result);
+  }
+
+  /** The proof that the meter had at its origin is lost with the importing owner. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 500, 700})
+  void aFailoverOfTheDestinationDoesNotRestartTheFeedTimeout(int moveStartMs) {
+    fixture.draft.transformers[0] = 4;
+    TopologyEditor editor = fixture.createEditor("a");
+    TopologyPlan plan = fixture.planDraft(editor);
+    int partitionId = fixture.cluster.locatePartition(ActorAddress.parse("transformer/T4"));
+    List<String> gateway = List.of(fixture.getGateway("a").getHostName());
+    List<String> nodes = fixture.cluster.listNodes().stream().map(SimulatedNode::getName).toList();
+    fixture.cluster.getNetwork().block(SimulatedNetwork.selectPaths(gateway, nodes));
+    long cutNs = fixture.world.getTimeNs();
+    fixture.world.runFor(moveStartMs * MS);
+    var result = editor.applyPlan(plan);
+    fixture.waitForPhase(plan, partitionId, Phase.DELEGATED);
+    Objects.requireNonNull(fixture.cluster.findOwner(partitionId)).losePower();
+    fixture.world.runFor(cutNs + 2_000 * MS - fixture.world.getTimeNs());
     for (int elapsedMs = 2_000; elapsedMs < 5_000; elapsedMs += 10) {
       assertThat(fixture.getFreshness("b", METER).status())
           .as("after %d ms", elapsedMs)

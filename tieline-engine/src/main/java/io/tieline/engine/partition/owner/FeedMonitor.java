@@ -114,6 +114,10 @@ final class FeedMonitor {
 
   ImportedProofs importedProofs = new ImportedProofs();
   final FeedTokens tokens;
+
+  /** The deadline for a feed whose proof was lost with the previous owner. */
+  private long failoverDeadlineNs;
+
   private long revision;
   private long publicationNumber;
 
@@ -135,7 +139,7 @@ final class FeedMonitor {
     this.inheritedProofWallClockMs = inheritedProofWallClockMs;
     long outageStartNs = log.getStartNs() - elapsedMs * OwnerLog.NS_PER_MS;
     // After a long outage the first tick marks the feeds as lost, since their values are old.
-    long deadlineNs =
+    failoverDeadlineNs =
         log.isExpired(outageStartNs)
             ? outageStartNs
             : Math.max(
@@ -144,7 +148,7 @@ final class FeedMonitor {
     for (int id = 0; id < feeds.getIdBound(); id++) {
       Feed feed = feeds.findFeed(id);
       if (feed != null) {
-        proofs.put(feed.getName(), new FeedProof(Proof.NO_TIME, deadlineNs));
+        proofs.put(feed.getName(), new FeedProof(Proof.NO_TIME, failoverDeadlineNs));
       }
     }
   }
@@ -153,6 +157,7 @@ final class FeedMonitor {
   void continueFrom(FeedMonitor predecessor) {
     tokens.continueFrom(predecessor.tokens);
     importedProofs = predecessor.importedProofs;
+    failoverDeadlineNs = predecessor.failoverDeadlineNs;
     proofs.clear();
     predecessor.proofs.forEach((name, proof) -> {
       FeedProof continued = new FeedProof(proof.firstSeenNs, proof.firstDeadlineNs);
@@ -176,6 +181,8 @@ final class FeedMonitor {
       long importedStartNs = importedProofs.getTimeoutStartNs(feed.getName());
       if (importedStartNs != Proof.NO_TIME) {
         startNs = Math.min(startNs, importedStartNs);
+      } else if (local == null) {
+        startNs = Math.min(startNs, failoverDeadlineNs - log.getStaleAfterNs());
       }
       FeedProof proof = new FeedProof(log.getNowNs(), startNs + log.getStaleAfterNs());
       proof.confirmedNs =

@@ -4,11 +4,13 @@ import io.tieline.engine.catalog.placement.ReplicaPolicy;
 import io.tieline.engine.standby.CheckpointClient;
 import io.tieline.protocol.admin.AdminClient;
 import io.tieline.protocol.admin.AdminException;
+import io.tieline.protocol.admin.CheckpointInfo;
 import io.tieline.protocol.admin.StandbyLayout;
 import io.tieline.protocol.cluster.ClusterMap;
 import io.tieline.protocol.cluster.NodeInfo;
 import io.tieline.protocol.cluster.SiteEpoch;
 import io.tieline.protocol.cluster.SiteMap;
+import io.tieline.protocol.runtime.Endpoint;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -137,9 +139,19 @@ public final class SiteMove {
                 Math.max(1, usableNodes.size() / ReplicaPolicy.MIN_REPLICA_COUNT)));
   }
 
-  private static SiteSeeder.CheckpointSource createSource(CheckpointClient.LocatedCopy located) {
-    return (checkpoint, firstVoter) ->
-        CompletableFuture.completedFuture(located.getEndpoint(checkpoint));
+  private SiteSeeder.CheckpointSource createSource(CheckpointClient.LocatedCopy located) {
+    return new SiteSeeder.CheckpointSource() {
+      @Override
+      public CompletableFuture<Endpoint> provideCheckpoint(
+          CheckpointInfo checkpoint, Endpoint firstVoter) {
+        return CompletableFuture.completedFuture(located.getEndpoint(checkpoint));
+      }
+
+      @Override
+      public long getAgeNs(CheckpointInfo checkpoint) {
+        return client.getCheckpointAgeNs(checkpoint.groupId());
+      }
+    };
   }
 
   private CompletableFuture<Optional<SiteEpoch.Move>> measureTrial() {
@@ -207,7 +219,14 @@ public final class SiteMove {
                     seedId,
                     destinationName,
                     site.isHosted() ? site.epoch().idleNodes() : site.nodes());
-    return SiteSeeder.placeGroups(site, epoch, listDestinationNodes(), usableNodes);
+    SiteMap placed = SiteSeeder.placeGroups(site, epoch, listDestinationNodes(), usableNodes);
+    List<String> hostDrainingNodes = ClusterSurvey.getSite(map, destinationName).drainingNodes();
+    return placed.withNodes(
+        placed.nodes(),
+        placed.listAllNodes().stream()
+            .map(NodeInfo::name)
+            .filter(name -> site.drainingNodes().contains(name) || hostDrainingNodes.contains(name))
+            .toList());
   }
 
   private CompletableFuture<Boolean> copySite(SiteMap placed, long pendingSeedId) {

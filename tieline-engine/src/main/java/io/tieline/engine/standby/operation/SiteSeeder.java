@@ -28,6 +28,11 @@ final class SiteSeeder {
   /** Makes a checkpoint readable, and returns where. {@code firstVoter} will read it. */
   interface CheckpointSource {
     CompletableFuture<Endpoint> provideCheckpoint(CheckpointInfo checkpoint, Endpoint firstVoter);
+
+    /** Returns the time since the owner time of {@code checkpoint}. */
+    default long getAgeNs(CheckpointInfo checkpoint) {
+      return Seed.UNKNOWN_AGE;
+    }
   }
 
   /**
@@ -99,11 +104,18 @@ final class SiteSeeder {
                   ? CompletableFuture.completedFuture(first)
                   : source.provideCheckpoint(checkpoint, first))
               .thenCompose(endpoint ->
-                  seed.stageOn(admin, first, checkpoint.getFileIdIn(copy.id()), endpoint))
+                  seed.stageOn(
+                      admin,
+                      first,
+                      checkpoint.getFileIdIn(copy.id()),
+                      endpoint,
+                      source.getAgeNs(checkpoint)))
               .thenCompose(ignored ->
                   AdminClient.runForEach(
                       voters.subList(1, voters.size()),
-                      voter -> seed.stageOn(admin, voter, seed.id(), first)));
+                      voter ->
+                          seed.stageOn(
+                              admin, voter, seed.id(), first, source.getAgeNs(checkpoint))));
         });
   }
 

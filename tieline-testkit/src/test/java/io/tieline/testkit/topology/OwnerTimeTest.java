@@ -1,0 +1,99 @@
+package io.tieline.testkit.topology;
+
+import static io.tieline.testkit.topology.MeterGateway.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tieline.engine.partition.PartitionHost;
+import io.tieline.engine.standby.operation.SiteMove;
+import io.tieline.protocol.admin.AdminClient;
+import io.tieline.raft.Replica;
+import io.tieline.testkit.runtime.SimulatedLoop;
+import io.tieline.testkit.simulation.cluster.SimulatedCluster;
+import io.tieline.testkit.simulation.cluster.SimulatedNode;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A new owner continues the owner time by the time that has really elapsed. */
+final class OwnerTimeTest {
+  private static final int PARTITION_ID = 1;
+
+  private final SiteLossFixture fixture = new SiteLossFixture(1);
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final List<SimulatedNode> nodes = cluster.listNodes("a");
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -3_600_000})
+  void aLeaderThatLoggedNoTickDoesNotShortenAnOutage(long clockStepMs) {
+    long offsetMs = measureOffsetMs();
+    cluster.getNetwork().isolate("a");
+    nodes.forEach(SimulatedNode::losePower);
+    fixture.world.runFor(1_500 * MS);
+    for (SimulatedNode node : nodes) {
+      node.addStartListener(() -> node.getLoop().stepWallClock(clockStepMs));
+      node.start();
+    }
+    // The first leader waits for a contact with another site, and loses its quorum meanwhile.
+    cluster.waitUntil(
+        "a replica leads", 1_500 * MS, () -> nodes.stream().anyMatch(OwnerTimeTest::isLeader));
+    List<SimulatedNode> followers = nodes.stream().filter(node -> !isLeader(node)).toList();
+    followers.forEach(SimulatedNode::losePower);
+    fixture.world.runFor(700 * MS);
+    followers.forEach(SimulatedNode::start);
+    assertThat(measureOffsetMs()).isGreaterThan(offsetMs - 50);
+  }
+
+  @Test
+  void aDelayBeforeTheSuspensionOfAMoveCountsOnce() {
+    long offsetMs = measureOffsetMs();
+    AdminClient admin = cluster.createAdminClient("c");
+    var move = new SiteMove(admin, fixture.getMap(), "a", "b").moveSite();
+    cluster.waitUntil(
+        "the fourth trial has reached the destination",
+        10_000 * MS,
+        () ->
+            cluster.getNode("b-1").getDisk().captureImage().keySet().stream()
+                    .filter(name -> name.matches("checkpoint-.*-" + PARTITION_ID))
+                    .count()
+                == 4);
+    SimulatedLoop command = (SimulatedLoop) admin.getLoop();
+    command.pause();
+    fixture.world.runFor(1_500 * MS);
+    command.resume();
+    cluster.waitForResult(move);
+    assertThat(measureOffsetMs()).isBetween(offsetMs - 100, offsetMs + 100);
+  }
+
+  @Test
+  void aClockStepAtAFailoverToARestartedReplicaIsNoOutage() {
+    long offsetMs = measureOffsetMs();
+    SimulatedNode owner = Objects.requireNonNull(cluster.findOwner(PARTITION_ID));
+    for (SimulatedNode node : nodes) {
+      if (node != owner) {
+        node.kill();
+        node.start();
+        fixture.world.runFor(1_500 * MS);
+      }
+    }
+    owner.kill();
+    nodes.forEach(node -> node.getLoop().stepWallClock(90_000));
+    assertThat(measureOffsetMs()).isBetween(offsetMs - 100, offsetMs + 100);
+  }
+
+  /** Waits for an owner, and returns its owner time minus the true time. */
+  private long measureOffsetMs() {
+    cluster.waitUntil(
+        "the partition has an owner", 10_000 * MS, () -> cluster.findOwner(PARTITION_ID) != null);
+    PartitionHost host =
+        Objects.requireNonNull(cluster.findOwner(PARTITION_ID)).getNode().getPartitionHost();
+    return Objects.requireNonNull(host.findOwner(PARTITION_ID)).getTimeMs()
+        - fixture.world.getTimeNs() / MS;
+  }
+
+  private static boolean isLeader(SimulatedNode node) {
+    Replica replica = node.getNode().getPartitionHost().findReplica(PARTITION_ID);
+    return replica != null && replica.isLeader();
+  }
+}
